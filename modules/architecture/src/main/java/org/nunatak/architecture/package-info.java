@@ -1,0 +1,2 @@
+/** Tests of the module dependencies. */
+package org.nunatak.architecture;

@@ -1,0 +1,2 @@
+/** Data generator and workload driver for any SPARQL endpoint. */
+package org.nunatak.bench;

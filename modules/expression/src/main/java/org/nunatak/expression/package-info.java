@@ -1,0 +1,2 @@
+/** SPARQL expressions, aggregates and ordering over batches of term IDs. */
+package org.nunatak.expression;

@@ -1,0 +1,2 @@
+/** Snapshots, routed reads, term resolution and commits on behalf of clients. */
+package org.nunatak.gateway;

@@ -1,0 +1,2 @@
+/** The lexicon shards of one node. */
+package org.nunatak.lexicon;

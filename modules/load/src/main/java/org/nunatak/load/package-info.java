@@ -1,0 +1,2 @@
+/** Bulk loads, from bytes to staged segments. */
+package org.nunatak.load;

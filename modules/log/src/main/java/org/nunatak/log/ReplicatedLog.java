@@ -1,0 +1,70 @@
+package org.nunatak.log;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+
+/**
+ * This node's part in the replicated log of opaque payloads. Every node has one; it is passive
+ * until the leader makes the node a member. Methods run on the log's event loop unless noted.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+  /** Receives events on the log's event loop, never from inside a call to the log. */
+  interface Listener {
+    /**
+     * Delivers committed entries in order, starting after each restart with the first retained one.
+     * Delivery skips entries only by jumping to a position passed to {@link #truncateBefore}.
+     */
+    void onCommitted(List<LogEntry> entries);
+
+    /** This node now leads, and every entry of earlier leaders has been delivered or is lost. */
+    void onLeadershipGained();
+
+    /** This node no longer leads. Its undelivered appends may or may not be committed. */
+    void onLeadershipLost();
+  }
+
+  /**
+   * Appends {@code payload} on the leader and returns its position. An entry is committed at that
+   * position, after all earlier appends of this leadership, or not at all. Appends are batched.
+   */
+  long append(byte[] payload);
+
+  /**
+   * Completes, on the event loop, once a majority of voters has confirmed this leadership after the
+   * call. Fails if the leadership is lost. Concurrent calls share round trips.
+   */
+  CompletableFuture<Void> confirmLeadership();
+
+  /** Returns the first retained position. Thread-safe. */
+  long getFirstPosition();
+
+  /**
+   * Reads delivered entries from {@code position}: at least one if there is one, then up to {@code
+   * byteLimit}. Returns none if {@code position} is not retained. Recent entries come from memory.
+   * Thread-safe.
+   */
+  List<LogEntry> read(long position, int byteLimit);
+
+  /** Releases the local entries before {@code position}. Every member calls this. */
+  void truncateBefore(long position);
+
+  /** Returns the leader as far as this member knows. */
+  @Nullable Peer getLeader();
+
+  /** Returns the committed voters as far as this member knows. */
+  List<Peer> getVoters();
+
+  /**
+   * Makes the leader converge on {@code voters}, one safe step at a time. A new voter first copies
+   * all retained entries. A leader that is not among them transfers its leadership.
+   */
+  void setTargetVoters(List<Peer> voters);
+
+  /** Hands the leadership, if this node has it, to another voter. */
+  CompletableFuture<Void> transferLeadership();
+
+  @Override
+  void close();
+}

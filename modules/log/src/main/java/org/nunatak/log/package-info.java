@@ -1,0 +1,2 @@
+/** The replicated log that orders all changes. */
+package org.nunatak.log;

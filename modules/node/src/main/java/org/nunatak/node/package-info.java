@@ -1,0 +1,2 @@
+/** Assembles the roles of one cluster node. */
+package org.nunatak.node;

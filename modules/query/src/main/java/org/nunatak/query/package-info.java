@@ -1,0 +1,2 @@
+/** Query planning and distributed execution. */
+package org.nunatak.query;

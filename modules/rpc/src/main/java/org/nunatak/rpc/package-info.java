@@ -1,0 +1,2 @@
+/** Typed node-to-node messaging. */
+package org.nunatak.rpc;

@@ -1,0 +1,35 @@
+package org.nunatak.runtime;
+
+import java.util.List;
+
+/**
+ * A directory of files. Thread-safe. Failures are thrown as {@link UncheckedIOException}.
+ *
+ * <p>File contents are durable after {@link DiskFile#sync}; creations, renames and deletions are
+ * durable after {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** Returns the subdirectory {@code name}, creating it durably if it is absent. */
+  Disk openDirectory(String name);
+
+  /** Opens the file {@code name} for reading and writing, creating it if it is absent. */
+  DiskFile openFile(String name);
+
+  /** Maps the current length of the file {@code name} read-only. */
+  MappedFile mapFile(String name);
+
+  boolean exists(String name);
+
+  /** Returns the names of the files and subdirectories, sorted. */
+  List<String> listNames();
+
+  /** Renames a file atomically, replacing {@code targetName} if it exists. */
+  void rename(String sourceName, String targetName);
+
+  /** Deletes a file or a subdirectory with its contents, if it exists. */
+  void delete(String name);
+
+  void syncDirectory();
+
+  long getUsableBytes();
+}

@@ -1,0 +1,28 @@
+package org.nunatak.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a node uses apart from the network. Protocol and storage code
+ * creates no thread and reads no clock of its own, so that it also runs in a simulation.
+ */
+public interface Environment {
+  /** Creates an event loop. An exception that escapes one of its tasks halts the node. */
+  EventLoop createEventLoop(String name);
+
+  /** Returns the executor for short blocking operations on the commit path, such as an fsync. */
+  Executor getIoExecutor();
+
+  /** Returns the bounded executor for long work such as flushes, compactions and copies. */
+  Executor getBackgroundExecutor();
+
+  /** Returns the data directory of this node. */
+  Disk getDisk();
+
+  /** Returns a thread-safe source of randomness. */
+  RandomGenerator getRandom();
+
+  /** Stops the node at once, after a violated invariant or a disk failure. */
+  void halt(Throwable cause);
+}

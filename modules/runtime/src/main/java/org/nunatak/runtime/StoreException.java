@@ -1,0 +1,54 @@
+package org.nunatak.runtime;
+
+/** An expected failure with a code that survives the network and selects the HTTP status. */
+public final class StoreException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  /** The condition that caused the failure. */
+  public enum Code {
+    /** The request is malformed. Nothing was applied. */
+    INVALID_INPUT,
+    /** A retraction collided with a concurrent change. Nothing was applied. */
+    CONFLICT,
+    /** The snapshot is below the garbage collection watermark. */
+    SNAPSHOT_COLLECTED,
+    /** The request exceeds a stated limit. Nothing was applied. */
+    LIMIT_EXCEEDED,
+    /** No majority is reachable, or the node is overloaded. Nothing was applied. */
+    UNAVAILABLE,
+    /** The deadline passed or a connection was lost. The outcome is unknown. */
+    TIMEOUT,
+    /** The receiver is not the leader, or does not serve the keys. Another node may. */
+    WRONG_NODE,
+    /** The request was cancelled. */
+    CANCELLED,
+    /** A defect. */
+    INTERNAL
+  }
+
+  private final Code code;
+
+  public StoreException(Code code, String message) {
+    super(message);
+    this.code = code;
+  }
+
+  private StoreException(Throwable cause) {
+    super(cause.toString(), cause);
+    this.code = Code.INTERNAL;
+  }
+
+  /** Returns the store exception in the cause chain of {@code failure}, or an internal one. */
+  public static StoreException from(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof StoreException storeException) {
+        return storeException;
+      }
+    }
+    return new StoreException(failure);
+  }
+
+  public Code getCode() {
+    return code;
+  }
+}

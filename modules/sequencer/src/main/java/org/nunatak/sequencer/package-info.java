@@ -1,0 +1,2 @@
+/** Admission, ordering, acknowledgement and delivery of changes. */
+package org.nunatak.sequencer;

@@ -1,0 +1,2 @@
+/** The HTTP interface of a node. */
+package org.nunatak.server;

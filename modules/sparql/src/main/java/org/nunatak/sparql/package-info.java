@@ -1,0 +1,2 @@
+/** SPARQL parsing, updates and result formats. */
+package org.nunatak.sparql;

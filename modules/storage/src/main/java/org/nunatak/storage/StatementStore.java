@@ -1,0 +1,73 @@
+package org.nunatak.storage;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All statement versions on one node. Ranges are cluster metadata and unknown here.
+ *
+ * <p>A version is (key, timestamp, add or retract), and the store is a set of them: adding one
+ * twice changes nothing, and they may arrive in any timestamp order. One thread calls the methods
+ * unless noted; none of its calls waits for the disk. A restart returns to the last checkpoint, and
+ * the caller then repeats the later calls from its write-ahead log.
+ */
+public interface StatementStore extends AutoCloseable {
+  /** Adds versions for {@code keys}, which are unsorted and in the column order of the index. */
+  void addVersions(IndexOrder order, long[] keys, long timestamp, boolean isRetraction);
+
+  /** Removes every version now in {@code interval}. */
+  void dropInterval(IndexOrder order, KeyInterval interval);
+
+  /** Allows compaction to drop versions that no snapshot from {@code timestamp} on can see. */
+  void setWatermark(long timestamp);
+
+  /** Returns an immutable view of everything added so far. Cheap and thread-safe. */
+  StoreView openView();
+
+  /**
+   * Makes the effect of all earlier calls, and of no later one, durable together with {@code
+   * metadata}. At most one checkpoint runs at a time.
+   */
+  CompletableFuture<Void> checkpoint(byte[] metadata);
+
+  /** Returns the metadata of the checkpoint that was recovered, or null for a new store. */
+  byte @Nullable [] getRecoveredMetadata();
+
+  /** Returns whether a checkpoint would release a significant amount of memory or disk space. */
+  boolean needsCheckpoint();
+
+  /** Returns whether the caller must stop adding versions until a checkpoint completes. */
+  boolean isFull();
+
+  /** Adds the versions of a chunk from {@link StoreView#exportVersions}. */
+  CompletableFuture<Void> importVersions(IndexOrder order, byte[] chunk);
+
+  /** Stores a segment of a load, invisible to readers. Idempotent and thread-safe. */
+  CompletableFuture<Void> stageSegment(long loadId, long segmentId, IndexOrder order, byte[] data);
+
+  /**
+   * Merges and warms exactly the listed segments of a load, discards its others and makes the
+   * result durable regardless of checkpoints. Fails if one is missing. Idempotent and thread-safe.
+   */
+  CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds);
+
+  /**
+   * Returns an SPO key in {@code interval} that the sealed load retracts and that has a version in
+   * ({@code afterTimestamp}, {@code throughTimestamp}], or null. Blocking and thread-safe.
+   */
+  @Nullable Key findCollision(
+      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp);
+
+  /**
+   * Adds the rows of a sealed load at {@code timestamp}; an add wins over a retraction of the same
+   * key. Returns false, and discards the load, if it is not sealed here.
+   */
+  boolean publishLoad(long loadId, long timestamp);
+
+  /** Deletes the staged data of every load that {@code isOpen} rejects. */
+  void discardLoads(LongPredicate isOpen);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,2 @@
+/** The multi-version statement indexes of one node. */
+package org.nunatak.storage;
