@@ -1,0 +1,19 @@
+package org.nunatak.query;
+
+import java.util.List;
+
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.engine.binding.Binding;
+
+/** Evaluates SERVICE patterns. */
+@FunctionalInterface
+public interface ServiceHandler {
+  /**
+   * Returns the solutions of the pattern of {@code service} at {@code endpoint}, joined with {@code
+   * inputs}. A SILENT failure is handled by the caller.
+   *
+   * @param inputs distinct bindings of variables of the pattern, to send as a VALUES block
+   */
+  List<Binding> callService(Node endpoint, OpService service, List<Binding> inputs);
+}
