@@ -1,0 +1,83 @@
+package org.nunatak.runtime;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Appends varints and little-endian arrays to a growing byte array. See {@link ByteReader}. */
+public final class ByteWriter {
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final int GROWTH_MARGIN_BYTES = 64;
+
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
+
+  public void writeByte(int value) {
+    ensureRemaining(1);
+    bytes[size++] = (byte) value;
+  }
+
+  /** Writes {@code value} as an unsigned number, 7 bits per byte. */
+  public void writeVarLong(long value) {
+    ensureRemaining(MAX_VARINT_BYTES);
+    long remainder = value;
+    while ((remainder & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (remainder | 0x80);
+      remainder >>>= 7;
+    }
+    bytes[size++] = (byte) remainder;
+  }
+
+  /** Writes {@code value} in zigzag encoding, so that small negative numbers are short. */
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes the length of {@code values}, then its elements. */
+  public void writeBytes(byte[] values) {
+    writeVarLong(values.length);
+    claimBytes(values.length).put(values);
+  }
+
+  /** Writes the length of {@code values}, then its elements. */
+  public void writeInts(int[] values) {
+    writeVarLong(values.length);
+    claimBytes(Math.multiplyExact(values.length, Integer.BYTES)).asIntBuffer().put(values);
+  }
+
+  /** Writes the length of {@code values}, then its elements. */
+  public void writeLongs(long[] values) {
+    writeVarLong(values.length);
+    claimBytes(Math.multiplyExact(values.length, Long.BYTES)).asLongBuffer().put(values);
+  }
+
+  public void writeString(String value) {
+    writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private ByteBuffer claimBytes(int byteCount) {
+    ensureRemaining(byteCount);
+    size += byteCount;
+    return ByteBuffer.wrap(bytes, size - byteCount, byteCount).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private void ensureRemaining(int byteCount) {
+    if (bytes.length - size < byteCount) {
+      int requiredCapacity = Math.addExact(size + GROWTH_MARGIN_BYTES, byteCount);
+      bytes = Arrays.copyOf(bytes, Math.max(requiredCapacity, bytes.length * 2));
+    }
+  }
+}

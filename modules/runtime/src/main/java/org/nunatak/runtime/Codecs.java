@@ -1,0 +1,73 @@
+package org.nunatak.runtime;
+
+import com.google.common.reflect.TypeToken;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Derives binary codecs from types.
+ *
+ * <p>Supported are records (also generic and recursive ones), sealed types, enums, primitives and
+ * their wrappers, {@code String}, {@code Duration}, arrays, collections and maps, and any other
+ * class that declares a static field {@code Codec<ItsType> CODEC}. Every nested reference may be
+ * null. Iteration order is preserved; sorted collections decode in natural order. Decoding
+ * malformed bytes throws {@link CorruptDataException}, and never trusts a length that exceeds the
+ * input.
+ *
+ * <p>The encoding depends on the order of record components and enum constants, and on the simple
+ * names of the subtypes of a sealed type. Changing these in a stored type changes its file format.
+ */
+public final class Codecs {
+  private static final int INITIAL_CAPACITY = 128;
+  private static final Map<Class<?>, ValueCodec> CODECS = new ConcurrentHashMap<>();
+
+  private Codecs() {}
+
+  /** Returns the codec of {@code type}, which is derived on the first call. */
+  public static <T> Codec<T> of(Class<T> type) {
+    // Not computeIfAbsent: a derivation initializes classes, which may call this method.
+    ValueCodec codec = CODECS.get(type);
+    if (codec == null) {
+      codec = new CodecDerivation().deriveCodec(TypeToken.of(type));
+      CODECS.put(type, codec);
+    }
+    return new DerivedCodec<>(type, codec);
+  }
+
+  /** Returns a codec that converts values to and from the type that {@code codec} encodes. */
+  public static <T, S> Codec<T> adapt(
+      Codec<S> codec, Function<T, S> toEncoded, Function<S, T> fromEncoded) {
+    return new Codec<>() {
+      @Override
+      public byte[] encode(T value) {
+        return codec.encode(toEncoded.apply(value));
+      }
+
+      @Override
+      public T decode(byte[] bytes) {
+        return fromEncoded.apply(codec.decode(bytes));
+      }
+    };
+  }
+
+  private record DerivedCodec<T>(Class<T> type, ValueCodec codec) implements Codec<T> {
+    @Override
+    public byte[] encode(T value) {
+      ByteWriter output = new ByteWriter(INITIAL_CAPACITY);
+      codec.write(output, value);
+      return output.toByteArray();
+    }
+
+    @Override
+    public T decode(byte[] bytes) {
+      ByteReader input = new ByteReader(bytes);
+      Object value = codec.read(input, 0);
+      if (input.getRemainingBytes() != 0) {
+        throw new CorruptDataException(
+            "%d bytes remain after a value of %s".formatted(input.getRemainingBytes(), type));
+      }
+      return type.cast(value);
+    }
+  }
+}

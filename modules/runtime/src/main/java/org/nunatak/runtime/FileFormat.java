@@ -1,0 +1,92 @@
+package org.nunatak.runtime;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The kind and version of a file, which its header states.
+ *
+ * <p>Header layout: the CRC-32C of the name, the version, and the CRC-32C of those two, as
+ * big-endian ints. A small file consists of the header, its payload and the payload's CRC-32C.
+ */
+public record FileFormat(String name, int version) {
+  public static final int HEADER_BYTES = 12;
+
+  public byte[] createHeader() {
+    byte[] bytes = new byte[HEADER_BYTES];
+    ByteBuffer header = ByteBuffer.wrap(bytes).putInt(computeMagic()).putInt(version);
+    header.putInt(Checksums.computeChecksum(bytes, 0, 8));
+    return bytes;
+  }
+
+  /** Checks that {@code bytes}, read from {@code fileName}, start with this format's header. */
+  public void checkHeader(byte[] bytes, String fileName) {
+    checkLength(bytes, HEADER_BYTES, fileName);
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    Checksums.verifyChecksum(header.getInt(8), Checksums.computeChecksum(bytes, 0, 8), fileName, 0);
+    if (header.getInt(0) != computeMagic()) {
+      throw new CorruptDataException("%s is not a file of format %s".formatted(fileName, name));
+    }
+    if (header.getInt(4) != version) {
+      throw new UnsupportedFormatException(
+          "%s has version %d of format %s; this program reads version %d"
+              .formatted(fileName, header.getInt(4), name, version));
+    }
+  }
+
+  /** Replaces a small file atomically and durably, through {@code fileName + ".tmp"}. */
+  public void writeFile(Disk disk, String fileName, byte[] payload) {
+    ByteBuffer contents = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
+    contents
+        .put(createHeader())
+        .put(payload)
+        .putInt(Checksums.computeChecksum(payload, 0, payload.length));
+    replaceFile(disk, fileName, contents.flip());
+  }
+
+  /** Returns the verified payload of a small file, or null if the file is absent. */
+  public byte @Nullable [] readFile(Disk disk, String fileName) {
+    if (!disk.exists(fileName)) {
+      return null;
+    }
+    byte[] contents;
+    try (DiskFile file = disk.openFile(fileName)) {
+      contents = new byte[Math.toIntExact(file.getSize())];
+      file.read(0, ByteBuffer.wrap(contents));
+    }
+    checkHeader(contents, fileName);
+    checkLength(contents, HEADER_BYTES + Integer.BYTES, fileName);
+    int payloadEnd = contents.length - Integer.BYTES;
+    Checksums.verifyChecksum(
+        ByteBuffer.wrap(contents).getInt(payloadEnd),
+        Checksums.computeChecksum(contents, HEADER_BYTES, payloadEnd - HEADER_BYTES),
+        fileName,
+        HEADER_BYTES);
+    return Arrays.copyOfRange(contents, HEADER_BYTES, payloadEnd);
+  }
+
+  static void replaceFile(Disk disk, String fileName, ByteBuffer contents) {
+    String temporaryName = fileName + ".tmp";
+    disk.delete(temporaryName);
+    try (DiskFile file = disk.openFile(temporaryName)) {
+      file.write(0, contents);
+      file.sync();
+    }
+    disk.rename(temporaryName, fileName);
+    disk.syncDirectory();
+  }
+
+  private static void checkLength(byte[] bytes, int minimumLength, String fileName) {
+    if (bytes.length < minimumLength) {
+      throw new CorruptDataException(
+          "%s has %d bytes, expected at least %d".formatted(fileName, bytes.length, minimumLength));
+    }
+  }
+
+  private int computeMagic() {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    return Checksums.computeChecksum(bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,197 @@
+package org.nunatak.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only file of checksummed records. Thread-safe: one thread can append while another
+ * syncs, which gives group commit.
+ *
+ * <p>Layout: a {@link FileFormat} header, then for each record a {@link RecordFrame} and the
+ * payload. Each frame states how much of the file was durable when it was written. Recovery
+ * therefore removes an invalid tail only if no later frame proves that the tail had been synced.
+ * Damage to the last synced batch is indistinguishable from a torn write.
+ *
+ * <p>After a write or sync has failed, all later ones fail.
+ */
+public final class RecordFile implements AutoCloseable {
+  /** Receives the recovered records in order. */
+  public interface Visitor {
+    void visitRecord(long offset, byte[] payload);
+  }
+
+  private static final int WRITE_BATCH_BYTES = 1 << 20;
+
+  private final DiskFile file;
+  private final String fileName;
+
+  // Lock order: syncLock, writeLock, this. The lock on this is never held during I/O.
+  private final Object syncLock = new Object();
+  private final Object writeLock = new Object();
+  private final ArrayDeque<byte[]> pendingPayloads = new ArrayDeque<>();
+  private volatile long appendedSize;
+  private volatile long writtenSize;
+  private volatile long syncedSize;
+  private volatile @Nullable UncheckedIOException firstFailure;
+
+  private RecordFile(DiskFile file, String fileName, long size) {
+    this.file = file;
+    this.fileName = fileName;
+    appendedSize = size;
+    writtenSize = size;
+    syncedSize = size;
+  }
+
+  /**
+   * Opens a file, creating it durably if it is absent. All records passed to {@code visitor} are
+   * durable on return.
+   *
+   * @throws CorruptDataException if a record that was synced is invalid
+   */
+  public static RecordFile open(Disk disk, String fileName, FileFormat format, Visitor visitor) {
+    if (!disk.exists(fileName)) {
+      FileFormat.replaceFile(disk, fileName, ByteBuffer.wrap(format.createHeader()));
+      return new RecordFile(disk.openFile(fileName), fileName, FileFormat.HEADER_BYTES);
+    }
+    DiskFile file = disk.openFile(fileName);
+    try {
+      long size = new RecordFileScanner(file, fileName).scanRecords(format, visitor);
+      file.truncate(size);
+      // A killed process leaves writes and renames that are readable but not yet durable.
+      file.sync();
+      disk.syncDirectory();
+      return new RecordFile(file, fileName, size);
+    } catch (RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Queues {@code payload}, without I/O or a copy, and returns the offset of its record. The caller
+   * bounds the queue by calling {@link #flush} or {@link #sync}.
+   */
+  public synchronized long append(byte[] payload) {
+    long offset = appendedSize;
+    pendingPayloads.add(payload);
+    appendedSize = offset + RecordFrame.HEADER_BYTES + payload.length;
+    return offset;
+  }
+
+  /** Writes all records appended before this call, without making them durable. */
+  public void flush() {
+    synchronized (writeLock) {
+      long targetSize = appendedSize;
+      while (writtenSize < targetSize) {
+        runIo(this::writeBatch);
+      }
+    }
+  }
+
+  /** Makes all records appended before this call durable, and returns the durable size. */
+  public long sync() {
+    synchronized (syncLock) {
+      flush();
+      long size = writtenSize;
+      if (size > syncedSize) {
+        runIo(file::sync);
+        syncedSize = size;
+      }
+      return size;
+    }
+  }
+
+  /** Returns the verified payload of the record at {@code offset}. */
+  public byte[] read(long offset) {
+    if (offset >= writtenSize) {
+      flush();
+    }
+    ByteBuffer header = ByteBuffer.allocate(RecordFrame.HEADER_BYTES);
+    file.read(offset, header);
+    RecordFrame frame = RecordFrame.parseHeader(header, 0, offset);
+    if (frame == null) {
+      throw new CorruptDataException(
+          "invalid record header in %s at offset %d".formatted(fileName, offset));
+    }
+    byte[] payload = new byte[frame.payloadBytes()];
+    file.read(offset + RecordFrame.HEADER_BYTES, ByteBuffer.wrap(payload));
+    Checksums.verifyChecksum(
+        frame.payloadChecksum(),
+        Checksums.computeChecksum(payload, 0, payload.length),
+        fileName,
+        offset);
+    return payload;
+  }
+
+  /** Durably removes the records from {@code offset} on. Must not run concurrently with appends. */
+  public void truncate(long offset) {
+    synchronized (syncLock) {
+      synchronized (writeLock) {
+        checkArgument(
+            offset >= FileFormat.HEADER_BYTES && offset <= appendedSize,
+            "offset %s is outside %s",
+            offset,
+            fileName);
+        flush();
+        runIo(() -> file.truncate(offset));
+        runIo(file::sync);
+        appendedSize = offset;
+        writtenSize = offset;
+        syncedSize = offset;
+      }
+    }
+  }
+
+  /** Returns the offset that the next record will have. */
+  public long getSize() {
+    return appendedSize;
+  }
+
+  /** Closes the file. Records that were not synced may be lost. */
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private void writeBatch() {
+    List<byte[]> payloads = new ArrayList<>();
+    int batchBytes = 0;
+    synchronized (this) {
+      while (batchBytes < WRITE_BATCH_BYTES && !pendingPayloads.isEmpty()) {
+        payloads.add(pendingPayloads.remove());
+        batchBytes += RecordFrame.HEADER_BYTES + payloads.getLast().length;
+      }
+    }
+    long batchOffset = writtenSize;
+    ByteBuffer batch = ByteBuffer.allocate(batchBytes);
+    for (byte[] payload : payloads) {
+      long offset = batchOffset + batch.position();
+      int checksum = Checksums.computeChecksum(payload, 0, payload.length);
+      new RecordFrame(payload.length, checksum, Ints.saturatedCast(offset - syncedSize))
+          .writeHeader(batch, offset);
+      batch.put(payload);
+    }
+    file.write(batchOffset, batch.flip());
+    writtenSize = batchOffset + batchBytes;
+  }
+
+  private void runIo(Runnable operation) {
+    UncheckedIOException earlierFailure = firstFailure;
+    if (earlierFailure != null) {
+      throw earlierFailure;
+    }
+    try {
+      operation.run();
+    } catch (UncheckedIOException failure) {
+      firstFailure = failure;
+      throw failure;
+    }
+  }
+}

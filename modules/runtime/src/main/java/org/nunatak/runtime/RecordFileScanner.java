@@ -1,0 +1,84 @@
+package org.nunatak.runtime;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of a {@link RecordFile} and tells a torn tail from corruption. */
+final class RecordFileScanner {
+  private static final int WINDOW_BYTES = 1 << 18;
+
+  private final DiskFile file;
+  private final String fileName;
+  private final long fileSize;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowOffset;
+
+  RecordFileScanner(DiskFile file, String fileName) {
+    this.file = file;
+    this.fileName = fileName;
+    this.fileSize = file.getSize();
+  }
+
+  /** Passes each intact record to {@code visitor} and returns the offset after the last one. */
+  long scanRecords(FileFormat format, RecordFile.Visitor visitor) {
+    format.checkHeader(readBytes(0, (int) Math.min(fileSize, FileFormat.HEADER_BYTES)), fileName);
+    long offset = FileFormat.HEADER_BYTES;
+    while (true) {
+      RecordFrame frame = readFrame(offset);
+      long payloadOffset = offset + RecordFrame.HEADER_BYTES;
+      if (frame == null || frame.payloadBytes() > fileSize - payloadOffset) {
+        break;
+      }
+      byte[] payload = readBytes(payloadOffset, frame.payloadBytes());
+      if (Checksums.computeChecksum(payload, 0, payload.length) != frame.payloadChecksum()) {
+        break;
+      }
+      visitor.visitRecord(offset, payload);
+      offset = payloadOffset + payload.length;
+    }
+    checkTailWasUnsynced(offset);
+    return offset;
+  }
+
+  private void checkTailWasUnsynced(long tailOffset) {
+    long offset = tailOffset;
+    while (offset + RecordFrame.HEADER_BYTES <= fileSize) {
+      RecordFrame frame = readFrame(offset);
+      if (frame == null) {
+        offset++;
+      } else if (offset - frame.unsyncedBytes() > tailOffset) {
+        throw new CorruptDataException(
+            "invalid record in %s at offset %d, although the file was synced through offset %d"
+                .formatted(fileName, tailOffset, offset - frame.unsyncedBytes()));
+      } else {
+        offset += (long) RecordFrame.HEADER_BYTES + frame.payloadBytes();
+      }
+    }
+  }
+
+  private @Nullable RecordFrame readFrame(long offset) {
+    if (offset + RecordFrame.HEADER_BYTES > fileSize) {
+      return null;
+    }
+    int index = loadWindow(offset, RecordFrame.HEADER_BYTES);
+    return RecordFrame.parseHeader(window, index, offset);
+  }
+
+  private byte[] readBytes(long offset, int length) {
+    byte[] bytes = new byte[length];
+    int index = loadWindow(offset, length);
+    window.get(index, bytes);
+    return bytes;
+  }
+
+  /** Makes the window cover {@code length} bytes from {@code offset}, whose index it returns. */
+  private int loadWindow(long offset, int length) {
+    if (offset < windowOffset || offset + length > windowOffset + window.capacity()) {
+      window =
+          ByteBuffer.allocate((int) Math.min(fileSize - offset, Math.max(length, WINDOW_BYTES)));
+      windowOffset = offset;
+      file.read(offset, window);
+    }
+    return (int) (offset - windowOffset);
+  }
+}

@@ -1,0 +1,140 @@
+package org.nunatak.runtime;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The environment of a real node. Pools are sized by {@link Runtime#availableProcessors}, which
+ * {@code -XX:ActiveProcessorCount} sets to the node's share of its host. An exception that escapes
+ * a task halts the node. Tasks submitted after a halt or a close are discarded.
+ */
+public final class SystemEnvironment implements Environment, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int IO_THREAD_COUNT = 8;
+  private static final int HALT_EXIT_STATUS = 70;
+
+  private final Disk disk;
+  private final Consumer<Throwable> haltHandler;
+  private final List<ThreadEventLoop> eventLoops = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isStopped = new AtomicBoolean();
+  private final RandomGenerator random =
+      new LockedRandom(new SplittableRandom(new SecureRandom().nextLong()));
+  private final ThreadPoolExecutor ioExecutor;
+  private final ThreadPoolExecutor backgroundExecutor;
+
+  /** Creates an environment whose halt ends the process. */
+  public SystemEnvironment(Path dataDirectory) {
+    this(new FileDisk(dataDirectory), cause -> Runtime.getRuntime().halt(HALT_EXIT_STATUS));
+  }
+
+  /** Creates an environment whose halt stops its threads and calls {@code haltHandler} once. */
+  public SystemEnvironment(Disk disk, Consumer<Throwable> haltHandler) {
+    this.disk = disk;
+    this.haltHandler = haltHandler;
+    ioExecutor = createPool("io-", IO_THREAD_COUNT);
+    backgroundExecutor =
+        createPool("background-", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 3, 8));
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    ThreadEventLoop eventLoop = new ThreadEventLoop(name, this::halt);
+    eventLoops.add(eventLoop);
+    if (isStopped.get()) {
+      eventLoop.stop();
+    }
+    return eventLoop;
+  }
+
+  @Override
+  public Executor getIoExecutor() {
+    return ioExecutor;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (stopThreads()) {
+      try {
+        LOGGER.error("Halting the node", cause);
+      } finally {
+        haltHandler.accept(cause);
+      }
+    }
+  }
+
+  /** Discards pending tasks and waits for the running ones. */
+  @Override
+  public void close() {
+    stopThreads();
+    eventLoops.forEach(eventLoop -> eventLoop.awaitTermination(CLOSE_TIMEOUT));
+    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor)) {
+      if (!Uninterruptibles.awaitTerminationUninterruptibly(pool, CLOSE_TIMEOUT)) {
+        LOGGER.warn("{} tasks still run after {}", pool.getActiveCount(), CLOSE_TIMEOUT);
+      }
+    }
+  }
+
+  private boolean stopThreads() {
+    if (!isStopped.compareAndSet(false, true)) {
+      return false;
+    }
+    eventLoops.forEach(ThreadEventLoop::stop);
+    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor)) {
+      pool.shutdown();
+      pool.getQueue().clear();
+    }
+    return true;
+  }
+
+  private ThreadPoolExecutor createPool(String namePrefix, int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform()
+            .name(namePrefix, 0)
+            .daemon()
+            .uncaughtExceptionHandler((thread, failure) -> halt(failure))
+            .factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  private record LockedRandom(SplittableRandom source) implements RandomGenerator {
+    @Override
+    public synchronized long nextLong() {
+      return source.nextLong();
+    }
+  }
+}
