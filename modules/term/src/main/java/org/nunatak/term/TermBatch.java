@@ -1,0 +1,48 @@
+package org.nunatak.term;
+
+import java.util.Arrays;
+import org.apache.jena.graph.Node;
+
+/**
+ * Terms in the form of {@link TermBytes}, stored consecutively. Term {@code i} is {@code
+ * data[offsets[i], offsets[i + 1])}; an empty term stands for "unbound". {@code offsets} has one
+ * element more than there are terms, and {@code data} may be longer than the last offset.
+ */
+public record TermBatch(byte[] data, int[] offsets) {
+  public static final TermBatch EMPTY = new TermBatch(new byte[0], new int[1]);
+
+  /** Returns a batch of the concrete nodes {@code nodes}. */
+  public static TermBatch fromNodes(Iterable<Node> nodes) {
+    TermBatchBuilder builder = new TermBatchBuilder();
+    for (Node node : nodes) {
+      TermNodes.addNode(builder, node);
+    }
+    return builder.build();
+  }
+
+  public int getCount() {
+    return offsets.length - 1;
+  }
+
+  public int getStart(int index) {
+    return offsets[index];
+  }
+
+  public int getEnd(int index) {
+    return offsets[index + 1];
+  }
+
+  public boolean isUnbound(int index) {
+    return offsets[index] == offsets[index + 1];
+  }
+
+  /** Returns a copy of the bytes of the term at {@code index}. */
+  public byte[] copyTerm(int index) {
+    return Arrays.copyOfRange(data, offsets[index], offsets[index + 1]);
+  }
+
+  /** Returns the term at {@code index}, which must not be unbound, as a Jena node. */
+  public Node getNode(int index) {
+    return TermNodes.toNode(data, offsets[index], offsets[index + 1]);
+  }
+}

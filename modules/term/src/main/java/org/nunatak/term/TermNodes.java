@@ -1,0 +1,89 @@
+package org.nunatak.term;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Utf8;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.apache.jena.datatypes.BaseDatatype;
+import org.apache.jena.datatypes.RDFDatatype;
+import org.apache.jena.datatypes.TypeMapper;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sys.JenaSystem;
+
+/** Converts between {@link TermBytes} and Jena nodes. */
+public final class TermNodes {
+  static {
+    JenaSystem.init();
+  }
+
+  private TermNodes() {}
+
+  /**
+   * Adds {@code node} to {@code builder} and returns its index.
+   *
+   * @throws IllegalArgumentException if it is not an RDF 1.1 term or has an unpaired surrogate
+   */
+  public static int addNode(TermBatchBuilder builder, Node node) {
+    if (node.isURI() || node.isBlank()) {
+      byte[] text = encodeText(node.isURI() ? node.getURI() : node.getBlankNodeLabel());
+      return builder.addText(node.isURI() ? TermBytes.IRI : TermBytes.BLANK, text, 0, text.length);
+    }
+    checkArgument(
+        node.isLiteral() && node.getLiteralBaseDirection() == null,
+        "not an RDF 1.1 term: %s",
+        node);
+    String language = node.getLiteralLanguage();
+    byte[] text = encodeText(node.getLiteralLexicalForm());
+    byte[] suffix = encodeText(language.isEmpty() ? node.getLiteralDatatypeURI() : language);
+    builder.appendByte(TermBytes.STRING).appendBytes(text, 0, text.length);
+    return language.isEmpty()
+        ? builder.finishTypedLiteral(suffix, 0, suffix.length)
+        : builder.finishLanguageString(suffix, 0, suffix.length);
+  }
+
+  /** Returns the bytes of {@code node}, under the conditions of {@link #addNode}. */
+  public static byte[] toBytes(Node node) {
+    TermBatchBuilder builder = new TermBatchBuilder(1, 96);
+    addNode(builder, node);
+    return Arrays.copyOf(builder.getData(), builder.getSizeInBytes());
+  }
+
+  /** Returns the term {@code data[start, end)} as a node. */
+  public static Node toNode(byte[] data, int start, int end) {
+    int textEnd = TermBytes.getTextEnd(data, start, end);
+    String text = decodeText(data, start + 1, textEnd);
+    return switch (data[start]) {
+      case TermBytes.IRI -> NodeFactory.createURI(text);
+      case TermBytes.BLANK -> NodeFactory.createBlankNode(text);
+      case TermBytes.STRING -> NodeFactory.createLiteralString(text);
+      case TermBytes.LANGUAGE_STRING ->
+          NodeFactory.createLiteralLang(text, decodeText(data, textEnd + 1, end));
+      case TermBytes.TYPED -> createTypedLiteral(text, decodeText(data, textEnd + 1, end));
+      default ->
+          createTypedLiteral(
+              text, requireNonNull(XsdType.fromTypeByte(data[start]), "not an RDF term").getIri());
+    };
+  }
+
+  /** Returns a literal without adding its datatype to Jena's unbounded global registry. */
+  public static Node createTypedLiteral(String lexicalForm, String datatypeIri) {
+    RDFDatatype datatype = TypeMapper.getInstance().getTypeByName(datatypeIri);
+    return NodeFactory.createLiteralDT(
+        lexicalForm, datatype != null ? datatype : new BaseDatatype(datatypeIri));
+  }
+
+  private static byte[] encodeText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    // getBytes replaces an unpaired surrogate with '?'; encodedLength throws instead.
+    checkState(Utf8.encodedLength(text) == bytes.length);
+    return bytes;
+  }
+
+  private static String decodeText(byte[] data, int start, int end) {
+    return new String(data, start, end - start, StandardCharsets.UTF_8);
+  }
+}
