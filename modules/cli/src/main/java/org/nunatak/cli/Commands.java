@@ -1,0 +1,28 @@
+package org.nunatak.cli;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine;
+
+/** The picocli commands of the program, in the order of its help text. */
+final class Commands {
+  private Commands() {}
+
+  static Map<String, Class<?>> listCommands() {
+    Map<String, Class<?>> commands = new LinkedHashMap<>();
+    // Running a cluster
+
+    // Reading and writing
+
+    // Loading
+
+    // Administration
+
+    // Benchmarking
+
+    // Verification
+
+    commands.put("help", CommandLine.HelpCommand.class);
+    return commands;
+  }
+}

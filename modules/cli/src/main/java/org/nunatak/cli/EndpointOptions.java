@@ -1,0 +1,40 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a node; a picocli mixin. */
+final class EndpointOptions {
+  @Option(
+      names = "--endpoint",
+      paramLabel = "URL",
+      defaultValue = "${env:NUNATAK_ENDPOINT:-http://127.0.0.1:7070}",
+      description =
+          "Any node of the cluster (default: NUNATAK_ENDPOINT, or http://127.0.0.1:7070).")
+  private String endpoint = "";
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:NUNATAK_TOKEN_FILE}",
+      description =
+          "File with the access token (default: NUNATAK_TOKEN_FILE, or the token in NUNATAK_TOKEN).")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:NUNATAK_CA_FILE}",
+      description =
+          "PEM certificates to trust for HTTPS (default: NUNATAK_CA_FILE, or those of the JDK).")
+  private @Nullable Path caFile;
+
+  NodeClient createClient() throws IOException {
+    String token =
+        tokenFile == null ? System.getenv("NUNATAK_TOKEN") : Files.readString(tokenFile).strip();
+    return NodeClient.create(endpoint, token, caFile);
+  }
+}

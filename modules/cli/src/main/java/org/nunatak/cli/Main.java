@@ -1,0 +1,85 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the {@code nunatak} program. */
+@Command(
+    name = "nunatak",
+    description = "A scale-out RDF store.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpAutoWidth = true)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Creates the parser. Only the command that {@code arguments} names is loaded, if it exists. */
+  static CommandLine createCommandLine(String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    Map<String, Class<?>> commands = Commands.listCommands();
+    boolean commandKnown = arguments.length > 0 && commands.containsKey(arguments[0]);
+    commands.forEach((name, type) -> {
+      if (!commandKnown || name.equals(arguments[0])) {
+        commandLine.addSubcommand(name, type);
+      }
+    });
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Main::reportUsageError)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportUsageError(CommandLine.ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("nunatak: " + error.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(
+      Exception failure, CommandLine command, CommandLine.ParseResult parseResult)
+      throws Exception {
+    command
+        .getErr()
+        .println("nunatak: " + describeExpectedFailure(failure).orElseThrow(() -> failure));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Returns empty for a defect, which is reported with its stack trace. */
+  private static Optional<String> describeExpectedFailure(@Nullable Throwable failure) {
+    return switch (failure) {
+      case null -> Optional.empty();
+      case NoSuchFileException e -> Optional.of(e.getFile() + ": no such file or directory");
+      case AccessDeniedException e -> Optional.of(e.getFile() + ": permission denied");
+      case FileAlreadyExistsException e -> Optional.of(e.getFile() + ": already exists");
+      case CommandException _, StoreException _, IOException _, IllegalArgumentException _ ->
+          Optional.of(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+      default -> describeExpectedFailure(failure.getCause());
+    };
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Nunatak " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

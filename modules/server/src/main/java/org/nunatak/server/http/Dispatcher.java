@@ -1,0 +1,211 @@
+package org.nunatak.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authorizes each request on its event loop, then runs its handler on a virtual thread. */
+public final class Dispatcher {
+  /** The status that is recorded, but never sent, when the client has disconnected. */
+  public static final int DISCONNECTED_STATUS = 499;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
+
+  /** A body up to this size is received before its handler starts, which saves a wake-up. */
+  private static final int PREFETCHED_BODY_BYTES = 64 << 10;
+
+  private static final CharSequence CONTENT_TYPE_OPTIONS =
+      HttpHeaders.createOptimized("x-content-type-options");
+  private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
+  private static final CharSequence VARYING_HEADERS =
+      HttpHeaders.createOptimized("Accept, Accept-Encoding, Origin");
+
+  private final Routes routes;
+  private final AccessPolicy accessPolicy;
+  private final int requestCountLimit;
+  private final ObjIntConsumer<Exchange> completionListener;
+  private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
+  private final AtomicInteger activeRequestCount = new AtomicInteger();
+
+  /** The listener receives every exchange that reached its handler, with the response status. */
+  public Dispatcher(
+      Routes routes,
+      AccessPolicy accessPolicy,
+      int requestCountLimit,
+      ObjIntConsumer<Exchange> completionListener) {
+    this.routes = routes;
+    this.accessPolicy = accessPolicy;
+    this.requestCountLimit = requestCountLimit;
+    this.completionListener = completionListener;
+  }
+
+  public int getActiveRequestCount() {
+    return activeRequestCount.get();
+  }
+
+  void dispatchRequest(HttpServerRequest request) {
+    request
+        .response()
+        .putHeader(CONTENT_TYPE_OPTIONS, NO_SNIFF)
+        .putHeader(HttpHeaders.VARY, VARYING_HEADERS);
+    try {
+      accessPolicy.checkOrigin(request);
+      Routes.Route route = findRoute(request);
+      if (route != null) {
+        receiveRequest(request, route, accessPolicy.authorize(request, route.role()));
+      }
+    } catch (HttpException e) {
+      sendError(request.response(), e);
+    }
+  }
+
+  /** Returns null after answering an OPTIONS request. */
+  private Routes.@Nullable Route findRoute(HttpServerRequest request) {
+    String path = Objects.requireNonNullElse(request.path(), "");
+    Map<String, Routes.Route> routesByMethod = routes.findRoutes(path);
+    if (routesByMethod.isEmpty()) {
+      throw new HttpException(404, "no resource at " + path + "; queries go to /sparql");
+    }
+    HttpMethod method = request.method();
+    Routes.Route route = routesByMethod.get(method.equals(HttpMethod.HEAD) ? "GET" : method.name());
+    if (route != null) {
+      return route;
+    }
+    String allowedMethods = String.join(", ", routesByMethod.keySet());
+    request.response().putHeader(HttpHeaders.ALLOW, allowedMethods);
+    if (!method.equals(HttpMethod.OPTIONS)) {
+      throw new HttpException(
+          405, "method " + method + " is not allowed on " + path + ", expected " + allowedMethods);
+    }
+    request
+        .response()
+        .setStatusCode(204)
+        .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, allowedMethods)
+        .putHeader(
+            HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
+            "Authorization, Content-Type, Content-Encoding, Idempotency-Key")
+        .end();
+    return null;
+  }
+
+  private void receiveRequest(HttpServerRequest request, Routes.Route route, Principal principal) {
+    Context context = requireNonNull(Vertx.currentContext());
+    RequestBody body = new RequestBody(request, context);
+    Exchange exchange = new Exchange(request, body, principal);
+    long contentLength = Exchange.getContentLength(request);
+    boolean prefetched = contentLength >= 0 && contentLength <= PREFETCHED_BODY_BYTES;
+    request.response().closeHandler(_ -> exchange.markDisconnected());
+    request.exceptionHandler(_ -> exchange.markDisconnected());
+    request.handler(body::addChunk);
+    request.endHandler(_ -> {
+      body.markEnded();
+      if (prefetched) {
+        startHandler(request, route, exchange, body);
+      }
+    });
+    if (!prefetched) {
+      startHandler(request, route, exchange, body);
+    }
+  }
+
+  private void startHandler(
+      HttpServerRequest request, Routes.Route route, Exchange exchange, RequestBody body) {
+    if (activeRequestCount.incrementAndGet() > requestCountLimit) {
+      activeRequestCount.decrementAndGet();
+      body.discardRemainder();
+      sendError(
+          request.response(),
+          new HttpException(503, "the node is at its limit of " + requestCountLimit + " requests"));
+      completionListener.accept(exchange, 503);
+      return;
+    }
+    threadFactory
+        .newThread(() -> {
+          try {
+            completionListener.accept(exchange, runHandler(request, route, exchange));
+          } finally {
+            body.discardRemainder();
+            activeRequestCount.decrementAndGet();
+          }
+        })
+        .start();
+  }
+
+  /** Returns the status of the outcome. */
+  private static int runHandler(HttpServerRequest request, Routes.Route route, Exchange exchange) {
+    HttpServerResponse response = request.response();
+    ResponseBody responseBody = exchange.getResponseBody();
+    try {
+      try {
+        route.handler().handle(exchange);
+        responseBody.finish();
+        return response.getStatusCode();
+      } finally {
+        responseBody.abandon();
+      }
+    } catch (Throwable failure) {
+      if (exchange.isDisconnected()) {
+        request.connection().close();
+        return DISCONNECTED_STATUS;
+      }
+      HttpException error = toHttpException(failure);
+      if (error.getStatus() == 500) {
+        LOGGER.error("{} {} failed", route.method(), route.path(), failure);
+      }
+      if (responseBody.isCommitted()) {
+        LOGGER.warn(
+            "aborted the response to {} {}: {}", route.method(), route.path(), error.getMessage());
+        HttpListener.abortConnection(request);
+      } else {
+        sendError(response, error);
+      }
+      return error.getStatus();
+    }
+  }
+
+  private static HttpException toHttpException(Throwable failure) {
+    if (failure instanceof HttpException httpException) {
+      return httpException;
+    }
+    StoreException storeException = StoreException.from(failure);
+    int status =
+        switch (storeException.getCode()) {
+          case INVALID_INPUT -> 400;
+          case CONFLICT -> 409;
+          case SNAPSHOT_COLLECTED -> 410;
+          case LIMIT_EXCEEDED -> 413;
+          case UNAVAILABLE, WRONG_NODE -> 503;
+          // A cancelled update may already have been ordered.
+          case TIMEOUT, CANCELLED -> 504;
+          case INTERNAL -> 500;
+        };
+    return new HttpException(status, String.valueOf(storeException.getMessage()));
+  }
+
+  private static void sendError(HttpServerResponse response, HttpException error) {
+    response.headers().remove(HttpHeaders.CONTENT_ENCODING).remove(Exchange.SNAPSHOT_HEADER);
+    if (error.getStatus() == 401) {
+      response.putHeader("WWW-Authenticate", "Basic realm=\"Nunatak\", charset=\"UTF-8\"");
+    } else if (error.getStatus() == 503) {
+      response.putHeader("Retry-After", "1");
+    }
+    response
+        .setStatusCode(error.getStatus())
+        .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; charset=utf-8")
+        .end(error.getMessage() + "\n");
+  }
+}

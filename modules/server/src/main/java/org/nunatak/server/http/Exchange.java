@@ -1,0 +1,235 @@
+package org.nunatak.server.http;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.google.common.net.MediaType;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response, with blocking methods. One thread at a time may use it. */
+public final class Exchange {
+  /** The response header with the snapshot that was read, or the commit timestamp. */
+  public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
+
+  private static final int JSON_BYTES_LIMIT = 64 << 20;
+  private static final List<String> CONTENT_CODINGS = List.of("gzip");
+
+  private final HttpServerRequest request;
+  private final RequestBody requestBody;
+  private final ResponseBody responseBody;
+  private final Principal principal;
+  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
+  private @Nullable Parameters parameters;
+  private String operation = "other";
+  private String description = "";
+
+  Exchange(HttpServerRequest request, RequestBody requestBody, Principal principal) {
+    this.request = request;
+    this.requestBody = requestBody;
+    this.principal = principal;
+    String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
+    responseBody =
+        new ResponseBody(
+            request.response(),
+            acceptEncoding != null
+                && Negotiation.selectOffer(acceptEncoding, CONTENT_CODINGS) != null);
+  }
+
+  public String getMethod() {
+    return request.method().name();
+  }
+
+  /** Returns the path, still percent-encoded. */
+  public String getPath() {
+    return request.path();
+  }
+
+  /** Returns the URL that the client addressed, without the query string. */
+  public String getUrl() {
+    return request.scheme()
+        + "://"
+        + Objects.requireNonNullElse(request.getHeader(HttpHeaders.HOST), "localhost")
+        + request.path();
+  }
+
+  public @Nullable String getHeader(String name) {
+    return request.getHeader(name);
+  }
+
+  /** Returns the parameters of the query string. */
+  public Parameters getParameters() {
+    if (parameters == null) {
+      parameters = new Parameters();
+      String queryString = request.query();
+      if (queryString != null) {
+        parameters.addEncoded(queryString.getBytes(StandardCharsets.ISO_8859_1));
+      }
+    }
+    return parameters;
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  /** Refuses the request unless the client has {@code role}, for routes whose needs vary. */
+  public void requireRole(Role role) {
+    AccessPolicy.requireRole(principal, role);
+  }
+
+  /** Returns the parsed {@code Content-Type} header, or null without one. */
+  public @Nullable MediaType getContentType() {
+    String header = request.getHeader(HttpHeaders.CONTENT_TYPE);
+    return header == null ? null : MediaTypes.parse(header);
+  }
+
+  /** Returns the offered media type that the client prefers, or refuses the request with 406. */
+  public String negotiateMediaType(List<String> offers) {
+    String header = request.getHeader(HttpHeaders.ACCEPT);
+    String offer =
+        header == null || header.isBlank()
+            ? offers.getFirst()
+            : Negotiation.selectOffer(header, offers);
+    if (offer == null) {
+      throw new HttpException(
+          406, "Accept is '" + header + "', expected one of " + String.join(", ", offers));
+    }
+    return offer;
+  }
+
+  /** Opens the body, decompressed. A truncated body throws rather than ending early. */
+  public InputStream openRequestBody() throws IOException {
+    String coding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
+    if (coding == null || coding.equalsIgnoreCase("identity")) {
+      return requestBody;
+    }
+    if (!coding.equalsIgnoreCase("gzip")) {
+      throw new HttpException(415, "Content-Encoding is '" + coding + "', expected gzip");
+    }
+    return new GZIPInputStream(requestBody, 64 << 10);
+  }
+
+  /** Reads the whole body, or refuses the request with 413 if it exceeds {@code byteLimit}. */
+  public byte[] readBytes(int byteLimit) throws IOException {
+    long contentLength = getContentLength(request);
+    if (contentLength <= byteLimit) {
+      try (InputStream body = openRequestBody()) {
+        boolean lengthKnown = contentLength >= 0 && body instanceof RequestBody;
+        byte[] bytes = body.readNBytes(lengthKnown ? (int) contentLength : byteLimit + 1);
+        if (bytes.length <= byteLimit) {
+          return bytes;
+        }
+      } catch (ZipException | EOFException e) {
+        throw new HttpException(400, "the request body is not valid gzip: " + e.getMessage());
+      }
+    }
+    throw new HttpException(413, "the request body exceeds the limit of " + byteLimit + " bytes");
+  }
+
+  /** Reads the whole body as UTF-8. */
+  public String readText(int byteLimit) throws IOException {
+    byte[] bytes = readBytes(byteLimit);
+    return Parameters.decodeUtf8(bytes, 0, bytes.length);
+  }
+
+  public <T> T readJson(Class<T> type) throws IOException {
+    try {
+      return Json.MAPPER.readValue(readBytes(JSON_BYTES_LIMIT), type);
+    } catch (JacksonException e) {
+      throw new HttpException(400, "invalid JSON body: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Runs {@code action}, which must not block, if the client disconnects before the response. */
+  public void onDisconnect(Runnable action) {
+    disconnection.thenRun(action);
+  }
+
+  public boolean isDisconnected() {
+    return disconnection.isDone();
+  }
+
+  /** Sets the status, which is 200 by default. */
+  public void setStatus(int status) {
+    request.response().setStatusCode(status);
+  }
+
+  public void setHeader(String name, String value) {
+    request.response().putHeader(name, value);
+  }
+
+  /**
+   * Returns the response body. Its {@code flush} and {@code close} do nothing, so that a writer
+   * which is closed after a failure cannot make a partial response look complete.
+   */
+  public OutputStream openResponseBody(String mediaType) {
+    request
+        .response()
+        .putHeader(
+            HttpHeaders.CONTENT_TYPE,
+            mediaType.startsWith("text/") && mediaType.indexOf(';') < 0
+                ? mediaType + "; charset=utf-8"
+                : mediaType);
+    return responseBody;
+  }
+
+  /** Sends the status, the headers and the buffered part of the body now. */
+  public void flushResponse() throws IOException {
+    responseBody.sendChunk();
+  }
+
+  public void sendText(String mediaType, String text) throws IOException {
+    openResponseBody(mediaType).write(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public void sendJson(Object value) throws IOException {
+    Json.MAPPER.writeValue(openResponseBody("application/json"), value);
+  }
+
+  /** Names the request for metrics and for the slow-request log. */
+  public void describe(String operation, String description) {
+    this.operation = operation;
+    this.description = description;
+  }
+
+  public String getOperation() {
+    return operation;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  ResponseBody getResponseBody() {
+    return responseBody;
+  }
+
+  void markDisconnected() {
+    requestBody.markDisconnected();
+    disconnection.complete(null);
+  }
+
+  /** Returns the declared length of the body, or -1 if it is chunked. */
+  static long getContentLength(HttpServerRequest request) {
+    if (request.headers().contains(HttpHeaders.TRANSFER_ENCODING)) {
+      return -1;
+    }
+    String header = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+    return header == null ? 0 : Long.parseLong(header);
+  }
+}

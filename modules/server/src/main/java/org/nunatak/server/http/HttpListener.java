@@ -1,0 +1,115 @@
+package org.nunatak.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The listening socket and the event loops of the HTTP server. */
+public final class HttpListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
+  private static final int REQUEST_LINE_BYTES_LIMIT = 256 << 10;
+  private static final int HEADER_BYTES_LIMIT = 32 << 10;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final Vertx vertx;
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+  /**
+   * Starts listening.
+   *
+   * @param keyManagers the TLS certificate; null for plain HTTP
+   */
+  public HttpListener(
+      String host,
+      int port,
+      int eventLoopCount,
+      @Nullable KeyManagerFactory keyManagers,
+      Dispatcher dispatcher)
+      throws IOException {
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setPreferNativeTransport(true)
+                .setWorkerPoolSize(1)
+                .setInternalBlockingPoolSize(1)
+                .setDisableTCCL(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setHttp2ClearTextEnabled(false)
+            .setHandle100ContinueAutomatically(true)
+            .setMaxInitialLineLength(REQUEST_LINE_BYTES_LIMIT)
+            .setMaxHeaderSize(HEADER_BYTES_LIMIT)
+            .setMaxChunkSize(64 << 10)
+            .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setTcpKeepAlive(true);
+    if (keyManagers != null) {
+      options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(keyManagers));
+    }
+    try {
+      vertx
+          .deployVerticle(
+              () ->
+                  _ -> {
+                    HttpServer server =
+                        vertx
+                            .createHttpServer(options)
+                            .requestHandler(dispatcher::dispatchRequest)
+                            .exceptionHandler(e -> LOGGER.debug("connection failed", e));
+                    servers.add(server);
+                    return server.listen(port, host);
+                  },
+              new DeploymentOptions().setInstances(eventLoopCount))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      vertx.close();
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(host, port, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+          e);
+    }
+  }
+
+  /** Stops accepting connections, and waits up to {@code timeout} for requests in progress. */
+  public void stop(Duration timeout) {
+    servers.stream()
+        .map(server -> server.shutdown(timeout.toMillis(), TimeUnit.MILLISECONDS))
+        .toList()
+        .forEach(shutdown -> shutdown.await());
+    vertx.close().await();
+  }
+
+  /** Ends a response so that the client sees an error. */
+  static void abortConnection(HttpServerRequest request) {
+    Channel channel = ((ConnectionBase) request.connection()).channel();
+    if (request.version() == HttpVersion.HTTP_1_0) {
+      // Without chunked encoding, an orderly close would mark the body as complete.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    // Closing at the head of the pipeline does not wait for a stalled client to read.
+    channel.pipeline().firstContext().close();
+  }
+}

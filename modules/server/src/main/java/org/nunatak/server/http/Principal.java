@@ -1,0 +1,4 @@
+package org.nunatak.server.http;
+
+/** An authenticated user, or the anonymous one. */
+public record Principal(String name, Role role) {}

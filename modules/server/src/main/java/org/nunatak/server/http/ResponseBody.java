@@ -1,0 +1,140 @@
+package org.nunatak.server.http;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * A response body that blocks while the client reads slowly. Nothing is sent until the buffer is
+ * full, so a typical response is one write with a length, and an early failure still gets its
+ * status.
+ */
+final class ResponseBody extends OutputStream {
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int GZIP_THRESHOLD_BYTES = 1 << 10;
+  private static final int WRITE_TIMEOUT_MINUTES = 10;
+
+  private final HttpServerResponse response;
+  private final boolean gzipAccepted;
+  private Buffer buffer = Buffer.buffer(0);
+  private @Nullable Compressor compressor;
+  private @Nullable CompletableFuture<Void> previousWrite;
+
+  ResponseBody(HttpServerResponse response, boolean gzipAccepted) {
+    this.response = response;
+    this.gzipAccepted = gzipAccepted;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    buffer.appendByte((byte) value);
+    if (buffer.length() >= CHUNK_BYTES) {
+      sendChunk();
+    }
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int end = offset + length; offset < end; ) {
+      int byteCount = Math.min(end - offset, CHUNK_BYTES - buffer.length());
+      buffer.appendBytes(bytes, offset, byteCount);
+      offset += byteCount;
+      if (buffer.length() >= CHUNK_BYTES) {
+        sendChunk();
+      }
+    }
+  }
+
+  /** Whether the status line has been sent. */
+  boolean isCommitted() {
+    return previousWrite != null;
+  }
+
+  void sendChunk() throws IOException {
+    if (previousWrite == null) {
+      response.setChunked(true);
+      startCompression();
+    }
+    Buffer chunk = takeBuffer(false);
+    awaitPreviousWrite();
+    previousWrite = response.write(chunk).toCompletionStage().toCompletableFuture();
+  }
+
+  void finish() throws IOException {
+    if (previousWrite == null && buffer.length() >= GZIP_THRESHOLD_BYTES) {
+      startCompression();
+    }
+    response.end(takeBuffer(true));
+  }
+
+  /** Releases the native memory of a response that will not be finished. */
+  void abandon() throws IOException {
+    if (compressor != null) {
+      compressor.close();
+    }
+  }
+
+  private void startCompression() throws IOException {
+    if (gzipAccepted) {
+      response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+      compressor = new Compressor(new ByteArrayOutputStream());
+    }
+  }
+
+  private Buffer takeBuffer(boolean last) throws IOException {
+    Buffer chunk = buffer;
+    if (!last) {
+      buffer = Buffer.buffer(chunk.length());
+    }
+    return compressor == null ? chunk : compressor.compress(chunk, last);
+  }
+
+  private void awaitPreviousWrite() {
+    if (previousWrite == null) {
+      return;
+    }
+    try {
+      previousWrite.get(WRITE_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "the client stopped reading the response");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StoreException(StoreException.Code.CANCELLED, "the response was interrupted");
+    }
+  }
+
+  /** Compresses on the request's thread, where it delays no other connection. */
+  private static final class Compressor extends GZIPOutputStream {
+    private final ByteArrayOutputStream output;
+
+    Compressor(ByteArrayOutputStream output) throws IOException {
+      super(output, 8 << 10, true);
+      this.output = output;
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+
+    Buffer compress(Buffer chunk, boolean last) throws IOException {
+      write(chunk.getBytes());
+      if (last) {
+        close();
+      } else {
+        flush();
+      }
+      Buffer compressed = Buffer.buffer(output.toByteArray());
+      output.reset();
+      return compressed;
+    }
+  }
+}

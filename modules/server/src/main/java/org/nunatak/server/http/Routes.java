@@ -1,0 +1,55 @@
+package org.nunatak.server.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The table from method and path to a handler and the role that it requires. */
+public final class Routes {
+  /**
+   * Serves one request on its own virtual thread, and may block. Returning completes the response.
+   * Throwing sends the status of the exception, or aborts a response that has already begun.
+   */
+  @FunctionalInterface
+  public interface Handler {
+    void handle(Exchange exchange) throws IOException, InterruptedException;
+  }
+
+  /** One entry of the table. */
+  public record Route(String method, String path, Role role, Handler handler) {}
+
+  private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
+
+  /**
+   * Adds a route.
+   *
+   * @param path an exact path, or one segment followed by {@code /*} for every path below it
+   */
+  public void add(String method, String path, Role role, Handler handler) {
+    Route previous =
+        routesByPath
+            .computeIfAbsent(path, _ -> new TreeMap<>())
+            .put(method, new Route(method, path, role, handler));
+    checkArgument(previous == null, "duplicate route %s %s", method, path);
+  }
+
+  public List<Route> listRoutes() {
+    return routesByPath.values().stream().flatMap(routes -> routes.values().stream()).toList();
+  }
+
+  /** Returns the routes of {@code path} by method; a trailing slash is ignored. */
+  Map<String, Route> findRoutes(String path) {
+    Map<String, Route> routes = routesByPath.get(path);
+    if (routes == null && path.endsWith("/")) {
+      routes = routesByPath.get(path.substring(0, path.length() - 1));
+    }
+    if (routes == null) {
+      routes = routesByPath.get(path.substring(0, path.indexOf('/', 1) + 1) + "*");
+    }
+    return routes == null ? Map.of() : routes;
+  }
+}
