@@ -14,5 +14,13 @@
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-term</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>
