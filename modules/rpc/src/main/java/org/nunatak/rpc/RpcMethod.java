@@ -6,7 +6,7 @@ import org.nunatak.runtime.Codecs;
 /**
  * A message type.
  *
- * @param name the unique name on the wire
+ * @param name the unique name
  * @param isBulk whether messages are large, and so must not delay latency-sensitive ones
  */
 public record RpcMethod<Q, R>(
@@ -21,5 +21,10 @@ public record RpcMethod<Q, R>(
   public static <Q, R> RpcMethod<Q, R> ofBulk(
       String name, Class<Q> requestType, Class<R> responseType) {
     return new RpcMethod<>(name, Codecs.of(requestType), Codecs.of(responseType), true);
+  }
+
+  /** Returns the hash of the name, which stands for this method on the wire. */
+  public int getId() {
+    return name.hashCode();
   }
 }

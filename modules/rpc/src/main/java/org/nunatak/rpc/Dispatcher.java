@@ -1,0 +1,147 @@
+package org.nunatak.rpc;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.StoreException.Code;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving side that all transports share: a node's identity and its handlers. */
+public final class Dispatcher {
+  /** Receives the outcome of an encoded request, once, on an arbitrary thread. */
+  public interface Responder {
+    void sendResponse(byte[] payload);
+
+    void sendFailure(StoreException failure);
+  }
+
+  private record Registration<Q, R>(
+      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
+
+  private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private volatile long clusterId;
+  private volatile long nodeId;
+
+  public void setIdentity(long clusterId, long nodeId) {
+    this.clusterId = clusterId;
+    this.nodeId = nodeId;
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public boolean isLocal(Peer peer) {
+    return peer.nodeId() != Peer.ANY_NODE && peer.nodeId() == nodeId;
+  }
+
+  /** Registers {@code handler}, replacing an earlier one of the same method. */
+  public <Q, R> void register(
+      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
+    Registration<?, ?> previous =
+        registrations.put(method.getId(), new Registration<>(method, executor, handler));
+    if (previous != null && !previous.method().name().equals(method.name())) {
+      throw new IllegalArgumentException(
+          "methods %s and %s have the same ID".formatted(previous.method().name(), method.name()));
+    }
+  }
+
+  /** Passes {@code request} to this node's handler by reference. */
+  public <Q, R> CompletableFuture<R> dispatchLocal(RpcMethod<Q, R> method, Q request) {
+    @SuppressWarnings("unchecked") // A method's name determines its types.
+    Registration<Q, R> registration = (Registration<Q, R>) registrations.get(method.getId());
+    if (registration == null) {
+      return CompletableFuture.failedFuture(
+          new StoreException(Code.WRONG_NODE, "no handler for " + method.name()));
+    }
+    CompletableFuture<R> result = new CompletableFuture<>();
+    invokeHandler(registration, () -> request, result::complete, result::completeExceptionally);
+    return result;
+  }
+
+  /** Handles an encoded request. {@code responder} is null if the sender expects no response. */
+  public void dispatchRemote(RequestHeader header, byte[] payload, @Nullable Responder responder) {
+    Registration<?, ?> registration = registrations.get(header.methodId());
+    String refusal = findRefusal(header);
+    if (refusal == null && registration != null) {
+      invokeEncoded(registration, payload, responder);
+    } else if (responder != null) {
+      String message =
+          refusal != null ? refusal : "no handler for method %08x".formatted(header.methodId());
+      responder.sendFailure(new StoreException(Code.WRONG_NODE, message));
+    }
+  }
+
+  private @Nullable String findRefusal(RequestHeader header) {
+    if (header.clusterId() != 0 && clusterId != 0 && header.clusterId() != clusterId) {
+      return "the sender is in cluster %x and the receiver in %x"
+          .formatted(header.clusterId(), clusterId);
+    }
+    if (header.receiverId() != Peer.ANY_NODE && header.receiverId() != nodeId) {
+      return "a request for node %x reached node %x".formatted(header.receiverId(), nodeId);
+    }
+    return null;
+  }
+
+  private static <Q, R> void invokeEncoded(
+      Registration<Q, R> registration, byte[] payload, @Nullable Responder responder) {
+    RpcMethod<Q, R> method = registration.method();
+    Supplier<Q> request = () -> method.requestCodec().decode(payload);
+    if (responder == null) {
+      invokeHandler(registration, request, response -> {}, failure -> {});
+    } else {
+      invokeHandler(
+          registration,
+          request,
+          response -> responder.sendResponse(method.responseCodec().encode(response)),
+          responder::sendFailure);
+    }
+  }
+
+  private static <Q, R> void invokeHandler(
+      Registration<Q, R> registration,
+      Supplier<Q> request,
+      Consumer<R> onResponse,
+      Consumer<StoreException> onFailure) {
+    Runnable task =
+        () -> {
+          try {
+            registration
+                .handler()
+                .apply(request.get())
+                .thenAccept(onResponse)
+                .exceptionally(failure -> {
+                  onFailure.accept(convertFailure(registration.method(), failure));
+                  return null;
+                });
+          } catch (RuntimeException failure) {
+            onFailure.accept(convertFailure(registration.method(), failure));
+          }
+        };
+    try {
+      registration.executor().execute(task);
+    } catch (RejectedExecutionException rejection) {
+      onFailure.accept(
+          new StoreException(
+              Code.WRONG_NODE, "the executor rejected " + registration.method().name()));
+    }
+  }
+
+  private static StoreException convertFailure(RpcMethod<?, ?> method, Throwable failure) {
+    StoreException converted = StoreException.from(failure);
+    if (converted.getCode() == Code.INTERNAL) {
+      LOGGER.error("The handler of {} failed", method.name(), failure);
+    }
+    return converted;
+  }
+}

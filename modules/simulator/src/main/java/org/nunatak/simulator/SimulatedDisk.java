@@ -1,0 +1,151 @@
+package org.nunatak.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** An in-memory disk that keeps only what {@link Disk} promises, with injectable faults. */
+public final class SimulatedDisk extends SimulatedDirectory {
+  public SimulatedDisk(long seed) {
+    super(new DiskDevice(seed), List.of());
+  }
+
+  /**
+   * Loses power and regains it. Unsynced writes are dropped, kept, cut short or kept in part, each
+   * unsynced directory change is kept or dropped, and open files become invalid.
+   */
+  public void crash() {
+    synchronized (device) {
+      device.root.crash(device.random);
+      device.generation++;
+      device.hasPower = true;
+      device.operationsUntilPowerLoss = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Loses power after {@code operationCount} more writes, syncs or directory changes, which may be
+   * in the middle of a task. Operations then throw {@link PowerLossError} until {@link #crash} or
+   * the node's restart, and a node that owns the disk stops.
+   */
+  public void schedulePowerLoss(long operationCount) {
+    synchronized (device) {
+      device.operationsUntilPowerLoss = operationCount;
+    }
+  }
+
+  /** Returns the number of writes, syncs and directory changes so far. */
+  public long getOperationCount() {
+    synchronized (device) {
+      return device.operationCount;
+    }
+  }
+
+  /** Deletes everything. */
+  public void wipe() {
+    restoreFrom(new SimulatedDisk(0));
+  }
+
+  /** Returns an independent disk with the current contents. */
+  public SimulatedDisk copy() {
+    synchronized (device) {
+      SimulatedDisk copy = new SimulatedDisk(device.random.nextLong());
+      copy.restoreFrom(this);
+      return copy;
+    }
+  }
+
+  /** Replaces the contents with those of {@code source}, as in a rollback to a backup. */
+  public void restoreFrom(SimulatedDisk source) {
+    synchronized (device) {
+      device.root.copyFrom(source.device.root);
+      crash();
+    }
+  }
+
+  /** Returns the sizes of all files by their slash-separated paths. */
+  public Map<String, Long> getFileSizes() {
+    synchronized (device) {
+      Map<String, Long> sizes = new TreeMap<>();
+      listFiles().forEach((path, file) -> sizes.put(path, file.getSize()));
+      return sizes;
+    }
+  }
+
+  /** Flips one bit of the byte at {@code offset} of the file at {@code path}. */
+  public void corruptByte(String path, long offset) {
+    synchronized (device) {
+      requireNonNull(listFiles().get(path), path)
+          .flipBit(Math.toIntExact(offset), device.random.nextInt(Byte.SIZE));
+    }
+  }
+
+  /** Flips one bit of a random file and returns its path, or null if all files are empty. */
+  public @Nullable String corruptRandomFile() {
+    synchronized (device) {
+      List<Map.Entry<String, Long>> files =
+          getFileSizes().entrySet().stream().filter(file -> file.getValue() > 0).toList();
+      if (files.isEmpty()) {
+        return null;
+      }
+      Map.Entry<String, Long> file = files.get(device.random.nextInt(files.size()));
+      corruptByte(file.getKey(), device.random.nextLong(file.getValue()));
+      return file.getKey();
+    }
+  }
+
+  /**
+   * Makes writes fail, after a partial write, once the files would exceed {@code capacityBytes}.
+   */
+  public void setCapacityBytes(long capacityBytes) {
+    synchronized (device) {
+      device.capacityBytes = capacityBytes;
+    }
+  }
+
+  /** Makes the next {@code syncCount} file syncs fail. Their writes never become durable. */
+  public void failNextSyncs(int syncCount) {
+    synchronized (device) {
+      device.failingSyncCount = syncCount;
+    }
+  }
+
+  public long getUsedBytes() {
+    synchronized (device) {
+      return device.root.getSize();
+    }
+  }
+
+  void setPowerLossListener(Runnable listener) {
+    device.powerLossListener = listener;
+  }
+
+  void prepareRestart() {
+    device.generation++;
+    if (!device.hasPower) {
+      crash();
+    }
+  }
+
+  private Map<String, FileInode> listFiles() {
+    Map<String, FileInode> files = new TreeMap<>();
+    collectFiles("", device.root, files);
+    return files;
+  }
+
+  private static void collectFiles(
+      String prefix, DirectoryInode directory, Map<String, FileInode> files) {
+    directory
+        .getEntries()
+        .forEach((name, inode) -> {
+          switch (inode) {
+            case FileInode file -> files.put(prefix + name, file);
+            case DirectoryInode subdirectory ->
+                collectFiles(prefix + name + "/", subdirectory, files);
+          }
+        });
+  }
+}

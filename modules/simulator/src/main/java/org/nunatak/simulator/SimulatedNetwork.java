@@ -1,0 +1,121 @@
+package org.nunatak.simulator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Carries messages between nodes with independent random delays, which also reorders them. */
+public final class SimulatedNetwork {
+  private record Link(SimulatedNode sender, SimulatedNode receiver) {}
+
+  private final Simulation simulation;
+  private final Map<String, SimulatedNode> nodesByHost = new LinkedHashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<String, Long> messageCountsByMethod = new TreeMap<>();
+  private final Map<String, Long> byteCountsByMethod = new TreeMap<>();
+  private Latency latency = Latency.ofMicros(50, 500);
+  private Latency stragglerLatency = latency;
+  private double stragglerProbability;
+  private double lossProbability;
+  private double duplicationProbability;
+
+  SimulatedNetwork(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  public void setLatency(Latency latency) {
+    this.latency = latency;
+  }
+
+  /** Delays each message, with {@code probability}, by {@code latency} instead of the usual. */
+  public void setStragglers(double probability, Latency latency) {
+    stragglerProbability = probability;
+    stragglerLatency = latency;
+  }
+
+  public void setLossProbability(double probability) {
+    lossProbability = probability;
+  }
+
+  /** Sets the probability that a request is delivered twice. */
+  public void setDuplicationProbability(double probability) {
+    duplicationProbability = probability;
+  }
+
+  /** Drops the messages from {@code sender} to {@code receiver}, including those in flight. */
+  public void blockLink(SimulatedNode sender, SimulatedNode receiver) {
+    blockedLinks.add(new Link(sender, receiver));
+  }
+
+  /** Drops the messages between {@code side} and all other nodes, in both directions. */
+  public void partition(Collection<SimulatedNode> side) {
+    for (SimulatedNode other : nodesByHost.values()) {
+      if (!side.contains(other)) {
+        for (SimulatedNode node : side) {
+          blockLink(node, other);
+          blockLink(other, node);
+        }
+      }
+    }
+  }
+
+  /** Unblocks all links. */
+  public void heal() {
+    blockedLinks.clear();
+  }
+
+  /** Returns the number of requests and responses sent so far, by method name. */
+  public Map<String, Long> getMessageCounts() {
+    return new TreeMap<>(messageCountsByMethod);
+  }
+
+  /** Returns the payload bytes of the requests and responses sent so far, by method name. */
+  public Map<String, Long> getByteCounts() {
+    return new TreeMap<>(byteCountsByMethod);
+  }
+
+  void addNode(SimulatedNode node) {
+    checkArgument(nodesByHost.putIfAbsent(node.getHost(), node) == null, "host %s exists", node);
+  }
+
+  @Nullable SimulatedNode findNode(String host) {
+    return nodesByHost.get(host);
+  }
+
+  boolean drawDuplication() {
+    return drawEvent(duplicationProbability);
+  }
+
+  void recordMessage(String methodName, byte[] payload) {
+    messageCountsByMethod.merge(methodName, 1L, Long::sum);
+    byteCountsByMethod.merge(methodName, (long) payload.length, Long::sum);
+    simulation.recordTrace(methodName.hashCode() + ((long) payload.length << 32));
+  }
+
+  void transmitMessage(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
+    Link link = new Link(sender, receiver);
+    if (blockedLinks.contains(link) || drawEvent(lossProbability)) {
+      return;
+    }
+    long delayNanos =
+        (drawEvent(stragglerProbability) ? stragglerLatency : latency)
+            .drawNanos(simulation.getRandom());
+    simulation.scheduleAt(
+        simulation.getNanoTime() + delayNanos,
+        () -> {
+          if (!blockedLinks.contains(link)) {
+            delivery.run();
+          }
+        });
+  }
+
+  private boolean drawEvent(double probability) {
+    return probability > 0 && simulation.getRandom().nextDouble() < probability;
+  }
+}
