@@ -22,5 +22,9 @@
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-term</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -14,5 +14,9 @@
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-replica</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,39 @@
+package org.nunatak.cluster;
+
+import java.time.Duration;
+
+/**
+ * The settings of the cluster protocols. Those of the current leader apply.
+ *
+ * @param replicationFactor the number of voting replicas per range, fixed when the cluster is
+ *     created
+ * @param retention how long snapshots stay readable and idempotency keys are remembered
+ * @param maximumQueryAge how long a request can hold its snapshot
+ * @param logByteLimit the log size above which records are not kept for a lagging minority
+ * @param repairDelay how long a node is unreachable before its replicas are replaced
+ * @param loadTimeout how long a load may go without a sign of life before it is aborted
+ * @param rangeByteLimit the size above which a range splits
+ * @param isBalancingEnabled whether ranges are split and moved for load and size; repair always
+ *     runs
+ */
+public record ClusterSettings(
+    int replicationFactor,
+    Duration retention,
+    Duration maximumQueryAge,
+    long logByteLimit,
+    Duration repairDelay,
+    Duration loadTimeout,
+    long rangeByteLimit,
+    boolean isBalancingEnabled) {
+
+  public static final ClusterSettings DEFAULTS =
+      new ClusterSettings(
+          3,
+          Duration.ofMinutes(10),
+          Duration.ofHours(1),
+          4L << 30,
+          Duration.ofMinutes(1),
+          Duration.ofMinutes(1),
+          256L << 20,
+          true);
+}

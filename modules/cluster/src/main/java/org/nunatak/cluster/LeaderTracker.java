@@ -1,0 +1,87 @@
+package org.nunatak.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
+
+/** Follows the leader's heartbeats. Thread-safe. */
+public final class LeaderTracker {
+  public static final RpcMethod<Heartbeat, Empty> HEARTBEAT =
+      RpcMethod.of("node.heartbeat", Heartbeat.class, Empty.class);
+
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+  /** The silence after which a leader is no longer addressed. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofMillis(600);
+
+  private final EventLoop loop;
+  private final List<Consumer<Heartbeat>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong knownSnapshot = new AtomicLong();
+  private volatile @Nullable Heartbeat lastHeartbeat;
+  private volatile long lastHeartbeatNanos;
+
+  public LeaderTracker(EventLoop loop, Transport transport) {
+    this.loop = loop;
+    lastHeartbeatNanos = loop.getNanoTime();
+    transport.register(HEARTBEAT, loop, this::handleHeartbeat);
+  }
+
+  /** Calls {@code listener} on the event loop with each heartbeat of the current leader. */
+  public void addListener(Consumer<Heartbeat> listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns the leader, or null if none has been heard from recently. */
+  public @Nullable Peer getLeader() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null || getSilenceNanos() > LEADER_TIMEOUT.toNanos()
+        ? null
+        : heartbeat.leader();
+  }
+
+  /** Returns the time since the last heartbeat, or since this node started. */
+  public long getSilenceNanos() {
+    return loop.getNanoTime() - lastHeartbeatNanos;
+  }
+
+  /** Returns the committed position in the last heartbeat, or 0. */
+  public long getCommittedPosition() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? 0 : heartbeat.committedPosition();
+  }
+
+  public boolean isSuspected(long nodeId) {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null && heartbeat.suspectedNodeIds().contains(nodeId);
+  }
+
+  /** Returns a timestamp that no snapshot issued from now on is below. */
+  public long getKnownSnapshot() {
+    return knownSnapshot.get();
+  }
+
+  /** Records a timestamp that a leader has issued or acknowledged. */
+  public void observeSnapshot(long timestamp) {
+    knownSnapshot.accumulateAndGet(timestamp, Math::max);
+  }
+
+  private CompletableFuture<Empty> handleHeartbeat(Heartbeat heartbeat) {
+    // A new leader commits an entry first, so a deposed one has the lower position.
+    if (getLeader() == null || heartbeat.committedPosition() >= getCommittedPosition()) {
+      observeSnapshot(heartbeat.snapshot());
+      lastHeartbeatNanos = loop.getNanoTime();
+      lastHeartbeat = heartbeat;
+      listeners.forEach(listener -> listener.accept(heartbeat));
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+}

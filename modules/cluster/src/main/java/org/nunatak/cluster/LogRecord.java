@@ -1,0 +1,68 @@
+package org.nunatak.cluster;
+
+import java.util.List;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.term.TermBatch;
+
+/** The payload of a log entry. Its position in the log is its timestamp. */
+public sealed interface LogRecord {
+  Codec<LogRecord> CODEC = Codecs.of(LogRecord.class);
+
+  /** A record that is the outcome of a submission, and appears at most once per ID. */
+  sealed interface Outcome extends LogRecord {
+    TransactionId id();
+  }
+
+  /** Changes statements, given as quads. No quad is in both arrays. */
+  record Commit(TransactionId id, long[] adds, long[] retractions) implements Outcome {}
+
+  /** Records that a transaction was aborted, so that a retry gets the same answer. */
+  record Abort(TransactionId id, String message) implements Outcome {}
+
+  /** Mints the absent terms in batch order. */
+  record Intern(TermBatch terms) implements LogRecord {}
+
+  /** Mints the terms that are staged under {@code id} on every replica of {@code spans}. */
+  record InternStaged(TransactionId id, List<Span> spans) implements Outcome {}
+
+  /** Makes the staged segments of a load visible. */
+  record Publish(TransactionId id, long loadId, List<StagedSpan> spans) implements Outcome {}
+
+  /** A span that a load changes, and the nodes that have sealed all of its segments. */
+  record StagedSpan(Span span, List<Long> nodeIds) {}
+
+  /** Begins a load, whose ID is the position of this record. */
+  record BeginLoad() implements LogRecord {}
+
+  /** Marks a load as staging. */
+  record BeginStaging(long loadId) implements LogRecord {}
+
+  /** Ends a load without publishing it. */
+  record AbortLoad(long loadId) implements LogRecord {}
+
+  /** Adds a member or changes it. */
+  record PutNode(NodeInfo node) implements LogRecord {}
+
+  /** Removes a member that stores no range. */
+  record RemoveNode(long nodeId) implements LogRecord {}
+
+  /** Tells all nodes which members hold the log. */
+  record SetLogVoters(List<Long> nodeIds) implements LogRecord {}
+
+  /**
+   * Splits, merges or reconfigures ranges: these displace the ranges that they overlap, with the
+   * position of this record as their epoch.
+   */
+  record ReplaceRanges(List<Range> ranges) implements LogRecord {}
+
+  /** Advances the oldest readable snapshot. */
+  record SetWatermark(long timestamp) implements LogRecord {}
+
+  /**
+   * Repeats the current metadata. The retained log always starts with such a record.
+   *
+   * @param firstRetainedPosition the checkpoint before which voters release the log
+   */
+  record Checkpoint(ClusterMetadata metadata, long firstRetainedPosition) implements LogRecord {}
+}

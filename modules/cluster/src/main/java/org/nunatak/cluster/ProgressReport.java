@@ -1,0 +1,38 @@
+package org.nunatak.cluster;
+
+import java.util.List;
+
+/**
+ * What a node has applied and made durable.
+ *
+ * @param bootId a random ID of this run of the process
+ * @param sequenceNumber orders the reports of one run
+ * @param appliedHash the log hash at {@code appliedPosition}
+ * @param durablePosition all of this node's data up to here is fsynced, apart from {@code gaps}
+ * @param resumePosition after a crash the node needs the log from this position on
+ * @param oldestPinnedSnapshot the oldest snapshot in use, or {@code Long.MAX_VALUE}
+ */
+public record ProgressReport(
+    long nodeId,
+    long bootId,
+    long sequenceNumber,
+    long appliedPosition,
+    long appliedHash,
+    long durablePosition,
+    long resumePosition,
+    List<Gap> gaps,
+    long oldestPinnedSnapshot) {
+
+  /** Returns whether the node has fsynced all of its data in {@code span} up to the position. */
+  public boolean isDurable(Span span, long position) {
+    if (durablePosition < position) {
+      return false;
+    }
+    for (Gap gap : gaps) {
+      if (gap.affects(span, position)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,79 @@
+package org.nunatak.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.nunatak.storage.Key;
+
+/** The ranges of all keyspaces, which cover every key exactly once. Immutable. */
+public final class RangeMap {
+  private final List<Range> ranges;
+  private final Key[] starts;
+  private final int[] firstIndexByKeyspace = new int[Keyspace.values().length + 1];
+
+  /** Indexes {@code ranges}, which are sorted by keyspace and start key. */
+  public RangeMap(List<Range> ranges) {
+    this.ranges = List.copyOf(ranges);
+    starts = ranges.stream().map(range -> range.span().getStart()).toArray(Key[]::new);
+    for (int index = 0; index < starts.length; index++) {
+      firstIndexByKeyspace[ranges.get(index).span().keyspace().ordinal() + 1] = index + 1;
+    }
+  }
+
+  public List<Range> getRanges() {
+    return ranges;
+  }
+
+  public List<Range> getRanges(Keyspace keyspace) {
+    return ranges.subList(
+        firstIndexByKeyspace[keyspace.ordinal()], firstIndexByKeyspace[keyspace.ordinal() + 1]);
+  }
+
+  /** Returns the index in {@link #getRanges()} of the range that holds {@code key}. */
+  public int findIndex(Keyspace keyspace, Key key) {
+    int index =
+        Arrays.binarySearch(
+            starts,
+            firstIndexByKeyspace[keyspace.ordinal()],
+            firstIndexByKeyspace[keyspace.ordinal() + 1],
+            key);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  public Range findRange(Keyspace keyspace, Key key) {
+    return ranges.get(findIndex(keyspace, key));
+  }
+
+  /** Returns the ranges that overlap {@code span}, in key order. */
+  public List<Range> findRanges(Span span) {
+    int first = findIndex(span.keyspace(), span.getStart());
+    int end = first;
+    while (end < ranges.size() && ranges.get(end).span().overlaps(span)) {
+      end++;
+    }
+    return ranges.subList(first, end);
+  }
+
+  /** Returns the keys that the node stores in any role. */
+  public SpanSet getStoredSpans(long nodeId) {
+    return SpanSet.of(
+        ranges.stream().filter(range -> range.isStoredOn(nodeId)).map(Range::span).toList());
+  }
+
+  /** Returns the map in which {@code replacements} displace the ranges that they overlap. */
+  public RangeMap replaceRanges(List<Range> replacements) {
+    SpanSet replaced = SpanSet.of(replacements.stream().map(Range::span).toList());
+    List<Range> result = new ArrayList<>(replacements);
+    ranges.stream().filter(range -> !replaced.contains(range.span())).forEach(result::add);
+    result.sort(Comparator.comparing(Range::span, Span.START_ORDER));
+    for (int index = 1; index < result.size(); index++) {
+      Span previous = result.get(index - 1).span();
+      Span span = result.get(index).span();
+      checkArgument(!previous.overlaps(span), "range %s overlaps range %s", previous, span);
+    }
+    return new RangeMap(result);
+  }
+}

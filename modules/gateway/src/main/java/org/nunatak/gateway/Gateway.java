@@ -1,0 +1,42 @@
+package org.nunatak.gateway;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.rpc.Transport;
+import org.nunatak.term.TermDictionary;
+
+/**
+ * The cluster as seen from one node. Thread-safe. Futures fail with a {@link StoreException} and
+ * complete on protocol threads, where callers must neither block nor do long work.
+ */
+public interface Gateway {
+  /** Opens a snapshot that includes every commit acknowledged, or read, before this call. */
+  CompletableFuture<Snapshot> openSnapshot(Duration timeout);
+
+  /** Opens the snapshot at exactly {@code timestamp}. */
+  CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout);
+
+  /**
+   * Commits a transaction and returns its timestamp once it is durable. After {@code TIMEOUT} the
+   * outcome is unknown; after any other failure nothing was applied.
+   */
+  CompletableFuture<Long> commit(Transaction transaction, Duration timeout);
+
+  /** Returns the blocking dictionary. */
+  TermDictionary getDictionary();
+
+  TermResolver getTermResolver();
+
+  RangeReader getRangeReader();
+
+  BulkCommits getBulkCommits();
+
+  /** Returns the latest cluster state that this node has applied. */
+  ClusterState getClusterState();
+
+  long getNodeId();
+
+  /** Returns the transport, on which other modules may register messages of their own. */
+  Transport getTransport();
+}

@@ -1,0 +1,29 @@
+package org.nunatak.node;
+
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.gateway.Gateway;
+
+/** A running cluster member. Thread-safe. */
+public interface Node extends AutoCloseable {
+  Gateway getGateway();
+
+  /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
+  boolean isReady();
+
+  /** Asks the leader for the status of the cluster. */
+  CompletableFuture<ClusterStatus> getClusterStatus();
+
+  /** Starts to move everything off a member. It is removed from the cluster afterwards. */
+  CompletableFuture<Void> decommission(long nodeId);
+
+  /** Completes when this node has been removed after a decommission, and should exit. */
+  CompletableFuture<Void> getDecommissionFuture();
+
+  /** Hands over the leadership and takes a checkpoint, so that a restart is quick and unnoticed. */
+  CompletableFuture<Void> prepareShutdown();
+
+  /** Releases the files. Call it after the environment's threads have stopped. */
+  @Override
+  void close();
+}

@@ -1,0 +1,28 @@
+package org.nunatak.node;
+
+import java.util.List;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.rpc.Peer;
+
+/**
+ * The settings of one node.
+ *
+ * @param host the internal address that other nodes connect to
+ * @param port the internal port
+ * @param httpUrl the base URL on which this node serves clients
+ * @param seeds internal addresses to join through, with {@link Peer#ANY_NODE} as ID; if there are
+ *     none, a node with an empty disk creates a cluster
+ * @param memtableBytes the memory for statement memtables
+ * @param lexiconBytes the memory for the lexicon's write buffers and staged terms
+ * @param termCacheBytes the memory for cached terms of shards on other nodes
+ */
+public record NodeSettings(
+    String host,
+    int port,
+    String httpUrl,
+    String zone,
+    List<Peer> seeds,
+    long memtableBytes,
+    long lexiconBytes,
+    long termCacheBytes,
+    ClusterSettings cluster) {}

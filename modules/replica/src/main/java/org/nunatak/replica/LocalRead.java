@@ -1,0 +1,23 @@
+package org.nunatak.replica;
+
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.StatementCursor;
+import org.nunatak.storage.StoreView;
+
+/** This node's data at one snapshot. Thread-safe; keeps files open until it is closed. */
+public interface LocalRead extends AutoCloseable {
+  long getTimestamp();
+
+  /** Returns the keys for which this node has every commit up to the snapshot. */
+  SpanSet getServedSpans();
+
+  /** Opens a cursor at the snapshot. Only its rows within the served spans are meaningful. */
+  StatementCursor openCursor(IndexOrder order);
+
+  /** Returns the underlying view, for estimates and version history. */
+  StoreView getView();
+
+  @Override
+  void close();
+}
