@@ -8,8 +8,10 @@ import java.util.function.Function;
 /**
  * Sends messages between the nodes of one cluster. Thread-safe.
  *
- * <p>Messages may be lost, delayed, reordered or duplicated. One that names another cluster, or
- * another node than its receiver, is refused. Messages to the local node are passed by reference.
+ * <p>Messages may be lost, delayed or reordered. A call is handled at most once; a message from
+ * {@link #send} may be duplicated. One that names another cluster, or another node than its
+ * receiver, is refused. A node without a cluster matches every cluster. Messages to the local node
+ * are passed by reference.
  */
 public interface Transport {
   /** Sets the identity on later messages. A cluster ID of 0 means that the node has not joined. */

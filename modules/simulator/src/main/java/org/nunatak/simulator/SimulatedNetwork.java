@@ -43,7 +43,7 @@ public final class SimulatedNetwork {
     lossProbability = probability;
   }
 
-  /** Sets the probability that a request is delivered twice. */
+  /** Sets the probability that a one-way message is delivered twice. */
   public void setDuplicationProbability(double probability) {
     duplicationProbability = probability;
   }

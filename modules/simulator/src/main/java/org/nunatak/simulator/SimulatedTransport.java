@@ -78,9 +78,9 @@ final class SimulatedTransport implements Transport {
         new RequestHeader(dispatcher.getClusterId(), peer.nodeId(), method.getId());
     byte[] payload = method.requestCodec().encode(request);
     network.recordMessage(method.name(), payload);
-    boolean isDuplicated = network.drawDuplication();
+    boolean isDuplicated = result == null && network.drawDuplication();
     Dispatcher.Responder responder =
-        result == null ? null : new CallResponder<>(receiver, method, result, isDuplicated);
+        result == null ? null : new CallResponder<>(receiver, method, result);
     for (int copy = isDuplicated ? 2 : 1; copy > 0; copy--) {
       network.transmitMessage(
           node, receiver, () -> receiver.getReceiver().receiveRequest(header, payload, responder));
@@ -100,17 +100,11 @@ final class SimulatedTransport implements Transport {
     private final SimulatedNode receiver;
     private final RpcMethod<?, R> method;
     private final CompletableFuture<R> result;
-    private final boolean isDuplicated;
 
-    CallResponder(
-        SimulatedNode receiver,
-        RpcMethod<?, R> method,
-        CompletableFuture<R> result,
-        boolean isDuplicated) {
+    CallResponder(SimulatedNode receiver, RpcMethod<?, R> method, CompletableFuture<R> result) {
       this.receiver = receiver;
       this.method = method;
       this.result = result;
-      this.isDuplicated = isDuplicated;
     }
 
     @Override
@@ -123,8 +117,7 @@ final class SimulatedTransport implements Transport {
 
     @Override
     public void sendFailure(StoreException failure) {
-      // A failure can promise that nothing was applied, which the other copy could falsify.
-      if (!isDuplicated && receiver.isPoweredOn()) {
+      if (receiver.isPoweredOn()) {
         transmitOutcome(() -> result.completeExceptionally(failure));
       }
     }

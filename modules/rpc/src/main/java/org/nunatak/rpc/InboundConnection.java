@@ -1,0 +1,48 @@
+package org.nunatak.rpc;
+
+import io.netty.channel.ChannelHandlerContext;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.StoreException.Code;
+
+/** An accepted connection, which receives requests and sends their outcomes. */
+final class InboundConnection extends Connection {
+  private final Dispatcher dispatcher;
+
+  InboundConnection(Dispatcher dispatcher, QueueBudget budget) {
+    super(budget, frame -> true);
+    this.dispatcher = dispatcher;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    CallResponder responder =
+        frame.kind() == Frame.Kind.CALL ? new CallResponder(frame.callId()) : null;
+    dispatcher.dispatchRemote(frame.header(), frame.payload(), responder);
+  }
+
+  private final class CallResponder implements Dispatcher.Responder {
+    private final long callId;
+
+    CallResponder(long callId) {
+      this.callId = callId;
+    }
+
+    @Override
+    public void sendResponse(byte[] payload) {
+      if (payload.length > Frame.MAX_PAYLOAD_BYTES) {
+        sendFailure(new StoreException(Code.INTERNAL, Frame.describeExcess(payload.length)));
+      } else if (writer.hasCapacity()) {
+        writer.addFrame(Frame.createResponse(callId, payload));
+      } else {
+        sendFailure(
+            new StoreException(
+                Code.TIMEOUT, "the response was dropped: the outbound queue is full"));
+      }
+    }
+
+    @Override
+    public void sendFailure(StoreException failure) {
+      writer.addFrame(Frame.createFailure(callId, failure));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package org.nunatak.rpc;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.StoreException.Code;
+
+/**
+ * A transport over TCP. It opens up to two connections to a peer, on first use: one for bulk
+ * methods and one for all others. Futures complete on a network thread.
+ */
+public final class NettyTransport implements Transport, AutoCloseable {
+  /**
+   * The configuration of a transport.
+   *
+   * @param port the port to listen on, or 0 for a free one
+   * @param queueLimitBytes the bound on all outbound queues, beyond which requests are refused
+   */
+  public record Options(String bindHost, int port, long queueLimitBytes, @Nullable MutualTls tls) {
+    private static final long MIN_QUEUE_LIMIT_BYTES = 64 << 20;
+
+    public static Options of(String bindHost, int port) {
+      return new Options(bindHost, port, MIN_QUEUE_LIMIT_BYTES, null);
+    }
+
+    /** Raises the bound on the outbound queues to the network share of {@code budget}. */
+    public Options withBudget(MemoryBudget budget) {
+      long shareBytes = budget.getPool(MemoryBudget.Share.NETWORK).getLimitBytes();
+      return new Options(bindHost, port, Math.max(MIN_QUEUE_LIMIT_BYTES, shareBytes), tls);
+    }
+
+    public Options withTls(@Nullable MutualTls newTls) {
+      return new Options(bindHost, port, queueLimitBytes, newTls);
+    }
+  }
+
+  private record Route(String host, int port, boolean isBulk) {}
+
+  private final Dispatcher dispatcher = new Dispatcher();
+  private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final QueueBudget queueBudget;
+  private final Sockets sockets;
+  private final PendingCalls pendingCalls;
+  private final int port;
+
+  /** Starts listening. Throws {@link UncheckedIOException} if the address cannot be bound. */
+  public NettyTransport(Options options) {
+    queueBudget = new QueueBudget(options.queueLimitBytes());
+    sockets = new Sockets(options.tls());
+    pendingCalls = new PendingCalls(sockets.getTimer());
+    port =
+        sockets.listen(
+            options.bindHost(),
+            options.port(),
+            () -> new InboundConnection(dispatcher, queueBudget));
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  @Override
+  public void setIdentity(long clusterId, long nodeId) {
+    dispatcher.setIdentity(clusterId, nodeId);
+  }
+
+  @Override
+  public <Q, R> void register(
+      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
+    dispatcher.register(method, executor, handler);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (dispatcher.isLocal(peer)) {
+      CompletableFuture<R> result = dispatcher.dispatchLocal(method, request);
+      if (!result.isDone()) {
+        long callId = pendingCalls.addCall(method, peer, result, null, timeout);
+        result.whenComplete((response, failure) -> pendingCalls.removeCall(callId));
+      }
+      return result;
+    }
+    byte[] payload = method.requestCodec().encode(request);
+    if (payload.length > Frame.MAX_PAYLOAD_BYTES) {
+      return CompletableFuture.failedFuture(
+          new StoreException(Code.LIMIT_EXCEEDED, Frame.describeExcess(payload.length)));
+    }
+    CompletableFuture<R> result = new CompletableFuture<>();
+    OutboundConnection connection = getConnection(peer, method);
+    long callId = pendingCalls.addCall(method, peer, result, connection, timeout);
+    connection.sendRequest(new Frame(Frame.Kind.CALL, callId, createHeader(peer, method), payload));
+    return result;
+  }
+
+  @Override
+  public <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request) {
+    if (dispatcher.isLocal(peer)) {
+      dispatcher.dispatchLocal(method, request);
+      return;
+    }
+    byte[] payload = method.requestCodec().encode(request);
+    checkArgument(
+        payload.length <= Frame.MAX_PAYLOAD_BYTES,
+        "%s has %s bytes",
+        method.name(),
+        payload.length);
+    getConnection(peer, method)
+        .sendRequest(new Frame(Frame.Kind.ONE_WAY, 0, createHeader(peer, method), payload));
+  }
+
+  /** Closes all connections and fails all pending calls. Must not run on a network thread. */
+  @Override
+  public void close() {
+    sockets.close();
+    pendingCalls.abortCalls(connection -> true, "the transport is closed");
+  }
+
+  private RequestHeader createHeader(Peer peer, RpcMethod<?, ?> method) {
+    return new RequestHeader(dispatcher.getClusterId(), peer.nodeId(), method.getId());
+  }
+
+  private OutboundConnection getConnection(Peer peer, RpcMethod<?, ?> method) {
+    Route route = new Route(peer.host(), peer.port(), method.isBulk());
+    OutboundConnection current = connections.get(route);
+    if (current != null && !current.isReplaceable()) {
+      return current;
+    }
+    OutboundConnection created = new OutboundConnection(pendingCalls, queueBudget);
+    OutboundConnection selected =
+        connections.merge(
+            route,
+            created,
+            (existing, replacement) -> existing.isReplaceable() ? replacement : existing);
+    if (selected.equals(created)) {
+      sockets.connect(peer.host(), peer.port(), created);
+    }
+    return selected;
+  }
+}

@@ -1,0 +1,26 @@
+package org.nunatak.rpc;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** Bounds the bytes in the outbound queues of one transport. Thread-safe. */
+final class QueueBudget {
+  /** What each queue may hold regardless of the others, so that stalled peers starve nobody. */
+  private static final long GUARANTEED_QUEUE_BYTES = 1 << 20;
+
+  private final long limitBytes;
+  private final LongAdder queuedBytes = new LongAdder();
+
+  QueueBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Returns whether a queue that holds {@code queueBytes} may take one more frame. */
+  boolean hasCapacity(long queueBytes) {
+    return queueBytes < GUARANTEED_QUEUE_BYTES
+        || (queueBytes < limitBytes / 2 && queuedBytes.sum() < limitBytes);
+  }
+
+  void addBytes(long byteCount) {
+    queuedBytes.add(byteCount);
+  }
+}
