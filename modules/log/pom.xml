@@ -15,6 +15,14 @@
       <artifactId>nunatak-rpc</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-simulator</artifactId>
       <scope>test</scope>

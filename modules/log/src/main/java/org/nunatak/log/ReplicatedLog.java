@@ -8,6 +8,9 @@ import org.nunatak.rpc.Peer;
 /**
  * This node's part in the replicated log of opaque payloads. Every node has one; it is passive
  * until the leader makes the node a member. Methods run on the log's event loop unless noted.
+ *
+ * <p>The log adds entries of its own, at the start of a leadership and for each change of voters.
+ * They take a position and have an empty payload.
  */
 public interface ReplicatedLog extends AutoCloseable {
   /** Receives events on the log's event loop, never from inside a call to the log. */
@@ -37,6 +40,12 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   CompletableFuture<Void> confirmLeadership();
 
+  /**
+   * Returns the size of the entries that are in memory because they are not yet both committed and
+   * locally durable. The caller of {@link #append} bounds it.
+   */
+  long getPendingBytes();
+
   /** Returns the first retained position. Thread-safe. */
   long getFirstPosition();
 
@@ -47,7 +56,10 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   List<LogEntry> read(long position, int byteLimit);
 
-  /** Releases the local entries before {@code position}. Every member calls this. */
+  /**
+   * Releases the local entries before {@code position}, which must have been delivered. Every
+   * member calls this.
+   */
   void truncateBefore(long position);
 
   /** Returns the leader as far as this member knows. */
@@ -58,7 +70,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * Makes the leader converge on {@code voters}, one safe step at a time. A new voter first copies
-   * all retained entries. A leader that is not among them transfers its leadership.
+   * all retained entries. A leader that is not among them transfers its leadership. The target
+   * lasts for the current leadership; other nodes ignore it.
    */
   void setTargetVoters(List<Peer> voters);
 

@@ -1,0 +1,141 @@
+package org.nunatak.log;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.nunatak.rpc.Peer;
+
+/** A member's part in elections, as candidate and as voter. A pre-vote precedes each election. */
+final class Election {
+  private enum Phase {
+    IDLE,
+    PRE_VOTE,
+    /** The member's own vote is not durable yet. */
+    SYNCING,
+    VOTE
+  }
+
+  private final LogStore store;
+  private final Messenger messenger;
+  private final RandomGenerator random;
+  private final RollbackGuard guard;
+  private final Runnable victoryListener;
+  private final long selfNodeId;
+  private final Set<Long> supporterNodeIds = new HashSet<>();
+  private Phase phase = Phase.IDLE;
+  private int remainingTicks;
+  private int retryTicks = Timing.ELECTION_RETRY_TICKS;
+
+  Election(
+      LogStore store,
+      Messenger messenger,
+      RandomGenerator random,
+      RollbackGuard guard,
+      Runnable victoryListener) {
+    this.store = store;
+    this.messenger = messenger;
+    this.random = random;
+    this.guard = guard;
+    this.victoryListener = victoryListener;
+    selfNodeId = messenger.getSelf().nodeId();
+  }
+
+  /** Ends any candidacy, and starts none for {@code tickCount} plus a random part. */
+  void postpone(int tickCount) {
+    phase = Phase.IDLE;
+    setTimer(tickCount);
+  }
+
+  /** Ends any candidacy without resetting the timer, which only a leader or a vote may do. */
+  void abandonCandidacy() {
+    phase = Phase.IDLE;
+  }
+
+  void handleLeaderContact() {
+    retryTicks = Timing.ELECTION_RETRY_TICKS;
+    postpone(Timing.ELECTION_TICKS);
+  }
+
+  void handleTick() {
+    remainingTicks = Math.max(0, remainingTicks - 1);
+    if (remainingTicks == 0 && phase != Phase.SYNCING && isEligible()) {
+      setTimer(Timing.ELECTION_RETRY_TICKS);
+      requestVotes(Phase.PRE_VOTE);
+    }
+  }
+
+  /** Starts an election in the next term, if this member is eligible. */
+  void startElection() {
+    if (!isEligible()) {
+      return;
+    }
+    long term = store.getTerm() + 1;
+    store.setVote(term, selfNodeId);
+    phase = Phase.SYNCING;
+    store.runAfterSync(() -> {
+      if (phase == Phase.SYNCING && store.getTerm() == term) {
+        // Voters sync before they answer, so slow disks need longer elections.
+        retryTicks = Math.min(retryTicks * 2, Timing.MAX_RETRY_TICKS);
+        setTimer(retryTicks);
+        requestVotes(Phase.VOTE);
+      }
+    });
+  }
+
+  /** Handles a request from the current term. */
+  void handleVoteRequest(Peer candidate, Message.VoteRequest request) {
+    if (request.lastId().isBefore(store.getOutline().getLastId())
+        || !guard.allowsCandidate(request.lastId())) {
+      return;
+    }
+    long term = store.getTerm();
+    Message.Vote vote = new Message.Vote(request.isPreVote(), term);
+    long votedNodeId = store.getState().votedNodeId();
+    if (request.isPreVote()) {
+      messenger.send(candidate, vote);
+    } else if (votedNodeId == DurableState.NO_VOTE || votedNodeId == candidate.nodeId()) {
+      store.setVote(term, candidate.nodeId());
+      postpone(Timing.ELECTION_TICKS);
+      store.runAfterSync(() -> messenger.send(candidate, vote));
+    }
+  }
+
+  void handleVote(long nodeId, Message.Vote vote) {
+    if (vote.requestTerm() == store.getTerm()
+        && phase == (vote.isPreVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
+      addSupporter(nodeId);
+    }
+  }
+
+  private boolean isEligible() {
+    LogOutline outline = store.getOutline();
+    return outline.getVoters().containsNode(selfNodeId)
+        && guard.allowsCandidate(outline.getLastId());
+  }
+
+  private void setTimer(int tickCount) {
+    remainingTicks = tickCount + random.nextInt(Timing.ELECTION_JITTER_TICKS + 1);
+  }
+
+  private void requestVotes(Phase newPhase) {
+    phase = newPhase;
+    supporterNodeIds.clear();
+    LogOutline outline = store.getOutline();
+    messenger.sendToOthers(
+        outline.getVoters(), new Message.VoteRequest(phase == Phase.PRE_VOTE, outline.getLastId()));
+    addSupporter(selfNodeId);
+  }
+
+  private void addSupporter(long nodeId) {
+    supporterNodeIds.add(nodeId);
+    if (!store.getOutline().getVoters().hasMajority(supporterNodeIds::contains)) {
+      return;
+    }
+    if (phase == Phase.PRE_VOTE) {
+      startElection();
+    } else {
+      handleLeaderContact();
+      victoryListener.run();
+    }
+  }
+}

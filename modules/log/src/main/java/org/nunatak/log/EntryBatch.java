@@ -1,0 +1,28 @@
+package org.nunatak.log;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects consecutive entries up to a size limit. The first entry is accepted at any size. */
+final class EntryBatch {
+  private final List<Entry> entries = new ArrayList<>();
+  private long remainingBytes;
+
+  EntryBatch(int byteLimit) {
+    remainingBytes = byteLimit;
+  }
+
+  /** Adds {@code entry} and returns true, or returns false if it does not fit. */
+  boolean tryAdd(Entry entry) {
+    if (!entries.isEmpty() && entry.getSizeInBytes() > remainingBytes) {
+      return false;
+    }
+    remainingBytes -= entry.getSizeInBytes();
+    entries.add(entry);
+    return true;
+  }
+
+  List<Entry> getEntries() {
+    return entries;
+  }
+}

@@ -1,0 +1,120 @@
+package org.nunatak.log;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import org.nunatak.rpc.Peer;
+
+/** A member's side of replication from one leader in one term. */
+final class Follower {
+  private final LogStore store;
+  private final Messenger messenger;
+  private final Peer leader;
+  private final long incarnation;
+  private long epoch;
+  private long sequence;
+  private long leaderCommitPosition;
+
+  /** The position through which the log is known to equal the leader's. */
+  private long receivedPosition;
+
+  private long acknowledgedPosition;
+
+  Follower(LogStore store, Messenger messenger, Peer leader, long incarnation) {
+    this.store = store;
+    this.messenger = messenger;
+    this.leader = leader;
+    this.incarnation = incarnation;
+  }
+
+  Peer getLeader() {
+    return leader;
+  }
+
+  void handleAppend(Message.Append append) {
+    epoch = Math.max(epoch, append.epoch());
+    LogOutline outline = store.getOutline();
+    EntryId previousId = append.previousId();
+    // Released entries are committed, and so equal the leader's.
+    boolean isAttached =
+        previousId.position() < outline.getBasePosition() || outline.containsId(previousId);
+    boolean lacksVoters = outline.getVoters().peers().isEmpty();
+    if (append.base() != null && (!isAttached || lacksVoters)) {
+      checkState(
+          previousId.position() > store.getCommitPosition() || lacksVoters,
+          "log mismatch: the leader's base %s conflicts with the log committed through %s",
+          previousId,
+          store.getCommitPosition());
+      store.resetEntries(append.base());
+    } else if (!isAttached) {
+      messenger.send(
+          leader, new Message.Rejection(append.epoch(), suggestNextPosition(previousId)));
+      return;
+    }
+    append.entries().forEach(this::addEntry);
+    receivedPosition = Math.max(receivedPosition, previousId.position() + append.entries().size());
+    advanceCommitPosition(append.commitPosition());
+    if (receivedPosition <= store.getSyncedPosition()) {
+      sendAcknowledgement();
+    }
+  }
+
+  void handleHeartbeat(Message.Heartbeat heartbeat) {
+    epoch = Math.max(epoch, heartbeat.epoch());
+    sequence = Math.max(sequence, heartbeat.sequence());
+    advanceCommitPosition(heartbeat.commitPosition());
+    if (heartbeat.sequence() != 0) {
+      sendAcknowledgement();
+    }
+  }
+
+  void handleSync() {
+    if (getDurablePosition() > acknowledgedPosition) {
+      sendAcknowledgement();
+    }
+  }
+
+  private void addEntry(Entry entry) {
+    LogOutline outline = store.getOutline();
+    if (entry.position() > outline.getLastPosition()) {
+      checkState(
+          entry.followsHash(outline.getLastHash()),
+          "log mismatch: the leader's entry %s does not continue the local hash chain",
+          entry.position());
+      store.addEntry(entry);
+    } else if (entry.position() > outline.getBasePosition()
+        && outline.getId(entry.position()).term() != entry.term()) {
+      store.addEntry(entry);
+    }
+  }
+
+  /** Skips back to the end of the log, or over the whole conflicting term. */
+  private long suggestNextPosition(EntryId previousId) {
+    LogOutline outline = store.getOutline();
+    if (previousId.position() > outline.getLastPosition()) {
+      return outline.getLastPosition() + 1;
+    }
+    checkState(
+        previousId.position() > store.getCommitPosition(),
+        "log mismatch: the leader's entry %s conflicts with the log committed through %s",
+        previousId,
+        store.getCommitPosition());
+    return Math.max(store.getCommitPosition() + 1, outline.findTermStart(previousId.position()));
+  }
+
+  private void advanceCommitPosition(long position) {
+    leaderCommitPosition = Math.max(leaderCommitPosition, position);
+    store.advanceCommitPosition(Math.min(leaderCommitPosition, receivedPosition));
+  }
+
+  private long getDurablePosition() {
+    return Math.min(receivedPosition, store.getSyncedPosition());
+  }
+
+  private void sendAcknowledgement() {
+    acknowledgedPosition = getDurablePosition();
+    messenger.send(
+        leader,
+        new Message.Acknowledgement(
+            epoch, incarnation, sequence, receivedPosition, acknowledgedPosition));
+  }
+}

@@ -1,0 +1,244 @@
+package org.nunatak.log;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One leadership: appends entries, replicates them, and decides when they are committed. */
+final class Leader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+  private static final long EPOCHS_PER_REPLICATOR = 1L << 32;
+
+  private final LogStore store;
+  private final Messenger messenger;
+  private final EventLoop loop;
+  private final long selfNodeId;
+  private final long firstPosition;
+  private final Map<Long, Replicator> replicators = new LinkedHashMap<>();
+  private final Confirmations confirmations = new Confirmations();
+  private @Nullable Voters targetVoters;
+  private long replicatorCount;
+  private long previousTickCommitPosition;
+  private boolean isSendScheduled;
+  private boolean isStopped;
+
+  Leader(LogStore store, Messenger messenger, EventLoop loop) {
+    this.store = store;
+    this.messenger = messenger;
+    this.loop = loop;
+    selfNodeId = messenger.getSelf().nodeId();
+    firstPosition = store.getOutline().getLastPosition() + 1;
+  }
+
+  /** Appends the first entry of this term, whose commit also commits those of earlier terms. */
+  void start() {
+    appendEntry(Entry.NO_PAYLOAD, null);
+    updateReplicators();
+    sendHeartbeats();
+  }
+
+  long getFirstPosition() {
+    return firstPosition;
+  }
+
+  long appendEntry(byte[] payload, @Nullable Voters voters) {
+    LogOutline outline = store.getOutline();
+    long position = outline.getLastPosition() + 1;
+    store.addEntry(Entry.create(position, store.getTerm(), outline.getLastHash(), payload, voters));
+    scheduleSend();
+    return position;
+  }
+
+  CompletableFuture<Void> confirmLeadership() {
+    scheduleSend();
+    return confirmations.addCaller();
+  }
+
+  void setTargetVoters(Voters voters) {
+    targetVoters = voters;
+    updateReplicators();
+  }
+
+  void handleAcknowledgement(long nodeId, Message.Acknowledgement acknowledgement) {
+    updateReplicator(nodeId, replicator -> replicator.handleAcknowledgement(acknowledgement));
+    advanceCommitPosition();
+    completeConfirmations();
+  }
+
+  void handleRejection(long nodeId, Message.Rejection rejection) {
+    updateReplicator(nodeId, replicator -> replicator.handleRejection(rejection));
+  }
+
+  void handleIncarnation(long nodeId, long incarnation) {
+    updateReplicator(nodeId, replicator -> replicator.handleIncarnation(incarnation));
+  }
+
+  void handleTick() {
+    replicators.values().forEach(Replicator::handleTick);
+    changeVoters();
+    sendHeartbeats();
+    previousTickCommitPosition = store.getCommitPosition();
+  }
+
+  void advanceCommitPosition() {
+    long position = getVoters().findMajorityValue(this::getSyncedPosition);
+    // A majority for an entry of an earlier term does not stop a later leader from replacing it.
+    if (position >= firstPosition && position > store.getCommitPosition()) {
+      store.advanceCommitPosition(position);
+      replicators.values().forEach(Replicator::sendUpdates);
+    }
+  }
+
+  boolean hasQuorum() {
+    return getVoters().hasMajority(this::isResponsive);
+  }
+
+  /** Returns whether the target excludes this leader and needs no further step from it. */
+  boolean isOutgoing() {
+    Voters target = targetVoters;
+    return target != null
+        && !target.containsNode(selfNodeId)
+        && store.getOutline().getVotersPosition() <= store.getCommitPosition()
+        && target.peers().stream().allMatch(peer -> getVoters().containsNode(peer.nodeId()));
+  }
+
+  /** Returns a voter that could win an election now, preferably a target voter, or null. */
+  @Nullable Peer findSuccessor() {
+    replicators.values().forEach(Replicator::sendUpdates);
+    Voters preferred = targetVoters == null ? getVoters() : targetVoters;
+    return replicators.values().stream()
+        .filter(replicator ->
+            replicator.isCurrent() && getVoters().containsNode(replicator.getPeer().nodeId()))
+        .max(
+            Comparator.comparing((Replicator replicator) ->
+                    preferred.containsNode(replicator.getPeer().nodeId()))
+                .thenComparingLong(Replicator::getSyncedPosition))
+        .map(Replicator::getPeer)
+        .orElse(null);
+  }
+
+  /** Ends the leadership and fails the pending confirmations with {@code failure}. */
+  void stop(StoreException failure) {
+    isStopped = true;
+    replicators.values().forEach(Replicator::stop);
+    confirmations.failAll(failure);
+  }
+
+  private Voters getVoters() {
+    return store.getOutline().getVoters();
+  }
+
+  private long getSyncedPosition(long nodeId) {
+    return nodeId == selfNodeId
+        ? store.getSyncedPosition()
+        : getReplicator(nodeId).getSyncedPosition();
+  }
+
+  private boolean isResponsive(long nodeId) {
+    return nodeId == selfNodeId || getReplicator(nodeId).isResponsive();
+  }
+
+  private Replicator getReplicator(long nodeId) {
+    return requireNonNull(replicators.get(nodeId));
+  }
+
+  private void updateReplicator(long nodeId, Consumer<Replicator> update) {
+    Replicator replicator = replicators.get(nodeId);
+    if (replicator != null) {
+      update.accept(replicator);
+      scheduleSend();
+    }
+  }
+
+  /** Sends in a later task, so that everything that is already queued on the loop shares it. */
+  private void scheduleSend() {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      loop.execute(this::sendUpdates);
+    }
+  }
+
+  private void sendUpdates() {
+    isSendScheduled = false;
+    if (isStopped) {
+      return;
+    }
+    if (confirmations.isRoundDue()) {
+      sendHeartbeats();
+    }
+    replicators.values().forEach(Replicator::sendUpdates);
+  }
+
+  private void sendHeartbeats() {
+    long sequence = confirmations.startRound();
+    replicators.values().forEach(replicator -> replicator.sendHeartbeat(sequence));
+    if (getVoters().peers().size() == 1) {
+      completeConfirmations();
+    }
+  }
+
+  private void completeConfirmations() {
+    confirmations.completeRounds(
+        getVoters()
+            .findMajorityValue(nodeId ->
+                nodeId == selfNodeId
+                    ? Long.MAX_VALUE
+                    : getReplicator(nodeId).getAcknowledgedSequence()));
+  }
+
+  /** Single-voter changes are safe only one at a time, and after a commit in the current term. */
+  private void changeVoters() {
+    long requiredPosition = Math.max(firstPosition, store.getOutline().getVotersPosition());
+    if (targetVoters == null || previousTickCommitPosition < requiredPosition) {
+      return;
+    }
+    Voters voters =
+        VoterChanges.chooseNextVoters(
+            getVoters(),
+            targetVoters,
+            selfNodeId,
+            this::isResponsive,
+            nodeId -> getSyncedPosition(nodeId) >= previousTickCommitPosition);
+    if (voters != null) {
+      LOGGER.info("Changing the log voters to {}", voters.peers());
+      appendEntry(Entry.NO_PAYLOAD, voters);
+      updateReplicators();
+    }
+  }
+
+  /** Replicates to the voters, and to the target voters as learners. */
+  private void updateReplicators() {
+    Map<Long, Peer> members = new LinkedHashMap<>();
+    getVoters().peers().forEach(peer -> members.put(peer.nodeId(), peer));
+    if (targetVoters != null) {
+      targetVoters.peers().forEach(peer -> members.put(peer.nodeId(), peer));
+    }
+    members.remove(selfNodeId);
+    for (Replicator replicator : List.copyOf(replicators.values())) {
+      if (!members.containsValue(replicator.getPeer())) {
+        replicator.stop();
+        replicators.remove(replicator.getPeer().nodeId());
+      }
+    }
+    for (Peer peer : members.values()) {
+      replicators.computeIfAbsent(peer.nodeId(), _ -> createReplicator(peer));
+    }
+    scheduleSend();
+  }
+
+  private Replicator createReplicator(Peer peer) {
+    long firstEpoch = ++replicatorCount * EPOCHS_PER_REPLICATOR;
+    return new Replicator(store, messenger, peer, firstEpoch, store.getOutline().getLastPosition());
+  }
+}

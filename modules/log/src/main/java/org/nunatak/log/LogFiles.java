@@ -1,0 +1,177 @@
+package org.nunatak.log;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.RecordFile;
+
+/**
+ * The files of a log. One thread at a time may write; any thread may read.
+ *
+ * <p>The file {@code state} holds a {@link StateFile}. Each {@code segment-N} is a {@link
+ * RecordFile} whose records are runs of consecutive entries. Segments are never rewritten: a record
+ * supersedes all earlier entries at or after its first position.
+ */
+final class LogFiles implements AutoCloseable {
+  /** Segments before {@code firstSegmentNumber} are garbage, so that a release is atomic. */
+  record StateFile(DurableState state, long firstSegmentNumber) {}
+
+  private static final String STATE_FILE_NAME = "state";
+  private static final String SEGMENT_PREFIX = "segment-";
+  private static final FileFormat STATE_FORMAT = new FileFormat("log state", 1);
+  private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 1);
+  private static final Codec<StateFile> STATE_CODEC = Codecs.of(StateFile.class);
+  private static final Codec<Entry[]> RECORD_CODEC = Codecs.of(Entry[].class);
+
+  private final Disk directory;
+  private final Executor deletionExecutor;
+  private final LogOptions options;
+  private final RecordIndex index = new RecordIndex();
+  private final NavigableMap<Long, RecordFile> segments = new ConcurrentSkipListMap<>();
+  private long nextSegmentNumber;
+
+  LogFiles(Disk directory, Executor deletionExecutor, LogOptions options) {
+    this.directory = directory;
+    this.deletionExecutor = deletionExecutor;
+    this.options = options;
+  }
+
+  /** Returns the stored state, or null if the directory holds no log. */
+  @Nullable StateFile readStateFile() {
+    // A killed process may have left a rename that is visible but not durable.
+    directory.syncDirectory();
+    byte[] bytes = STATE_FORMAT.readFile(directory, STATE_FILE_NAME);
+    if (bytes == null && !listSegmentNumbers().isEmpty()) {
+      throw new CorruptDataException("the log has segments but no file " + STATE_FILE_NAME);
+    }
+    return bytes == null ? null : STATE_CODEC.decode(bytes);
+  }
+
+  /** Opens the segments and visits all their entries, superseded ones too, in write order. */
+  void recoverSegments(long firstSegmentNumber, Consumer<Entry> visitor) {
+    nextSegmentNumber = firstSegmentNumber;
+    for (long number : listSegmentNumbers()) {
+      if (number < firstSegmentNumber) {
+        directory.delete(getSegmentName(number));
+        continue;
+      }
+      RecordFile.Visitor recordVisitor =
+          (offset, payload) -> {
+            Entry[] entries = RECORD_CODEC.decode(payload);
+            index.addRecord(entries[0].position(), entries.length, number, offset);
+            Arrays.asList(entries).forEach(visitor);
+          };
+      segments.put(
+          number,
+          RecordFile.open(directory, getSegmentName(number), SEGMENT_FORMAT, recordVisitor));
+      nextSegmentNumber = number + 1;
+    }
+  }
+
+  /** Durably appends {@code entries}, which supersede any at or after their first position. */
+  void appendEntries(List<Entry> entries) {
+    if (segments.isEmpty() || segments.lastEntry().getValue().getSize() >= options.segmentBytes()) {
+      long number = nextSegmentNumber++;
+      segments.put(
+          number, RecordFile.open(directory, getSegmentName(number), SEGMENT_FORMAT, (_, _) -> {}));
+    }
+    Map.Entry<Long, RecordFile> segment = segments.lastEntry();
+    int nextIndex = 0;
+    while (nextIndex < entries.size()) {
+      EntryBatch batch = new EntryBatch(options.batchBytes());
+      while (nextIndex < entries.size() && batch.tryAdd(entries.get(nextIndex))) {
+        nextIndex++;
+      }
+      Entry[] run = batch.getEntries().toArray(Entry[]::new);
+      long offset = segment.getValue().append(RECORD_CODEC.encode(run));
+      index.addRecord(run[0].position(), run.length, segment.getKey(), offset);
+    }
+    segment.getValue().sync();
+  }
+
+  /**
+   * Durably replaces the state, and deletes the segments that hold no entry after its base, or all
+   * segments if {@code dropsEntries}.
+   */
+  void writeState(DurableState state, boolean dropsEntries) {
+    RecordIndex.Location first =
+        dropsEntries ? null : index.findRecord(state.base().lastId().position() + 1);
+    long firstSegmentNumber = first == null ? nextSegmentNumber : first.segmentNumber();
+    STATE_FORMAT.writeFile(
+        directory, STATE_FILE_NAME, STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
+    index.removeSegmentsBefore(firstSegmentNumber);
+    for (long number : List.copyOf(segments.headMap(firstSegmentNumber).keySet())) {
+      RecordFile segment = requireNonNull(segments.remove(number));
+      deletionExecutor.execute(() -> {
+        segment.close();
+        directory.delete(getSegmentName(number));
+      });
+    }
+  }
+
+  /** Reads entries from {@code position} through {@code lastPosition}, or none if released. */
+  List<Entry> readEntries(long position, long lastPosition, int byteLimit) {
+    EntryBatch batch = new EntryBatch(byteLimit);
+    long nextPosition = position;
+    while (nextPosition <= lastPosition) {
+      RecordIndex.Location location = index.findRecord(nextPosition);
+      Entry[] run = location == null ? null : readRecord(location);
+      if (location == null || run == null) {
+        break;
+      }
+      long endPosition = Math.min(location.endPosition(), lastPosition + 1);
+      for (; nextPosition < endPosition; nextPosition++) {
+        if (!batch.tryAdd(run[(int) (nextPosition - run[0].position())])) {
+          return batch.getEntries();
+        }
+      }
+    }
+    return batch.getEntries();
+  }
+
+  @Override
+  public void close() {
+    for (var segment = segments.pollFirstEntry();
+        segment != null;
+        segment = segments.pollFirstEntry()) {
+      segment.getValue().close();
+    }
+  }
+
+  private Entry @Nullable [] readRecord(RecordIndex.Location location) {
+    RecordFile segment = segments.get(location.segmentNumber());
+    try {
+      return segment == null ? null : RECORD_CODEC.decode(segment.read(location.offset()));
+    } catch (UncheckedIOException failure) {
+      if (segments.containsKey(location.segmentNumber())) {
+        throw failure;
+      }
+      return null; // The segment was released during the read.
+    }
+  }
+
+  private List<Long> listSegmentNumbers() {
+    return directory.listNames().stream()
+        .filter(name -> name.matches(SEGMENT_PREFIX + "[0-9]+"))
+        .map(name -> Long.parseLong(name.substring(SEGMENT_PREFIX.length())))
+        .sorted()
+        .toList();
+  }
+
+  private static String getSegmentName(long number) {
+    return SEGMENT_PREFIX + number;
+  }
+}

@@ -1,0 +1,191 @@
+package org.nunatak.log;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+
+/**
+ * A member's entries and durable state. Changes are visible at once and become durable in order.
+ * Methods run on the event loop unless noted.
+ */
+final class LogStore {
+  private final EventLoop loop;
+  private final Executor ioExecutor;
+  private final LogOptions options;
+  private final LogFiles files;
+  private final LogWriter writer;
+  private final LogOutline outline = new LogOutline();
+  private final EntryCache cache = new EntryCache();
+  private volatile DurableState state;
+  private volatile long commitPosition;
+
+  /**
+   * Recovers the log in {@code directory}, or creates one that starts with {@code initialVoters}.
+   *
+   * @param syncListener called on the loop whenever writes have become durable
+   * @throws CorruptDataException if the files have damage other than a torn tail
+   */
+  LogStore(
+      Environment environment,
+      EventLoop loop,
+      Disk directory,
+      LogOptions options,
+      Voters initialVoters,
+      Runnable syncListener) {
+    this.loop = loop;
+    this.options = options;
+    ioExecutor = environment.getIoExecutor();
+    files = new LogFiles(directory, environment.getBackgroundExecutor(), options);
+    try {
+      state = recoverFiles(files, outline, initialVoters);
+    } catch (RuntimeException failure) {
+      files.close();
+      throw failure;
+    }
+    commitPosition = outline.getBasePosition();
+    cache.reset(outline.getLastPosition() + 1);
+    writer = new LogWriter(files, loop, ioExecutor, outline.getLastPosition(), syncListener);
+  }
+
+  /** Returns the outline, which callers only read. */
+  LogOutline getOutline() {
+    return outline;
+  }
+
+  /** Thread-safe. */
+  DurableState getState() {
+    return state;
+  }
+
+  long getTerm() {
+    return state.term();
+  }
+
+  void setVote(long term, long votedNodeId) {
+    saveState(state.withVote(term, votedNodeId));
+  }
+
+  void raiseVoteFloor(EntryId floor) {
+    if (state.voteFloor().isBefore(floor)) {
+      saveState(state.withVoteFloor(floor));
+    }
+  }
+
+  /** Adds {@code entry} in place of any entries at or after its position. */
+  void addEntry(Entry entry) {
+    checkState(
+        entry.position() > commitPosition,
+        "log mismatch: entry %s of term %s conflicts with the log committed through %s",
+        entry.position(),
+        entry.term(),
+        commitPosition);
+    outline.addEntry(entry);
+    cache.addEntry(entry);
+    writer.writeEntry(entry);
+  }
+
+  /** Drops all entries, so that the log ends at {@code base}. */
+  void resetEntries(LogBase base) {
+    commitPosition = Math.min(commitPosition, base.lastId().position());
+    state = state.withBase(base);
+    outline.reset(base);
+    cache.reset(outline.getLastPosition() + 1);
+    commitPosition = outline.getLastPosition();
+    writer.writeEmptyLog(state);
+  }
+
+  /** Releases the entries through {@code position}, if they are retained and committed. */
+  void releaseThrough(long position) {
+    if (position > outline.getBasePosition() && position <= commitPosition) {
+      long hash = readEntries(position, position, 0).getFirst().hash();
+      LogBase base = new LogBase(outline.getId(position), hash, outline.getVotersAt(position));
+      outline.advanceBase(base);
+      saveState(state.withBase(base));
+    }
+  }
+
+  /** Thread-safe. */
+  long getCommitPosition() {
+    return commitPosition;
+  }
+
+  void advanceCommitPosition(long position) {
+    commitPosition = Math.max(commitPosition, position);
+  }
+
+  long getSyncedPosition() {
+    return writer.getSyncedPosition();
+  }
+
+  /** Runs {@code callback} once all changes so far are durable. */
+  void runAfterSync(Runnable callback) {
+    writer.runAfterSync(callback);
+  }
+
+  long getPendingBytes() {
+    return cache.countBytesAfter(getSettledPosition());
+  }
+
+  void trimCache() {
+    cache.evictEntries(getSettledPosition(), options.cacheBytes());
+  }
+
+  /** Returns one batch from {@code position}, or null if that entry is only on disk. */
+  @Nullable List<Entry> readCachedBatch(long position, long lastPosition) {
+    return cache.readEntries(position, lastPosition, options.batchBytes());
+  }
+
+  /** Reads one batch off the loop and passes it to {@code callback}; it is empty if released. */
+  void loadBatch(long position, long lastPosition, Consumer<List<Entry>> callback) {
+    ioExecutor.execute(() -> {
+      List<Entry> entries = readEntries(position, lastPosition, options.batchBytes());
+      loop.execute(() -> callback.accept(entries));
+    });
+  }
+
+  /** Reads from memory if possible, or else blocks on the disk. Thread-safe. */
+  List<Entry> readEntries(long position, long lastPosition, int byteLimit) {
+    List<Entry> entries = cache.readEntries(position, lastPosition, byteLimit);
+    if (entries != null) {
+      return entries;
+    }
+    // From the cache's first position on, the disk may still hold superseded entries.
+    return files.readEntries(
+        position, Math.min(lastPosition, cache.getFirstPosition() - 1), byteLimit);
+  }
+
+  void close() {
+    writer.close();
+  }
+
+  private long getSettledPosition() {
+    return Math.min(commitPosition, writer.getSyncedPosition());
+  }
+
+  private void saveState(DurableState newState) {
+    state = newState;
+    writer.writeState(newState);
+  }
+
+  private static DurableState recoverFiles(
+      LogFiles files, LogOutline outline, Voters initialVoters) {
+    LogFiles.StateFile stateFile = files.readStateFile();
+    if (stateFile == null) {
+      DurableState state =
+          DurableState.INITIAL.withBase(new LogBase(EntryId.NONE, 0, initialVoters));
+      files.writeState(state, true);
+      outline.reset(state.base());
+      return state;
+    }
+    LogRecovery recovery = new LogRecovery(outline, stateFile.state().base());
+    files.recoverSegments(stateFile.firstSegmentNumber(), recovery::visitEntry);
+    recovery.verifyContinuity();
+    return stateFile.state();
+  }
+}

@@ -1,0 +1,136 @@
+package org.nunatak.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.EventLoop;
+
+/**
+ * Performs the writes of a log in order, off the event loop. All entries that arrive during one
+ * sync share the next one.
+ */
+final class LogWriter {
+  private final LogFiles files;
+  private final EventLoop loop;
+  private final Executor ioExecutor;
+  private final Runnable syncListener;
+
+  private List<Runnable> queuedWrites = new ArrayList<>();
+  private List<Runnable> queuedCallbacks = new ArrayList<>();
+
+  /** The entries of the last queued write, while more may join them. */
+  private @Nullable List<Entry> openRun;
+
+  private boolean isBusy;
+  private boolean isClosed;
+  private long queuedPosition;
+  private long writingPosition;
+  private long syncedPosition;
+
+  /** Creates a writer that calls {@code syncListener} on the loop after each group of writes. */
+  LogWriter(
+      LogFiles files,
+      EventLoop loop,
+      Executor ioExecutor,
+      long lastPosition,
+      Runnable syncListener) {
+    this.files = files;
+    this.loop = loop;
+    this.ioExecutor = ioExecutor;
+    this.syncListener = syncListener;
+    queuedPosition = lastPosition;
+    syncedPosition = lastPosition;
+  }
+
+  /** Queues {@code entry} in place of any entries at or after its position. */
+  void writeEntry(Entry entry) {
+    if (entry.position() <= queuedPosition) {
+      invalidateAfter(entry.position() - 1);
+    }
+    if (openRun == null) {
+      List<Entry> run = new ArrayList<>();
+      queueWrite(() -> files.appendEntries(run));
+      openRun = run;
+    }
+    openRun.add(entry);
+    queuedPosition = entry.position();
+  }
+
+  void writeState(DurableState state) {
+    queueWrite(() -> files.writeState(state, false));
+  }
+
+  /** Queues {@code state} together with the removal of all entries. */
+  void writeEmptyLog(DurableState state) {
+    invalidateAfter(0);
+    queueWrite(() -> files.writeState(state, true));
+    queuedPosition = state.base().lastId().position();
+  }
+
+  /** Runs {@code callback} on the loop once everything queued so far is durable. */
+  void runAfterSync(Runnable callback) {
+    queuedCallbacks.add(callback);
+    scheduleWrites();
+  }
+
+  /** Returns the position through which the current entries are durable. */
+  long getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  /** Drops the queued writes, and closes the files once no write runs. */
+  void close() {
+    isClosed = true;
+    if (!isBusy) {
+      files.close();
+    }
+  }
+
+  private void invalidateAfter(long position) {
+    openRun = null;
+    writingPosition = Math.min(writingPosition, position);
+    syncedPosition = Math.min(syncedPosition, position);
+  }
+
+  private void queueWrite(Runnable write) {
+    openRun = null;
+    queuedWrites.add(write);
+    scheduleWrites();
+  }
+
+  private void scheduleWrites() {
+    if (!isBusy && !isClosed) {
+      isBusy = true;
+      // A later task, so that the rest of the current one and its neighbours share the sync.
+      loop.execute(this::startWrites);
+    }
+  }
+
+  private void startWrites() {
+    List<Runnable> writes = queuedWrites;
+    List<Runnable> callbacks = queuedCallbacks;
+    queuedWrites = new ArrayList<>();
+    queuedCallbacks = new ArrayList<>();
+    openRun = null;
+    writingPosition = queuedPosition;
+    ioExecutor.execute(() -> {
+      writes.forEach(Runnable::run);
+      loop.execute(() -> finishWrites(callbacks));
+    });
+  }
+
+  private void finishWrites(List<Runnable> callbacks) {
+    if (isClosed) {
+      files.close();
+      return;
+    }
+    syncedPosition = writingPosition;
+    isBusy = !queuedWrites.isEmpty() || !queuedCallbacks.isEmpty();
+    if (isBusy) {
+      startWrites();
+    }
+    callbacks.forEach(Runnable::run);
+    syncListener.run();
+  }
+}

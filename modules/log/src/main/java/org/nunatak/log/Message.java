@@ -1,0 +1,66 @@
+package org.nunatak.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+
+/** The one-way messages between members. Any of them may be lost, reordered or duplicated. */
+sealed interface Message {
+  /** A message with its sender, and the sender's term. */
+  record Envelope(Peer sender, long term, Message message) {}
+
+  /**
+   * Entries that follow {@code previousId}.
+   *
+   * @param epoch counts the leader's changes of course for this follower; responses echo it
+   * @param base the leader's base, if it ends at {@code previousId}
+   */
+  record Append(
+      long epoch,
+      EntryId previousId,
+      @Nullable LogBase base,
+      List<Entry> entries,
+      long commitPosition)
+      implements Message {}
+
+  /** Asserts the leadership. Followers acknowledge it, unless {@code sequence} is 0. */
+  record Heartbeat(long epoch, long sequence, long commitPosition) implements Message {}
+
+  /**
+   * How far the follower's log equals the leader's, in memory and durably.
+   *
+   * @param incarnation changes whenever the follower may have lost entries
+   * @param sequence the highest heartbeat sequence received
+   */
+  record Acknowledgement(
+      long epoch, long incarnation, long sequence, long receivedPosition, long syncedPosition)
+      implements Message {}
+
+  /** The follower lacks an append's previous entry and suggests {@code nextPosition} instead. */
+  record Rejection(long epoch, long nextPosition) implements Message {}
+
+  /** The leader has stepped down. The successor, unless it is 0, starts an election at once. */
+  record Resignation(long successorNodeId) implements Message {}
+
+  /** Asks for a vote in the sender's term, or whether there would be one in the next term. */
+  record VoteRequest(boolean isPreVote, EntryId lastId) implements Message {}
+
+  /** Grants a request that was made in {@code requestTerm}. */
+  record Vote(boolean isPreVote, long requestTerm) implements Message {}
+
+  /** Tells the sender of an outdated message about the current term. */
+  record TermNotice() implements Message {}
+
+  /** Asks what the receiver has seen. Handled at any time, and never changes a term. */
+  record StatusRequest(long incarnation) implements Message {}
+
+  /** Answers the request of {@code incarnation}. */
+  record Status(
+      long incarnation,
+      boolean isLeader,
+      EntryId lastId,
+      Voters voters,
+      EntryId commitId,
+      Voters committedVoters)
+      implements Message {}
+}

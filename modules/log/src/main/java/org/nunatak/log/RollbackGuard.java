@@ -1,0 +1,136 @@
+package org.nunatak.log;
+
+import com.google.common.collect.Comparators;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.nunatak.rpc.Peer;
+
+/**
+ * Keeps a restarted member from acting on a disk that was rolled back.
+ *
+ * <p>The member takes part in nothing until it has the status of all other voters or, after a grace
+ * period, of a majority. It then adopts the highest term, without a vote in it. It supports no
+ * candidate, itself included, that lacks an entry which it may once have acknowledged: one that any
+ * voter knows to be committed or, while there is no leader to decide, any that a voter holds.
+ */
+final class RollbackGuard {
+  private record Report(long term, Message.Status status, long tick) {}
+
+  private final LogStore store;
+  private final Messenger messenger;
+  private final long selfNodeId;
+  private final long incarnation;
+  private final Map<Long, Report> reports = new TreeMap<>();
+  private Voters voters;
+  private EntryId votersLastId;
+  private long tickCount;
+  private boolean isAdmitted;
+  private boolean isCaughtUp;
+
+  RollbackGuard(LogStore store, Messenger messenger, long incarnation) {
+    this.store = store;
+    this.messenger = messenger;
+    this.incarnation = incarnation;
+    selfNodeId = messenger.getSelf().nodeId();
+    voters = store.getOutline().getVoters();
+    votersLastId = store.getOutline().getLastId();
+  }
+
+  /** Returns whether the member may handle Raft messages. */
+  boolean isAdmitted() {
+    return isAdmitted;
+  }
+
+  boolean isPolling() {
+    return !isCaughtUp && !voters.peers().isEmpty();
+  }
+
+  /** Stops polling, once the vote floor covers all that the member ever acknowledged. */
+  void stopPolling() {
+    isCaughtUp = true;
+  }
+
+  /** Returns whether the member may support a candidate whose log ends at {@code lastId}. */
+  boolean allowsCandidate(EntryId lastId) {
+    return isAdmitted
+        && !lastId.isBefore(store.getState().voteFloor())
+        && (isCaughtUp || !lastId.isBefore(findUndecidedId()));
+  }
+
+  void requestStatuses() {
+    messenger.sendToOthers(voters, new Message.StatusRequest(incarnation));
+    updateState();
+  }
+
+  /** Asks the sender of an ignored message, who may know voters that this member does not. */
+  void requestStatus(Peer peer) {
+    if (!reports.containsKey(peer.nodeId())) {
+      messenger.send(peer, new Message.StatusRequest(incarnation));
+    }
+  }
+
+  void handleTick() {
+    if (!isCaughtUp && ++tickCount % Timing.STATUS_PERIOD_TICKS == 0) {
+      reports.values().removeIf(report -> tickCount - report.tick() > Timing.STATUS_EXPIRY_TICKS);
+      requestStatuses();
+    }
+  }
+
+  void handleStatus(long nodeId, long term, Message.Status status) {
+    if (isCaughtUp) {
+      return;
+    }
+    reports.put(nodeId, new Report(term, status, tickCount));
+    if (!isAdmitted && store.getOutline().getLastId().isBefore(status.commitId())) {
+      store.raiseVoteFloor(status.commitId());
+    }
+    boolean isNewer = votersLastId.isBefore(status.lastId()) || voters.peers().isEmpty();
+    if (isNewer && !status.voters().peers().isEmpty() && !status.voters().equals(voters)) {
+      voters = status.voters();
+      messenger.sendToOthers(voters, new Message.StatusRequest(incarnation));
+    }
+    votersLastId = Comparators.max(votersLastId, status.lastId());
+    updateState();
+  }
+
+  private void updateState() {
+    LongPredicate hasReported = nodeId -> nodeId == selfNodeId || reports.containsKey(nodeId);
+    if (!isAdmitted
+        && voters.hasMajority(hasReported)
+        && (tickCount >= Timing.STATUS_GRACE_TICKS
+            || voters.peers().stream().allMatch(peer -> hasReported.test(peer.nodeId())))) {
+      isAdmitted = true;
+      long term = findHighestTerm();
+      if (term > store.getTerm()
+          || (term == store.getTerm() && store.getState().votedNodeId() == DurableState.NO_VOTE)) {
+        // A vote for itself, which it never counts, stands for the one it may have forgotten.
+        store.setVote(term, selfNodeId);
+      }
+    }
+    isCaughtUp =
+        isAdmitted
+            && voters.hasMajority(hasReported)
+            && !store.getOutline().getLastId().isBefore(findUndecidedId());
+  }
+
+  private long findHighestTerm() {
+    return reports.values().stream().mapToLong(Report::term).max().orElse(0);
+  }
+
+  /** Returns the last entry that may be committed although no voter knows that. */
+  private EntryId findUndecidedId() {
+    long highestTerm = findHighestTerm();
+    EntryId lastId = EntryId.NONE;
+    for (Report report : reports.values()) {
+      Message.Status status = report.status();
+      if (status.isLeader()
+          && report.term() == highestTerm
+          && status.commitId().term() == highestTerm) {
+        return status.commitId();
+      }
+      lastId = Comparators.max(lastId, status.lastId());
+    }
+    return lastId;
+  }
+}

@@ -1,0 +1,47 @@
+package org.nunatak.log;
+
+import java.time.Duration;
+
+/**
+ * The timeouts of the log. They count ticks and not elapsed time, so that a member that was paused
+ * or starved reads its pending messages before it suspects anyone. None affects Raft's safety.
+ */
+final class Timing {
+  /** The period of timers and heartbeats. */
+  static final Duration TICK = Duration.ofMillis(50);
+
+  /** A follower refuses pre-votes for this long after it has heard from its leader. */
+  static final int LEASE_TICKS = 8;
+
+  /** A follower starts an election after this much silence, plus a random part. */
+  static final int ELECTION_TICKS = 10;
+
+  /** An election that has no result is repeated after this long, plus a random part. */
+  static final int ELECTION_RETRY_TICKS = 2;
+
+  static final int ELECTION_JITTER_TICKS = 4;
+
+  /** A leader steps down after this long without acknowledgements from a majority. */
+  static final int QUORUM_TICKS = 16;
+
+  /** A leader repeats appends that a responsive follower has not received after this long. */
+  static final int RESEND_TICKS = 3;
+
+  /** Retry intervals double up to this one. */
+  static final int MAX_RETRY_TICKS = 64;
+
+  static final int STATUS_PERIOD_TICKS = 2;
+
+  /** A restarted member waits this long for all voters before it settles for a majority. */
+  static final int STATUS_GRACE_TICKS = 40;
+
+  /** A restarted member disregards the uncommitted entries of a voter that is silent this long. */
+  static final int STATUS_EXPIRY_TICKS = 100;
+
+  /** A member without a leader asks at this interval whether it has been removed. */
+  static final int REMOVAL_CHECK_TICKS = 20;
+
+  static final int TRANSFER_TICKS = 40;
+
+  private Timing() {}
+}
