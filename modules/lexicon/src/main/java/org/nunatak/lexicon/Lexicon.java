@@ -1,0 +1,56 @@
+package org.nunatak.lexicon;
+
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.term.TermBatch;
+
+/**
+ * The lexicon shards on one node. A shard is an append-only sequence of distinct terms, and the ID
+ * of a term holds its shard and its index in that sequence, so replicas that intern the same
+ * batches in the same order mint the same IDs.
+ *
+ * <p>One writer thread calls the methods that are not marked thread-safe; none of its calls waits
+ * for a disk write. Thread-safe methods take no lock and see every completed {@link #intern}.
+ */
+public interface Lexicon extends AutoCloseable {
+  /** Returns the ID of each term, minting IDs for absent terms in batch order. */
+  long[] intern(TermBatch terms);
+
+  /** Empties a shard. Only a later checkpoint makes this durable. */
+  void dropShard(int shard);
+
+  /**
+   * Makes all earlier calls durable. After a crash, each shard holds a prefix of its sequence that
+   * includes the last completed checkpoint. Checkpoints may overlap, and complete in order.
+   */
+  CompletableFuture<Void> checkpoint();
+
+  /** Returns whether a checkpoint would release a significant amount of memory. */
+  boolean needsCheckpoint();
+
+  /** Returns whether the memory limit is reached, so that interning should await a checkpoint. */
+  boolean isFull();
+
+  /** Returns the ID of each term, or 0 for an absent one. Thread-safe. */
+  long[] findIds(TermBatch terms);
+
+  /**
+   * Returns the terms of the first {@code count} IDs; an unknown ID gets an empty entry.
+   * Thread-safe.
+   */
+  TermBatch getTerms(long[] ids, int count);
+
+  /** Thread-safe. */
+  long getTermCount(int shard);
+
+  /**
+   * Returns consecutive terms from {@code firstIndex}: at least one unless the shard ends there,
+   * and no more once they reach {@code byteLimit} bytes. Thread-safe.
+   */
+  TermBatch readTerms(int shard, long firstIndex, int byteLimit);
+
+  /** Returns the stored size of a shard, with its indexes. Thread-safe. */
+  long getByteCount(int shard);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,198 @@
+package org.nunatak.lexicon;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * A log-structured {@link Lexicon}. New terms go to a {@link MemoryRun} per shard, a checkpoint
+ * writes those of all shards to one compressed {@link LexiconSegment}, and segments are merged in
+ * the background. Reads of damaged data throw {@link CorruptDataException}.
+ */
+public final class LexiconStore implements Lexicon {
+  private final Environment environment;
+  private final long memoryByteLimit;
+  private final ShardTable shards = new ShardTable();
+  private final SegmentSet segments;
+  private final Executor flushExecutor;
+  private final Executor mergeExecutor;
+
+  /** Held for reading by a running flush or merge, so that {@link #close} can await it. */
+  private final ReadWriteLock taskLock = new ReentrantReadWriteLock();
+
+  private final AtomicLong frozenByteCount = new AtomicLong();
+  private final @Nullable MemoryRun[] activeRuns = new MemoryRun[TermIds.SHARD_COUNT];
+  private Map<Integer, List<TermRun>> unflushedRuns = new TreeMap<>();
+  private BitSet unflushedDrops = new BitSet();
+  private long unflushedByteCount;
+
+  private LexiconStore(Environment environment, Disk directory, long memoryByteLimit) {
+    this.environment = environment;
+    this.memoryByteLimit = memoryByteLimit;
+    Executor executor = environment.getBackgroundExecutor();
+    segments = new SegmentSet(directory, executor, shards);
+    flushExecutor = MoreExecutors.newSequentialExecutor(executor);
+    mergeExecutor = MoreExecutors.newSequentialExecutor(executor);
+  }
+
+  /**
+   * Recovers the last checkpoint in {@code directory}, which the lexicon uses exclusively.
+   *
+   * @param memoryByteLimit the heap for terms that are not yet in a segment
+   * @throws CorruptDataException if the manifest or the metadata of a segment is damaged
+   */
+  public static Lexicon open(Environment environment, Disk directory, long memoryByteLimit) {
+    return new LexiconStore(environment, directory, memoryByteLimit);
+  }
+
+  @Override
+  public long[] intern(TermBatch terms) {
+    return read(lookup -> lookup.findIds(terms, this::mintId));
+  }
+
+  private long mintId(byte[] bytes, int start, int end, int shard, int hash) {
+    MemoryRun run = activeRuns[shard];
+    if (run == null || run.isFull()) {
+      run = new MemoryRun(shards.getTermCount(shard));
+      activeRuns[shard] = run;
+      unflushedRuns.computeIfAbsent(shard, _ -> new ArrayList<>()).add(run);
+      shards.appendRun(shard, run);
+    }
+    long id = TermIds.createMintedId(bytes[start], run.getEndIndex(), shard);
+    unflushedByteCount += run.append(bytes, start, end, hash);
+    return id;
+  }
+
+  @Override
+  public void dropShard(int shard) {
+    activeRuns[shard] = null;
+    unflushedRuns.remove(shard);
+    unflushedDrops.set(shard);
+    shards.clearShard(shard);
+  }
+
+  @Override
+  public CompletableFuture<Void> checkpoint() {
+    Map<Integer, List<TermRun>> frozenRuns = unflushedRuns;
+    BitSet drops = unflushedDrops;
+    long byteCount = unflushedByteCount;
+    unflushedDrops = new BitSet();
+    unflushedRuns = new TreeMap<>();
+    unflushedByteCount = 0;
+    Arrays.fill(activeRuns, null);
+    frozenByteCount.addAndGet(byteCount);
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    flushExecutor.execute(() -> {
+      if (runTask(() -> segments.flushRuns(drops, frozenRuns))) {
+        frozenByteCount.addAndGet(-byteCount);
+        mergeExecutor.execute(() -> runTask(this::mergeSegments));
+        result.complete(null);
+      } else {
+        result.completeExceptionally(
+            new StoreException(StoreException.Code.CANCELLED, "the lexicon is closed"));
+      }
+    });
+    return result;
+  }
+
+  private void mergeSegments() {
+    boolean hasMerged;
+    do {
+      hasMerged = segments.mergeSegments();
+    } while (hasMerged);
+  }
+
+  /** Returns whether {@code task} completed. A failure halts the node and cancels later tasks. */
+  private boolean runTask(Runnable task) {
+    Throwable failure = null;
+    taskLock.readLock().lock();
+    try {
+      if (!segments.isClosed()) {
+        task.run();
+      }
+    } catch (RuntimeException exception) {
+      segments.cancelWrites();
+      failure = exception;
+    } finally {
+      taskLock.readLock().unlock();
+    }
+    if (failure != null) {
+      environment.halt(failure);
+    }
+    return !segments.isClosed();
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return unflushedByteCount >= memoryByteLimit / 2;
+  }
+
+  @Override
+  public boolean isFull() {
+    return unflushedByteCount + frozenByteCount.get() >= memoryByteLimit;
+  }
+
+  @Override
+  public long[] findIds(TermBatch terms) {
+    return read(lookup -> lookup.findIds(terms, (_, _, _, _, _) -> TermIds.UNBOUND));
+  }
+
+  @Override
+  public TermBatch getTerms(long[] ids, int count) {
+    return read(lookup -> lookup.getTerms(ids, count));
+  }
+
+  @Override
+  public long getTermCount(int shard) {
+    return shards.getTermCount(shard);
+  }
+
+  @Override
+  public TermBatch readTerms(int shard, long firstIndex, int byteLimit) {
+    checkArgument(firstIndex >= 0, "firstIndex %s is negative", firstIndex);
+    return read(lookup -> lookup.readTerms(shard, firstIndex, byteLimit));
+  }
+
+  private <T> T read(Function<TermLookup, T> operation) {
+    try (var _ = shards.pinRuns()) {
+      if (segments.isClosed()) {
+        throw new StoreException(StoreException.Code.UNAVAILABLE, "the lexicon is closed");
+      }
+      return operation.apply(new TermLookup(shards));
+    }
+  }
+
+  @Override
+  public long getByteCount(int shard) {
+    return Arrays.stream(shards.getRuns(shard)).mapToLong(TermRun::getByteCount).sum();
+  }
+
+  @Override
+  public void close() {
+    segments.cancelWrites();
+    taskLock.writeLock().lock();
+    try {
+      segments.close();
+    } finally {
+      taskLock.writeLock().unlock();
+    }
+  }
+}

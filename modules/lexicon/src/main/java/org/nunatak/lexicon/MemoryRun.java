@@ -1,0 +1,129 @@
+package org.nunatak.lexicon;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The newest terms of a shard, on the heap. One thread appends while others read: a reader loads
+ * {@link #termCount} first, and every array published by then holds that many terms.
+ */
+final class MemoryRun implements TermRun {
+  private static final int INITIAL_TERM_CAPACITY = 8;
+  private static final int MAX_BYTE_COUNT = 1 << 28;
+
+  private final long firstIndex;
+  private volatile byte[] data = new byte[0];
+
+  /** Term {@code i} is {@code data[ends[i], ends[i + 1])}. */
+  private volatile int[] ends = new int[INITIAL_TERM_CAPACITY + 1];
+
+  /** A linear probing table of (hash, offset + 1); 0 is an empty slot. */
+  private volatile long[] slots = new long[2 * INITIAL_TERM_CAPACITY];
+
+  private final AtomicInteger termCount = new AtomicInteger();
+
+  MemoryRun(long firstIndex) {
+    this.firstIndex = firstIndex;
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return firstIndex;
+  }
+
+  @Override
+  public int getTermCount() {
+    return termCount.get();
+  }
+
+  @Override
+  public long getByteCount() {
+    return data.length + (long) Integer.BYTES * ends.length + (long) Long.BYTES * slots.length;
+  }
+
+  boolean isFull() {
+    int count = getTermCount();
+    return count == MAX_TERM_COUNT || ends[count] >= MAX_BYTE_COUNT;
+  }
+
+  /** Appends an absent term and returns the growth of {@link #getByteCount}. */
+  long append(byte[] bytes, int start, int end, int hash) {
+    long oldByteCount = getByteCount();
+    int count = termCount.getPlain();
+    if (count + 1 == ends.length) {
+      growIndexes(2 * count);
+    }
+    int[] currentEnds = ends;
+    int dataLength = Math.addExact(currentEnds[count], end - start);
+    if (dataLength > data.length) {
+      data = Arrays.copyOf(data, Math.max(dataLength, data.length + data.length / 2 + 128));
+    }
+    System.arraycopy(bytes, start, data, currentEnds[count], end - start);
+    currentEnds[count + 1] = dataLength;
+    insertSlot(slots, (long) hash << Integer.SIZE | (count + 1));
+    termCount.setRelease(count + 1);
+    return getByteCount() - oldByteCount;
+  }
+
+  private void growIndexes(int termCapacity) {
+    ends = Arrays.copyOf(ends, termCapacity + 1);
+    long[] grownSlots = new long[2 * termCapacity];
+    for (long slot : slots) {
+      if (slot != 0) {
+        insertSlot(grownSlots, slot);
+      }
+    }
+    slots = grownSlots;
+  }
+
+  private static void insertSlot(long[] table, long slot) {
+    int mask = table.length - 1;
+    int index = (int) (slot >>> Integer.SIZE) & mask;
+    while (table[index] != 0) {
+      index = (index + 1) & mask;
+    }
+    table[index] = slot;
+  }
+
+  @Override
+  public int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers) {
+    int count = getTermCount();
+    long[] table = slots;
+    int mask = table.length - 1;
+    for (int index = hash & mask; ; index = (index + 1) & mask) {
+      long slot = table[index];
+      if (slot == 0) {
+        return -1;
+      }
+      int offset = (int) slot - 1;
+      if ((int) (slot >>> Integer.SIZE) == hash && offset < count) {
+        int[] currentEnds = ends;
+        if (Arrays.equals(data, currentEnds[offset], currentEnds[offset + 1], bytes, start, end)) {
+          return offset;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
+    int[] currentEnds = ends;
+    target.append(data, currentEnds[offset], currentEnds[offset + 1] - currentEnds[offset]);
+  }
+
+  @Override
+  public int prefetchSlot(int hash) {
+    long[] table = slots;
+    return (int) table[hash & (table.length - 1)];
+  }
+
+  @Override
+  public int prefetchAddress(int offset) {
+    return ends[offset];
+  }
+
+  @Override
+  public int prefetchTerm(int offset) {
+    return data[ends[offset]];
+  }
+}

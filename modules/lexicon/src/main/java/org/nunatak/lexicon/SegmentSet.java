@@ -1,0 +1,232 @@
+package org.nunatak.lexicon;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileFormat;
+
+/**
+ * The segment files of a lexicon and the manifest that lists them. Thread-safe: one flush and one
+ * merge may run at a time.
+ */
+final class SegmentSet {
+  private static final FileFormat MANIFEST_FORMAT = new FileFormat("lexicon manifest", 1);
+  private static final String MANIFEST_NAME = "manifest";
+  private static final Codec<Manifest> MANIFEST_CODEC = Codecs.of(Manifest.class);
+
+  /** The segments, oldest first. */
+  record Manifest(List<ManifestEntry> entries) {}
+
+  /** A segment and those of its shards that have not been dropped. */
+  record ManifestEntry(long number, Set<Integer> liveShards) {}
+
+  private final Disk directory;
+  private final Executor executor;
+  private final ShardTable shards;
+
+  /**
+   * The runs that a restart recovers. Unlike in {@link #shards}, a drop applies at its checkpoint.
+   */
+  private final ShardTable durableShards = new ShardTable();
+
+  private final List<LexiconSegment> segments = new ArrayList<>();
+  private final AtomicLong nextNumber = new AtomicLong();
+  private Manifest savedManifest;
+  private volatile boolean isClosed;
+
+  /**
+   * Opens the segments of the manifest, adds their runs to {@code shards} and deletes other files.
+   */
+  SegmentSet(Disk directory, Executor executor, ShardTable shards) {
+    this.directory = directory;
+    this.executor = executor;
+    this.shards = shards;
+    byte[] bytes = MANIFEST_FORMAT.readFile(directory, MANIFEST_NAME);
+    savedManifest = bytes == null ? new Manifest(List.of()) : MANIFEST_CODEC.decode(bytes);
+    Set<String> liveNames = new HashSet<>(Set.of(MANIFEST_NAME));
+    try {
+      for (ManifestEntry entry : savedManifest.entries()) {
+        recoverSegment(entry);
+        liveNames.add(LexiconSegment.getFileName(entry.number()));
+      }
+    } catch (RuntimeException failure) {
+      segments.forEach(LexiconSegment::close);
+      throw failure;
+    }
+    directory.listNames().stream()
+        .filter(name -> !liveNames.contains(name))
+        .forEach(directory::delete);
+  }
+
+  private void recoverSegment(ManifestEntry entry) {
+    LexiconSegment segment = LexiconSegment.open(directory, entry.number());
+    segments.add(segment);
+    nextNumber.accumulateAndGet(entry.number() + 1, Math::max);
+    for (SegmentRun run : segment.getRuns()) {
+      if (entry.liveShards().contains(run.getShard())) {
+        if (run.getFirstIndex() != shards.getTermCount(run.getShard())) {
+          throw new CorruptDataException(
+              "shard %d starts at index %d in lexicon segment %d, expected %d"
+                  .formatted(
+                      run.getShard(),
+                      run.getFirstIndex(),
+                      entry.number(),
+                      shards.getTermCount(run.getShard())));
+        }
+        shards.appendRun(run.getShard(), run);
+        durableShards.appendRun(run.getShard(), run);
+      }
+    }
+  }
+
+  /** Makes the drops durable, and then the frozen memory runs, which a new segment replaces. */
+  void flushRuns(BitSet droppedShards, Map<Integer, List<TermRun>> runsByShard) {
+    LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTable());
+    synchronized (this) {
+      droppedShards.stream().forEach(durableShards::clearShard);
+      runsByShard.forEach(
+          (shard, runs) -> runs.forEach(run -> durableShards.appendRun(shard, run)));
+      installSegment(output, runsByShard, List.of());
+    }
+  }
+
+  /** Does the merge that {@link MergePolicy} selects, and returns whether there was one. */
+  boolean mergeSegments() {
+    try (var _ = shards.pinRuns()) {
+      List<LexiconSegment> inputs = selectMergeInputs();
+      if (inputs.isEmpty()) {
+        return false;
+      }
+      Map<Integer, List<TermRun>> runsByShard =
+          durableShards.selectRuns(
+              run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
+      LexiconSegment largest =
+          Collections.max(inputs, Comparator.comparingLong(LexiconSegment::getByteCount));
+      installSegment(writeSegment(runsByShard, largest.getSymbolTable()), runsByShard, inputs);
+      return true;
+    }
+  }
+
+  private synchronized List<LexiconSegment> selectMergeInputs() {
+    if (isClosed) {
+      return List.of();
+    }
+    List<MergePolicy.Size> sizes = new ArrayList<>();
+    for (LexiconSegment segment : segments) {
+      sizes.add(
+          new MergePolicy.Size(
+              sumByteCounts(segment.getRuns()), sumByteCounts(getLiveRuns(segment))));
+    }
+    return MergePolicy.selectInputs(sizes).mapToObj(segments::get).toList();
+  }
+
+  private static long sumByteCounts(List<SegmentRun> runs) {
+    return runs.stream().mapToLong(SegmentRun::getByteCount).sum();
+  }
+
+  private List<SegmentRun> getLiveRuns(LexiconSegment segment) {
+    return segment.getRuns().stream()
+        .filter(run -> Arrays.asList(durableShards.getRuns(run.getShard())).contains(run))
+        .toList();
+  }
+
+  private synchronized SymbolTable getNewestSymbolTable() {
+    return segments.reversed().stream()
+        .map(LexiconSegment::getSymbolTable)
+        .filter(table -> !table.isEmpty())
+        .findFirst()
+        .orElse(SymbolTable.EMPTY);
+  }
+
+  /** Returns null if there are no runs, or if writes were cancelled. */
+  private @Nullable LexiconSegment writeSegment(
+      Map<Integer, List<TermRun>> runsByShard, SymbolTable preferredTable) {
+    if (runsByShard.isEmpty()) {
+      return null;
+    }
+    long number = nextNumber.getAndIncrement();
+    try (DiskFile file = directory.openFile(LexiconSegment.getFileName(number))) {
+      if (!SegmentWriter.writeSegment(file, runsByShard, preferredTable, () -> isClosed)) {
+        return null;
+      }
+    }
+    directory.syncDirectory();
+    return LexiconSegment.open(directory, number);
+  }
+
+  private synchronized void installSegment(
+      @Nullable LexiconSegment output,
+      Map<Integer, List<TermRun>> runsByShard,
+      List<LexiconSegment> inputs) {
+    if (output != null) {
+      segments.add(
+          inputs.isEmpty() ? segments.size() : segments.indexOf(inputs.getFirst()), output);
+      Map<Integer, List<SegmentRun>> outputRuns =
+          output.getRuns().stream().collect(Collectors.groupingBy(SegmentRun::getShard));
+      runsByShard.forEach((shard, oldRuns) -> {
+        List<SegmentRun> newRuns = requireNonNull(outputRuns.get(shard));
+        shards.replaceRuns(shard, oldRuns, newRuns);
+        durableShards.replaceRuns(shard, oldRuns, newRuns);
+      });
+    }
+    if (isClosed) {
+      return;
+    }
+    segments.removeAll(inputs);
+    saveManifest();
+    if (!inputs.isEmpty()) {
+      inputs.forEach(input -> directory.delete(LexiconSegment.getFileName(input.getNumber())));
+      // Unmapping stops all threads briefly, so the last reader leaves it to the executor.
+      shards.releaseAfterReaders(
+          () -> executor.execute(() -> inputs.forEach(LexiconSegment::close)));
+    }
+  }
+
+  private void saveManifest() {
+    List<ManifestEntry> entries = new ArrayList<>();
+    for (LexiconSegment segment : segments) {
+      Set<Integer> liveShards = new TreeSet<>();
+      getLiveRuns(segment).forEach(run -> liveShards.add(run.getShard()));
+      entries.add(new ManifestEntry(segment.getNumber(), liveShards));
+    }
+    Manifest manifest = new Manifest(entries);
+    if (!manifest.equals(savedManifest)) {
+      MANIFEST_FORMAT.writeFile(directory, MANIFEST_NAME, MANIFEST_CODEC.encode(manifest));
+      savedManifest = manifest;
+    }
+  }
+
+  /** Makes a running flush or merge return early, without a result. */
+  void cancelWrites() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Unmaps all segments after the current readers. No flush or merge may be running. */
+  synchronized void close() {
+    List<LexiconSegment> openSegments = List.copyOf(segments);
+    segments.clear();
+    shards.releaseAfterReaders(() -> openSegments.forEach(LexiconSegment::close));
+  }
+}

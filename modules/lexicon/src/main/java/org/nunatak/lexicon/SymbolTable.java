@@ -1,0 +1,181 @@
+package org.nunatak.lexicon;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A static table of up to 255 symbols of 1 to 8 bytes that compresses each term by itself, after
+ * FSST (Boncz, Neumann and Leis, VLDB 2020). A code is one byte; {@link #ESCAPE} precedes a literal
+ * byte. Immutable.
+ */
+final class SymbolTable {
+  static final int ESCAPE = 255;
+  static final int MAX_SYMBOL_COUNT = 255;
+  static final int MAX_SYMBOL_LENGTH = Long.BYTES;
+  static final SymbolTable EMPTY = new SymbolTable(new long[0], new byte[0]);
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int BUCKET_BITS = 11;
+
+  private final int symbolCount;
+  private final long[] symbols;
+  private final byte[] lengths;
+
+  /** Takes symbols as little-endian integers, longest first. */
+  SymbolTable(long[] symbols, byte[] lengths) {
+    this.symbolCount = symbols.length;
+    this.symbols = Arrays.copyOf(symbols, 256);
+    this.lengths = Arrays.copyOf(lengths, 256);
+  }
+
+  static SymbolTable read(ByteBuffer source) {
+    int count = source.getInt();
+    long[] symbols = new long[count];
+    byte[] lengths = new byte[count];
+    for (int code = 0; code < count; code++) {
+      symbols[code] = source.getLong();
+      lengths[code] = source.get();
+    }
+    return count == 0 ? EMPTY : new SymbolTable(symbols, lengths);
+  }
+
+  void write(ByteBuffer target) {
+    target.putInt(symbolCount);
+    for (int code = 0; code < symbolCount; code++) {
+      target.putLong(symbols[code]).put(lengths[code]);
+    }
+  }
+
+  int getSerializedSize() {
+    return Integer.BYTES + symbolCount * (Long.BYTES + 1);
+  }
+
+  boolean isEmpty() {
+    return symbolCount == 0;
+  }
+
+  long getSymbol(int code) {
+    return symbols[code];
+  }
+
+  int getLength(int code) {
+    return lengths[code];
+  }
+
+  boolean hasSameSymbols(SymbolTable other) {
+    return Arrays.equals(symbols, other.symbols) && Arrays.equals(lengths, other.lengths);
+  }
+
+  /** Appends the decoded form of the first {@code codeCount} bytes of {@code codes}. */
+  void decode(byte[] codes, int codeCount, ByteSink target) {
+    byte[] output = target.bytes;
+    int length = target.length;
+    for (int index = 0; index < codeCount; index++) {
+      if (length > output.length - MAX_SYMBOL_LENGTH) {
+        target.length = length;
+        target.reserve(MAX_SYMBOL_LENGTH);
+        output = target.bytes;
+      }
+      int code = codes[index] & 0xff;
+      if (code == ESCAPE) {
+        output[length++] = codes[++index];
+      } else {
+        LONGS.set(output, length, symbols[code]);
+        length += lengths[code];
+      }
+    }
+    target.length = length;
+  }
+
+  /** Builds the lookup tables for compression, which readers do not need. */
+  Encoder createEncoder() {
+    return new Encoder();
+  }
+
+  /** Finds the longest symbol at each position. Immutable. */
+  final class Encoder {
+    /** The first code of at least 3 bytes in each bucket; {@link #nextCodes} chains the rest. */
+    private final byte[] bucketCodes = new byte[1 << BUCKET_BITS];
+
+    private final byte[] nextCodes = new byte[256];
+    private final long[] masks = new long[256];
+    private final byte[] singleCodes = new byte[256];
+
+    /** The longest code of at most 2 bytes for each pair of bytes. */
+    private final byte[] pairCodes = new byte[1 << 16];
+
+    private Encoder() {
+      Arrays.fill(bucketCodes, (byte) ESCAPE);
+      Arrays.fill(singleCodes, (byte) ESCAPE);
+      for (int code = symbolCount - 1; code >= 0; code--) {
+        masks[code] = -1L >>> (Long.SIZE - Byte.SIZE * lengths[code]);
+        if (lengths[code] == 1) {
+          singleCodes[(int) symbols[code]] = (byte) code;
+        } else if (lengths[code] > 2) {
+          int bucket = getBucket(symbols[code]);
+          nextCodes[code] = bucketCodes[bucket];
+          bucketCodes[bucket] = (byte) code;
+        }
+      }
+      for (int offset = 0; offset < pairCodes.length; offset += singleCodes.length) {
+        System.arraycopy(singleCodes, 0, pairCodes, offset, singleCodes.length);
+      }
+      for (int code = 0; code < symbolCount; code++) {
+        if (lengths[code] == 2) {
+          pairCodes[(int) symbols[code]] = (byte) code;
+        }
+      }
+    }
+
+    /** Returns the code of the longest symbol at {@code offset}, or {@link #ESCAPE}. */
+    int findCode(byte[] bytes, int offset, int end) {
+      int remaining = end - offset;
+      long word =
+          offset <= bytes.length - Long.BYTES
+              ? (long) LONGS.get(bytes, offset)
+              : readTail(bytes, offset);
+      int code = bucketCodes[getBucket(word)] & 0xff;
+      while (code != ESCAPE) {
+        if ((word & masks[code]) == symbols[code] && lengths[code] <= remaining) {
+          return code;
+        }
+        code = nextCodes[code] & 0xff;
+      }
+      return (remaining > 1 ? pairCodes[(int) word & 0xffff] : singleCodes[(int) word & 0xff])
+          & 0xff;
+    }
+
+    /** Appends the codes of the bytes from {@code offset} to {@code end}. */
+    void encode(byte[] bytes, int offset, int end, ByteSink target) {
+      target.reserve(2L * (end - offset));
+      byte[] output = target.bytes;
+      int length = target.length;
+      while (offset < end) {
+        int code = findCode(bytes, offset, end);
+        output[length++] = (byte) code;
+        if (code == ESCAPE) {
+          output[length++] = bytes[offset++];
+        } else {
+          offset += lengths[code];
+        }
+      }
+      target.length = length;
+    }
+
+    private static long readTail(byte[] bytes, int offset) {
+      long word = 0;
+      for (int index = bytes.length - 1; index >= offset; index--) {
+        word = word << Byte.SIZE | (bytes[index] & 0xff);
+      }
+      return word;
+    }
+
+    private static int getBucket(long word) {
+      return (((int) word << Byte.SIZE) * 0x9E3779B1) >>> (Integer.SIZE - BUCKET_BITS);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package org.nunatak.lexicon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nunatak.lexicon.TestTerms.createBatch;
+import static org.nunatak.lexicon.TestTerms.toList;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.MemoryDictionary;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
+import org.nunatak.term.TermIds;
+
+class LexiconStoreTest {
+  @TempDir Path path;
+  private final AtomicReference<Throwable> haltCause = new AtomicReference<>();
+  private SystemEnvironment environment;
+  private Lexicon lexicon;
+
+  @BeforeEach
+  void openLexicon() {
+    environment = new SystemEnvironment(new FileDisk(path), haltCause::set);
+    lexicon = LexiconStore.open(environment, environment.getDisk(), 4 << 20);
+  }
+
+  @AfterEach
+  void closeLexicon() {
+    lexicon.close();
+    environment.close();
+    assertThat(haltCause.get()).isNull();
+  }
+
+  private void reopenLexicon() {
+    closeLexicon();
+    openLexicon();
+  }
+
+  @Test
+  void mintsTheIdsOfTheReferenceDictionaryAcrossCheckpointsAndRestarts() {
+    MemoryDictionary expected = new MemoryDictionary();
+    Random random = new Random(1);
+    for (int round = 0; round < 30; round++) {
+      TermBatch terms = createBatch(random.longs(random.nextInt(10_000), 0, 100_000));
+      assertThat(lexicon.findIds(terms)).isEqualTo(expected.findIds(terms, 0));
+      long[] ids = lexicon.intern(terms);
+      assertThat(ids).isEqualTo(expected.internTerms(terms));
+      if (random.nextBoolean()) {
+        lexicon.checkpoint().join();
+        if (random.nextInt(4) == 0) {
+          reopenLexicon();
+        }
+      }
+      assertThat(toList(lexicon.getTerms(ids, ids.length))).isEqualTo(toList(terms));
+    }
+  }
+
+  @Test
+  void returnsEmptyEntriesForUnknownIds() {
+    long id = lexicon.intern(createBatch(LongStream.of(1)))[0];
+    long otherKindId = TermIds.createMintedId(TermBytes.TYPED, 0, TermIds.getShard(id));
+    TermBatch terms =
+        lexicon.getTerms(
+            new long[] {0, id + TermIds.SHARD_COUNT, otherKindId, InlineLiterals.TRUE, id}, 5);
+    assertThat(IntStream.range(0, 5).mapToObj(terms::isUnbound))
+        .containsExactly(true, true, true, true, false);
+  }
+
+  @Test
+  void storesLargeAndIncompressibleTerms() {
+    byte[] text = new byte[20 << 20];
+    new Random(2).nextBytes(text);
+    TermBatchBuilder builder = new TermBatchBuilder();
+    builder.addText(TermBytes.STRING, text, 0, text.length);
+    builder.addText(TermBytes.STRING, new byte[17 << 20], 0, 17 << 20);
+    builder.addText(TermBytes.STRING, text, 0, 0);
+    TermBatch terms = builder.build();
+    long[] ids = lexicon.intern(terms);
+    lexicon.intern(createBatch(LongStream.range(0, 5000)));
+    assertThat(lexicon.needsCheckpoint()).isTrue();
+    lexicon.checkpoint().join();
+    assertThat(lexicon.isFull()).isFalse();
+    reopenLexicon();
+    assertThat(lexicon.findIds(terms)).isEqualTo(ids);
+    assertThat(toList(lexicon.getTerms(ids, ids.length)).equals(toList(terms))).isTrue();
+  }
+
+  @Test
+  void compressesTerms() {
+    TermBatch terms = createBatch(LongStream.range(0, 50_000));
+    lexicon.intern(terms);
+    lexicon.checkpoint().join();
+    assertThat(IntStream.range(0, TermIds.SHARD_COUNT).mapToLong(lexicon::getByteCount).sum())
+        .isLessThan(terms.data().length * 2L / 3);
+  }
+
+  @Test
+  void restoresDroppedShardFromItsCopy() {
+    TermBatch terms = createBatch(LongStream.range(0, 20_000));
+    long[] ids = lexicon.intern(terms);
+    lexicon.checkpoint().join();
+    List<TermBatch> chunks = new ArrayList<>();
+    for (long index = 0; index < lexicon.getTermCount(7); index += chunks.getLast().getCount()) {
+      chunks.add(lexicon.readTerms(7, index, 500));
+    }
+    assertThat(chunks).hasSizeGreaterThan(5);
+    lexicon.dropShard(7);
+    lexicon.intern(chunks.getFirst());
+    lexicon.checkpoint().join();
+    reopenLexicon();
+    assertThat(lexicon.getTermCount(7)).isEqualTo(chunks.getFirst().getCount());
+    chunks.forEach(lexicon::intern);
+    assertThat(lexicon.findIds(terms)).isEqualTo(ids);
+  }
+
+  @Test
+  void detectsCorruptTerms() throws IOException {
+    TermBatch terms = createBatch(LongStream.range(0, 1000));
+    long[] ids = lexicon.intern(terms);
+    lexicon.checkpoint().join();
+    closeLexicon();
+    Path file = path.resolve(LexiconSegment.getFileName(0));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    openLexicon();
+    assertThatThrownBy(() -> lexicon.getTerms(ids, ids.length))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void readersSeeEveryInternedTermDuringFlushesAndMerges() {
+    AtomicLong internedCount = new AtomicLong(100);
+    AtomicBoolean isDone = new AtomicBoolean();
+    lexicon.intern(createBatch(LongStream.range(0, 100)));
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(() -> {
+          Random random = new Random(3);
+          while (!isDone.get()) {
+            TermBatch terms = createBatch(random.longs(100, 0, internedCount.get()));
+            assertThat(toList(lexicon.getTerms(lexicon.findIds(terms), 100)))
+                .isEqualTo(toList(terms));
+          }
+        });
+    for (int round = 0; round < 60; round++) {
+      lexicon.intern(
+          createBatch(LongStream.range(internedCount.get(), internedCount.get() + 3000)));
+      internedCount.addAndGet(3000);
+      lexicon.checkpoint().join();
+    }
+    isDone.set(true);
+    reader.join();
+  }
+}
