@@ -10,5 +10,9 @@
   <artifactId>nunatak-verification</artifactId>
 
   <dependencies>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-bench</artifactId>
+    </dependency>
   </dependencies>
 </project>

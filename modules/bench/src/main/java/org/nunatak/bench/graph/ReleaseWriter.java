@@ -1,0 +1,106 @@
+package org.nunatak.bench.graph;
+
+import com.google.common.collect.Iterators;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Writes the last release of a graph as N-Triples, in parallel and in a deterministic order. */
+public final class ReleaseWriter {
+  private static final int CHUNK_TRIPLE_COUNT = 2_000;
+
+  private record Chunk(byte[] bytes, long tripleCount) {}
+
+  private final LifeScienceGraph graph;
+  private final int parallelism;
+
+  /** Creates a writer that formats up to {@code parallelism} chunks ahead of its output. */
+  public ReleaseWriter(LifeScienceGraph graph, int parallelism) {
+    this.graph = graph;
+    this.parallelism = parallelism;
+  }
+
+  /**
+   * Writes one shard and returns its triple count.
+   *
+   * @param progress receives the triple count so far, after each chunk
+   */
+  public long writeShard(Shard shard, OutputStream output, LongConsumer progress)
+      throws IOException {
+    Iterator<Supplier<TripleBuffer>> tasks =
+        Iterators.concat(
+            shard.index() == 0
+                ? List.<Supplier<TripleBuffer>>of(this::formatDescription).iterator()
+                : Collections.emptyIterator(),
+            Iterators.concat(
+                Stream.of(Kind.values()).map(kind -> createTasks(kind, shard)).iterator()));
+    Deque<CompletableFuture<Chunk>> pending = new ArrayDeque<>();
+    long tripleCount = 0;
+    while (tasks.hasNext() || !pending.isEmpty()) {
+      while (tasks.hasNext() && pending.size() < parallelism) {
+        Supplier<TripleBuffer> task = tasks.next();
+        pending.add(CompletableFuture.supplyAsync(() -> encodeChunk(task.get())));
+      }
+      Chunk chunk = pending.remove().join();
+      output.write(chunk.bytes());
+      tripleCount += chunk.tripleCount();
+      progress.accept(tripleCount);
+    }
+    return tripleCount;
+  }
+
+  private static Chunk encodeChunk(TripleBuffer triples) {
+    return new Chunk(triples.toString().getBytes(StandardCharsets.UTF_8), triples.getTripleCount());
+  }
+
+  private Iterator<Supplier<TripleBuffer>> createTasks(Kind kind, Shard shard) {
+    EntityRange entities = graph.getLastRelease().getEntities(kind);
+    long first = entities.first() + entities.count() * shard.index() / shard.count();
+    long end = entities.first() + entities.count() * (shard.index() + 1) / shard.count();
+    long step = (long) (CHUNK_TRIPLE_COUNT / Schema.getMeanTripleCount(kind));
+    return LongStream.iterate(first, start -> start < end, start -> start + step)
+        .<Supplier<TripleBuffer>>mapToObj(
+            start -> () -> formatEntities(kind, start, Math.min(end, start + step)))
+        .iterator();
+  }
+
+  private TripleBuffer formatEntities(Kind kind, long first, long end) {
+    List<Property> properties = Schema.getProperties(kind);
+    TripleBuffer output = new TripleBuffer();
+    for (long entity = first; entity < end; entity++) {
+      String subject = graph.getIri(kind, entity);
+      output.addLink(subject, Vocabulary.TYPE, kind.classIri);
+      for (Property property : properties) {
+        property.writeTriples(graph, entity, subject, output);
+      }
+    }
+    return output;
+  }
+
+  /** Describes the release, so that the workload driver can reconstruct the graph from a store. */
+  private TripleBuffer formatDescription() {
+    Release release = graph.getLastRelease();
+    String subject =
+        Vocabulary.RESOURCE
+            + "release/"
+            + Identifiers.formatLetters(
+                Hashing.mix(graph.getSeed() + release.getNight(), release.getTripleCount()), 'a');
+    TripleBuffer output = new TripleBuffer();
+    output.addInteger(subject, Vocabulary.SCHEMA + "night", release.getNight());
+    output.addInteger(subject, Vocabulary.SCHEMA + "tripleCount", release.getTripleCount());
+    output.addText(subject, Vocabulary.SCHEMA + "seed", Long.toString(graph.getSeed()), "");
+    output.addText(
+        subject, Vocabulary.SCHEMA + "opaqueIris", Boolean.toString(graph.hasOpaqueIris()), "");
+    return output;
+  }
+}
