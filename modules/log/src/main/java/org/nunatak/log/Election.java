@@ -7,10 +7,18 @@ import org.nunatak.rpc.Peer;
 
 /** A member's part in elections, as candidate and as voter. A pre-vote precedes each election. */
 final class Election {
+  /** Receives the role changes that elections cause. */
+  interface Listener {
+    /** The member has entered a new term as a candidate. */
+    void onCandidacy();
+
+    void onVictory();
+  }
+
   private enum Phase {
     IDLE,
     PRE_VOTE,
-    /** The member's own vote is not durable yet. */
+    /** The member's vote, for itself or another, is not durable yet. */
     SYNCING,
     VOTE
   }
@@ -19,7 +27,7 @@ final class Election {
   private final Messenger messenger;
   private final RandomGenerator random;
   private final RollbackGuard guard;
-  private final Runnable victoryListener;
+  private final Listener listener;
   private final long selfNodeId;
   private final Set<Long> supporterNodeIds = new HashSet<>();
   private Phase phase = Phase.IDLE;
@@ -31,12 +39,12 @@ final class Election {
       Messenger messenger,
       RandomGenerator random,
       RollbackGuard guard,
-      Runnable victoryListener) {
+      Listener listener) {
     this.store = store;
     this.messenger = messenger;
     this.random = random;
     this.guard = guard;
-    this.victoryListener = victoryListener;
+    this.listener = listener;
     selfNodeId = messenger.getSelf().nodeId();
   }
 
@@ -69,16 +77,13 @@ final class Election {
     if (!isEligible()) {
       return;
     }
-    long term = store.getTerm() + 1;
-    store.setVote(term, selfNodeId);
-    phase = Phase.SYNCING;
-    store.runAfterSync(() -> {
-      if (phase == Phase.SYNCING && store.getTerm() == term) {
-        // Voters sync before they answer, so slow disks need longer elections.
-        retryTicks = Math.min(retryTicks * 2, Timing.MAX_RETRY_TICKS);
-        setTimer(retryTicks);
-        requestVotes(Phase.VOTE);
-      }
+    store.setVote(store.getTerm() + 1, selfNodeId);
+    listener.onCandidacy();
+    runAfterVoteSync(() -> {
+      // Voters sync before they answer, so slow disks need longer elections.
+      retryTicks = Math.min(retryTicks * 2, Timing.MAX_RETRY_TICKS);
+      setTimer(retryTicks);
+      requestVotes(Phase.VOTE);
     });
   }
 
@@ -92,11 +97,16 @@ final class Election {
     Message.Vote vote = new Message.Vote(request.isPreVote(), term);
     long votedNodeId = store.getState().votedNodeId();
     if (request.isPreVote()) {
-      messenger.send(candidate, vote);
+      // An election that is under way gets the time to finish.
+      if (phase == Phase.IDLE || phase == Phase.PRE_VOTE) {
+        messenger.send(candidate, vote);
+      }
     } else if (votedNodeId == DurableState.NO_VOTE || votedNodeId == candidate.nodeId()) {
       store.setVote(term, candidate.nodeId());
-      postpone(Timing.ELECTION_TICKS);
-      store.runAfterSync(() -> messenger.send(candidate, vote));
+      runAfterVoteSync(() -> {
+        postpone(Timing.ELECTION_TICKS);
+        messenger.send(candidate, vote);
+      });
     }
   }
 
@@ -105,6 +115,17 @@ final class Election {
         && phase == (vote.isPreVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
       addSupporter(nodeId);
     }
+  }
+
+  /** Runs {@code action} once the vote is durable, unless the election has ended by then. */
+  private void runAfterVoteSync(Runnable action) {
+    long term = store.getTerm();
+    phase = Phase.SYNCING;
+    store.runAfterSync(() -> {
+      if (phase == Phase.SYNCING && store.getTerm() == term) {
+        action.run();
+      }
+    });
   }
 
   private boolean isEligible() {
@@ -135,7 +156,7 @@ final class Election {
       startElection();
     } else {
       handleLeaderContact();
-      victoryListener.run();
+      listener.onVictory();
     }
   }
 }

@@ -200,13 +200,15 @@ final class Leader {
   /** Single-voter changes are safe only one at a time, and after a commit in the current term. */
   private void changeVoters() {
     long requiredPosition = Math.max(firstPosition, store.getOutline().getVotersPosition());
-    if (targetVoters == null || previousTickCommitPosition < requiredPosition) {
+    Voters target = targetVoters;
+    if (target == null || previousTickCommitPosition < requiredPosition) {
       return;
     }
+    updateReplicators();
     Voters voters =
         VoterChanges.chooseNextVoters(
             getVoters(),
-            targetVoters,
+            target,
             selfNodeId,
             this::isResponsive,
             nodeId -> getSyncedPosition(nodeId) >= previousTickCommitPosition);
@@ -222,7 +224,12 @@ final class Leader {
     Map<Long, Peer> members = new LinkedHashMap<>();
     getVoters().peers().forEach(peer -> members.put(peer.nodeId(), peer));
     if (targetVoters != null) {
-      targetVoters.peers().forEach(peer -> members.put(peer.nodeId(), peer));
+      // A voter that received its own uncommitted removal would block elections without standing.
+      boolean areVotersCommitted =
+          store.getOutline().getVotersPosition() <= store.getCommitPosition();
+      targetVoters.peers().stream()
+          .filter(peer -> areVotersCommitted || replicators.containsKey(peer.nodeId()))
+          .forEach(peer -> members.put(peer.nodeId(), peer));
     }
     members.remove(selfNodeId);
     for (Replicator replicator : List.copyOf(replicators.values())) {

@@ -177,6 +177,19 @@ public final class RaftLog implements ReplicatedLog {
     });
   }
 
+  @Override
+  public String toString() {
+    LogOutline outline = store.getOutline();
+    return "RaftLog{self=%s, leader=%s, %s, last=%s, commit=%d, voters=%s}"
+        .formatted(
+            messenger.getSelf(),
+            getLeader(),
+            store.getState(),
+            outline.getLastId(),
+            store.getCommitPosition(),
+            outline.getVoters().peers());
+  }
+
   private void handleEnvelope(Message.Envelope envelope) {
     runEvent(() -> member.handleEnvelope(envelope));
   }

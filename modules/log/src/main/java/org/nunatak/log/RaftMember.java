@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes messages and ticks to the current role of one member, and changes that role. */
-final class RaftMember {
+final class RaftMember implements Election.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
   private static final long NO_SUCCESSOR = Peer.ANY_NODE;
 
@@ -43,7 +43,7 @@ final class RaftMember {
     selfNodeId = messenger.getSelf().nodeId();
     incarnation = random.nextLong(1, Long.MAX_VALUE);
     guard = new RollbackGuard(store, messenger, incarnation);
-    election = new Election(store, messenger, random, guard, this::becomeLeader);
+    election = new Election(store, messenger, random, guard, this);
   }
 
   void start() {
@@ -123,6 +123,18 @@ final class RaftMember {
     }
   }
 
+  @Override
+  public void onCandidacy() {
+    follower = null;
+  }
+
+  @Override
+  public void onVictory() {
+    LOGGER.info("Leading the log in term {}", store.getTerm());
+    leader = new Leader(store, messenger, loop);
+    leader.start();
+  }
+
   /** Resigns in favour of an up-to-date voter, and returns whether there was one. */
   boolean tryTransferLeadership() {
     Peer successor = leader == null ? null : leader.findSuccessor();
@@ -187,12 +199,6 @@ final class RaftMember {
     leaderSilentTicks = 0;
     election.handleLeaderContact();
     return requireNonNull(follower);
-  }
-
-  private void becomeLeader() {
-    LOGGER.info("Leading the log in term {}", store.getTerm());
-    leader = new Leader(store, messenger, loop);
-    leader.start();
   }
 
   private void resign(long successorNodeId) {

@@ -122,7 +122,11 @@ final class RollbackGuard {
   private EntryId findUndecidedId() {
     long highestTerm = findHighestTerm();
     EntryId lastId = EntryId.NONE;
-    for (Report report : reports.values()) {
+    for (Peer voter : voters.peers()) {
+      Report report = reports.get(voter.nodeId());
+      if (report == null) {
+        continue;
+      }
       Message.Status status = report.status();
       if (status.isLeader()
           && report.term() == highestTerm
