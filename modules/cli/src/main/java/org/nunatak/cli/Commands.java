@@ -2,6 +2,8 @@ package org.nunatak.cli;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.nunatak.bench.BenchCommand;
+import org.nunatak.bench.GenerateCommand;
 import picocli.CommandLine;
 
 /** The picocli commands of the program, in the order of its help text. */
@@ -19,6 +21,8 @@ final class Commands {
     // Administration
 
     // Benchmarking
+    commands.put("generate", GenerateCommand.class);
+    commands.put("bench", BenchCommand.class);
 
     // Verification
 

@@ -11,7 +11,7 @@ import java.util.List;
  * therefore determines the whole record. The generated graph holds revision 0.
  */
 public final class Curation implements Property {
-  private static final String REVISION = Vocabulary.SCHEMA + "revision";
+  public static final String REVISION = Vocabulary.SCHEMA + "revision";
   private static final String ANNOTATION = Vocabulary.SCHEMA + "annotation";
   private static final int ANNOTATION_TRIPLE_COUNT = 6;
   private static final int MEAN_ANNOTATION_COUNT = 3;

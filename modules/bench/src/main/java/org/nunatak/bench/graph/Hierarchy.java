@@ -3,6 +3,7 @@ package org.nunatak.bench.graph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -39,16 +40,19 @@ public record Hierarchy(Kind kind) implements Property {
     return computeClosure(entity, this::getParents);
   }
 
-  /** Returns {@code entity} and its distinct descendants. */
-  public long[] getDescendants(LifeScienceGraph graph, long entity) {
+  /**
+   * Returns {@code entity} and its distinct descendants, passing 1 to {@code progress} for each.
+   */
+  public long[] getDescendants(LifeScienceGraph graph, long entity, LongConsumer progress) {
     long count = graph.getBaseCount(kind);
     return computeClosure(
         entity,
-        parent ->
-            LongStream.range(parent * FAN_OUT + 1, Math.min(count, (parent + 2) * FAN_OUT + 1))
-                .filter(
-                    child -> Arrays.stream(getParents(child)).anyMatch(other -> other == parent))
-                .toArray());
+        parent -> {
+          progress.accept(1);
+          return LongStream.range(parent * FAN_OUT + 1, Math.min(count, (parent + 2) * FAN_OUT + 1))
+              .filter(child -> Arrays.stream(getParents(child)).anyMatch(other -> other == parent))
+              .toArray();
+        });
   }
 
   private static long[] computeClosure(long start, LongFunction<long[]> neighbors) {

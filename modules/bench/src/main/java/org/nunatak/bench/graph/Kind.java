@@ -15,7 +15,7 @@ public enum Kind {
   INSTITUTION("Institution", "institution/", 0, 0.2, false),
   JOURNAL("Journal", "journal/", 0, 0.1, false);
 
-  final String classIri;
+  public final String classIri;
   final String iriPrefix;
 
   /** The zero-padded width of the number in an IRI, or 0 if IRIs are not prefix plus number. */

@@ -6,7 +6,7 @@ import java.time.LocalDate;
 public record NumberAttribute(Kind kind, String predicate, Format format, long minimum, long limit)
     implements Property {
   /** How the number is written. */
-  enum Format {
+  public enum Format {
     INTEGER,
     /** One value in 16 is an xsd:int with leading zeros. */
     IRREGULAR_INTEGER,

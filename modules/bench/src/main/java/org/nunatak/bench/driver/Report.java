@@ -1,0 +1,94 @@
+package org.nunatak.bench.driver;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The figures of one run. Latencies are in milliseconds, from the scheduled send time. */
+public record Report(
+    long baseTripleCount,
+    double durationSeconds,
+    Map<String, StreamSummary> streams,
+    @Nullable LoadSummary load,
+    long wrongAnswerCount,
+    long errorCount,
+    List<String> problems) {
+
+  /** A latency distribution. A failed request counts with the timeout as its latency. */
+  public record Latency(long count, double mean, double p50, double p99, double max) {}
+
+  /**
+   * The figures of one class of requests.
+   *
+   * @param worstWindowP99 the highest p99 of any 10 consecutive seconds
+   * @param longestStall the longest time without a successful response
+   * @param unsentCount scheduled requests that no client was free to send; they count as failed
+   * @param p99BySecond the p99 of the requests scheduled in each second
+   */
+  public record StreamSummary(
+      double requestsPerSecond,
+      Latency latency,
+      double worstWindowP99,
+      double geometricMeanP50,
+      double longestStall,
+      long errorCount,
+      long unsentCount,
+      Map<String, Latency> shapes,
+      List<Double> p99BySecond) {}
+
+  /** The completed loads, including those of the warm-up. */
+  public record LoadSummary(int loadCount, long tripleCount, double triplesPerSecond) {}
+
+  public void writeJson(Path file) throws IOException {
+    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
+  }
+
+  public void printText(PrintWriter output, boolean includesShapes) {
+    output.printf("%-30s %9s %9s %9s %9s%n", "latency in ms", "count", "p50", "p99", "max");
+    streams.forEach((name, stream) -> {
+      printLatency(output, name, stream.latency());
+      if (includesShapes) {
+        stream.shapes().forEach((shape, latency) -> printLatency(output, "  " + shape, latency));
+      }
+    });
+    output.println();
+    streams.forEach((name, stream) ->
+        output.printf(
+            Locale.ROOT,
+            "%s: %.1f requests/s, worst 10 s p99 %.1f ms, geometric mean p50 %.2f ms, longest stall %.0f ms, %d failed, %d unsent%n",
+            name,
+            stream.requestsPerSecond(),
+            stream.worstWindowP99(),
+            stream.geometricMeanP50(),
+            stream.longestStall(),
+            stream.errorCount(),
+            stream.unsentCount()));
+    if (load != null) {
+      output.printf(
+          Locale.ROOT,
+          "load: %.0f triples/s, %d triples in %d loads%n",
+          load.triplesPerSecond(),
+          load.tripleCount(),
+          load.loadCount());
+    }
+    problems.forEach(output::println);
+    output.printf("%d wrong answers, %d errors%n", wrongAnswerCount, errorCount);
+    output.flush();
+  }
+
+  private static void printLatency(PrintWriter output, String name, Latency latency) {
+    output.printf(
+        Locale.ROOT,
+        "%-30s %9d %9.2f %9.2f %9.2f%n",
+        name,
+        latency.count(),
+        latency.p50(),
+        latency.p99(),
+        latency.max());
+  }
+}

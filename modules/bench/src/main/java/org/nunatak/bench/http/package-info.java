@@ -1,0 +1,2 @@
+/** A minimal SPARQL Protocol client. */
+package org.nunatak.bench.http;

@@ -1,0 +1,31 @@
+package org.nunatak.bench.workload;
+
+import com.google.common.collect.ImmutableList;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.bench.graph.LifeScienceGraph;
+
+/** A shape with arguments. */
+public record Query(Shape shape, ImmutableList<Long> keys, long number, String text) {
+  private static final int INTERACTIVE_ROW_LIMIT = 1_000;
+  private static final int INTERACTIVE_EDGE_LIMIT = 2_000;
+
+  /** Computes the answer on {@code graph}, where {@code revisions} maps proteins to revisions. */
+  public Rows computeAnswer(LifeScienceGraph graph, LongUnaryOperator revisions) {
+    return shape.evaluate(new Evaluation(this, graph, revisions, Evaluation.UNLIMITED_WORK));
+  }
+
+  /**
+   * Like {@link #computeAnswer}, but returns null if a hub makes the query too large to be
+   * interactive.
+   */
+  public @Nullable Rows computeInteractiveAnswer(
+      LifeScienceGraph graph, LongUnaryOperator revisions) {
+    try {
+      Rows rows = shape.evaluate(new Evaluation(this, graph, revisions, INTERACTIVE_EDGE_LIMIT));
+      return rows.getRows().size() <= INTERACTIVE_ROW_LIMIT ? rows : null;
+    } catch (Evaluation.WorkLimitException e) {
+      return null;
+    }
+  }
+}

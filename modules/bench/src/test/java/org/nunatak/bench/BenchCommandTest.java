@@ -1,0 +1,106 @@
+package org.nunatak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.bench.graph.LifeScienceGraph;
+import picocli.CommandLine;
+
+/** Runs the driver against Jena behind HTTP, with and without planted faults. */
+class BenchCommandTest {
+  private final JenaStore store = new JenaStore();
+  private final StringWriter output = new StringWriter();
+  private HttpServer server;
+  private Consumer<String> updateHandler = store::executeUpdate;
+  private Consumer<byte[]> loadHandler = store::loadTriples;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      String text = new String(body, StandardCharsets.UTF_8);
+      byte[] result = new byte[0];
+      switch (exchange.getRequestURI().getPath()) {
+        case "/update" -> updateHandler.accept(text);
+        case "/data" -> loadHandler.accept(body);
+        default -> result = store.executeQuery(text);
+      }
+      exchange.sendResponseHeaders(
+          result.length == 0 ? 204 : 200, result.length == 0 ? -1 : result.length);
+      exchange.getResponseBody().write(result);
+    }
+  }
+
+  private int runBench(String options) throws IOException {
+    if (store.graph.isEmpty()) {
+      store.loadLastRelease(new LifeScienceGraph(5, 10_000, true));
+    }
+    String arguments =
+        "--query-url URL/sparql --update-url URL/update --load-url URL/data?default --load-rate 1000 --duration 2 --warmup 0"
+            + " --query-rate 0 --query-clients 3 --commit-rate 0 --commit-clients 2 --analytic-clients 1 --seed 1 "
+            + options;
+    return new CommandLine(new BenchCommand())
+        .setOut(new PrintWriter(output))
+        .execute(
+            arguments
+                .replace("URL", "http://127.0.0.1:" + server.getAddress().getPort())
+                .split(" ", 0));
+  }
+
+  @Test
+  void acceptsACorrectStoreInConsecutiveRuns(@TempDir Path directory) throws IOException {
+    Path jsonFile = directory.resolve("report.json");
+    assertThat(runBench("--brief")).as(output::toString).isZero();
+    assertThat(runBench("--json " + jsonFile)).as(output::toString).isZero();
+    assertThat(output.toString())
+        .contains(
+            "interactive: ", "analytic: ", "commits: ", "load: ", "0 wrong answers, 0 errors");
+    assertThat(Files.readString(jsonFile)).contains("\"worstWindowP99\"");
+  }
+
+  @Test
+  void detectsLostCommits() throws IOException {
+    updateHandler = text -> {};
+    assertThat(runBench("--streams commits")).isOne();
+    assertThat(output.toString()).contains("WRONG ANSWER in final state");
+  }
+
+  @Test
+  void detectsPartialCommits() throws IOException {
+    updateHandler = text -> store.executeUpdate(text.replaceAll(".*#evidence>.*\n", ""));
+    assertThat(runBench("--streams interactive,commits --shapes protein-annotations")).isOne();
+    assertThat(output.toString()).contains("WRONG ANSWER in protein-annotations");
+  }
+
+  @Test
+  void detectsLostLoads() throws IOException {
+    loadHandler = triples -> {};
+    assertThat(runBench("--streams analytic,load --shapes class-sizes")).isOne();
+    assertThat(output.toString()).contains("WRONG ANSWER in class-sizes");
+  }
+}
