@@ -1,0 +1,125 @@
+package org.nunatak.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.KeySample;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.storage.Key;
+
+/** The working copy of the cluster on which the policies of one round record their decisions. */
+final class ClusterPlan {
+  /** Below this many seeks per second in the whole cluster, read load is ignored. */
+  private static final double MIN_TOTAL_WORK = 100;
+
+  /** A node's data is cut into at least this many ranges, so that moves can even out sizes. */
+  private static final int MIN_RANGES_PER_NODE = 10;
+
+  private static final long MIN_RANGE_BYTE_LIMIT = 512 << 10;
+
+  final long nowNanos;
+  final int replicationFactor;
+  final List<RangePlan> ranges = new ArrayList<>();
+  final List<NodePlan> eligibleNodes;
+
+  /** The size above which a range splits. */
+  final long rangeByteLimit;
+
+  /** The mean read work of a node, or 0 if there is too little to balance. */
+  final double meanWork;
+
+  private final Map<Long, NodePlan> nodesById = new LinkedHashMap<>();
+  private final List<PlacementAction> reshapingActions = new ArrayList<>();
+
+  ClusterPlan(
+      ClusterObservation observation,
+      ClusterSettings settings,
+      List<RangeEstimate> estimates,
+      List<KeySample> loadSamples) {
+    ClusterState state = observation.getState();
+    nowNanos = observation.getNanoTime();
+    replicationFactor = state.getReplicationFactor();
+    for (NodeInfo node : state.getNodes()) {
+      nodesById.put(node.getNodeId(), new NodePlan(node, observation, settings));
+    }
+    eligibleNodes = nodesById.values().stream().filter(NodePlan::isEligible).toList();
+    RangeMap rangeMap = state.getRangeMap();
+    Map<Integer, List<KeySample>> samplesByIndex =
+        loadSamples.stream()
+            .collect(
+                Collectors.groupingBy(
+                    sample -> rangeMap.findIndex(sample.keyspace(), sample.key())));
+    for (int index = 0; index < estimates.size(); index++) {
+      addRange(
+          new RangePlan(
+              rangeMap.getRanges().get(index),
+              estimates.get(index),
+              samplesByIndex.getOrDefault(index, List.of())));
+    }
+    int nodeCount = Math.max(1, eligibleNodes.size());
+    double totalWork = ranges.stream().mapToDouble(range -> range.readWork).sum();
+    meanWork = totalWork < MIN_TOTAL_WORK ? 0 : totalWork / nodeCount;
+    long bytesPerNode =
+        ranges.stream().mapToLong(RangePlan::getExpectedBytes).sum()
+            * replicationFactor
+            / nodeCount;
+    rangeByteLimit =
+        Math.min(
+            settings.rangeByteLimit(),
+            Math.max(MIN_RANGE_BYTE_LIMIT, bytesPerNode / MIN_RANGES_PER_NODE));
+  }
+
+  NodePlan getNode(long nodeId) {
+    return requireNonNull(nodesById.get(nodeId));
+  }
+
+  /** Returns whether there are more nodes than one range has voters. */
+  boolean hasSpareNodes() {
+    return eligibleNodes.size() > replicationFactor;
+  }
+
+  void splitRange(RangePlan range, List<Key> keys) {
+    range.isReshaped = true;
+    reshapingActions.add(new PlacementAction.Split(range.getSpan(), keys));
+  }
+
+  void mergeRanges(RangePlan left, RangePlan right) {
+    left.isReshaped = true;
+    right.isReshaped = true;
+    reshapingActions.add(
+        new PlacementAction.Merge(
+            Span.of(
+                left.getSpan().keyspace(), left.getSpan().getStart(), right.getSpan().getEnd())));
+  }
+
+  boolean hasReshaping() {
+    return !reshapingActions.isEmpty();
+  }
+
+  List<PlacementAction> collectActions() {
+    List<PlacementAction> actions = new ArrayList<>(reshapingActions);
+    ranges.stream().map(RangePlan::createRelocation).filter(Objects::nonNull).forEach(actions::add);
+    return actions;
+  }
+
+  private void addRange(RangePlan plan) {
+    plan.changeReplicas(() -> {
+      plan.range.targetVoters().forEach(nodeId -> plan.voters.add(getNode(nodeId)));
+      plan.range.targetNonVoters().forEach(nodeId -> plan.nonVoters.add(getNode(nodeId)));
+    });
+    if (!ranges.isEmpty() && ranges.getLast().getSpan().keyspace() == plan.getSpan().keyspace()) {
+      plan.previous = ranges.getLast();
+      ranges.getLast().next = plan;
+    }
+    ranges.add(plan);
+  }
+}

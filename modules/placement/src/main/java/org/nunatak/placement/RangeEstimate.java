@@ -1,0 +1,31 @@
+package org.nunatak.placement;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.storage.Key;
+
+/** What the leader believes about the size and the read load of one range. */
+final class RangeEstimate {
+  final long creationNanos;
+  long byteCount;
+
+  /** Read work per second over all replicas, smoothed. */
+  double readWork;
+
+  /** Whether a replica has reported exactly this span. */
+  boolean isMeasured;
+
+  /** Whether the values are measured or inherited from measured ones. */
+  boolean isKnown;
+
+  @Nullable Key middleKey;
+  List<Key> readSamples = List.of();
+
+  /** When balancing may move the range again. */
+  long nextMoveNanos;
+
+  RangeEstimate(long creationNanos) {
+    this.creationNanos = creationNanos;
+    nextMoveNanos = creationNanos;
+  }
+}

@@ -1,0 +1,109 @@
+package org.nunatak.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.NodeStatistics;
+import org.nunatak.cluster.NodeStatistics.RangeStatistics;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.storage.Key;
+
+/** Combines the reports of all replicas over time, and carries them across splits and merges. */
+final class RangeEstimator {
+  private static final double SMOOTHING_SECONDS = 4;
+
+  /** A replica's samples are ignored if it does less than this fraction of the busiest's work. */
+  private static final double SAMPLED_WORK_FRACTION = 0.25;
+
+  private Map<Span, RangeEstimate> estimates = new LinkedHashMap<>();
+  private long lastUpdateNanos;
+
+  /** Returns the estimates of all ranges, in the order of the range map. */
+  List<RangeEstimate> updateEstimates(ClusterObservation observation) {
+    long nowNanos = observation.getNanoTime();
+    double elapsedSeconds = estimates.isEmpty() ? 0 : (nowNanos - lastUpdateNanos) / 1e9;
+    lastUpdateNanos = nowNanos;
+    followRangeMap(observation.getState().getRangeMap(), nowNanos);
+    Map<Span, List<RangeStatistics>> reportsBySpan = collectReports(observation);
+    double weight = 1 - Math.exp(-elapsedSeconds / SMOOTHING_SECONDS);
+    estimates.forEach((span, estimate) -> {
+      List<RangeStatistics> reports = reportsBySpan.get(span);
+      if (reports != null) {
+        applyReports(estimate, reports, weight);
+      }
+    });
+    return List.copyOf(estimates.values());
+  }
+
+  private void followRangeMap(RangeMap rangeMap, long nowNanos) {
+    Map<Span, RangeEstimate> previous = estimates;
+    estimates = new LinkedHashMap<>();
+    for (Range range : rangeMap.getRanges()) {
+      RangeEstimate kept = previous.remove(range.span());
+      estimates.put(range.span(), kept != null ? kept : new RangeEstimate(nowNanos));
+    }
+    previous.forEach((span, replaced) -> {
+      List<Range> successors = rangeMap.findRanges(span);
+      for (Range successor : successors) {
+        RangeEstimate estimate = requireNonNull(estimates.get(successor.span()));
+        estimate.isKnown |= replaced.isKnown;
+        estimate.byteCount += replaced.byteCount / successors.size();
+        estimate.readWork +=
+            replaced.readWork * getSampleFraction(replaced, successor.span(), successors.size());
+      }
+    });
+  }
+
+  private static double getSampleFraction(RangeEstimate parent, Span part, int partCount) {
+    List<Key> samples = parent.readSamples;
+    return samples.isEmpty()
+        ? 1.0 / partCount
+        : samples.stream().filter(part.interval()::contains).count() / (double) samples.size();
+  }
+
+  private static Map<Span, List<RangeStatistics>> collectReports(ClusterObservation observation) {
+    Map<Span, List<RangeStatistics>> reportsBySpan = new HashMap<>();
+    for (NodeInfo node : observation.getState().getNodes()) {
+      NodeStatistics statistics = observation.getStatistics(node.getNodeId());
+      if (statistics != null && observation.isReachable(node.getNodeId())) {
+        for (RangeStatistics report : statistics.ranges()) {
+          reportsBySpan.computeIfAbsent(report.span(), _ -> new ArrayList<>()).add(report);
+        }
+      }
+    }
+    return reportsBySpan;
+  }
+
+  private static void applyReports(
+      RangeEstimate estimate, List<RangeStatistics> reports, double weight) {
+    // Replicas differ in how recently they compacted, so the median is steadier than any one.
+    reports.sort(Comparator.comparingLong(RangeStatistics::byteCount));
+    RangeStatistics median = reports.get((reports.size() - 1) / 2);
+    estimate.byteCount = median.byteCount();
+    estimate.middleKey = median.middleKey();
+    estimate.isMeasured = true;
+    estimate.isKnown = true;
+    double totalWork = 0;
+    double highestWork = 0;
+    for (RangeStatistics report : reports) {
+      totalWork += report.readWorkPerSecond();
+      highestWork = Math.max(highestWork, report.readWorkPerSecond());
+    }
+    estimate.readWork += weight * (totalWork - estimate.readWork);
+    List<Key> samples = new ArrayList<>();
+    for (RangeStatistics report : reports) {
+      if (report.readWorkPerSecond() >= SAMPLED_WORK_FRACTION * highestWork) {
+        samples.addAll(report.readSamples());
+      }
+    }
+    estimate.readSamples = samples;
+  }
+}

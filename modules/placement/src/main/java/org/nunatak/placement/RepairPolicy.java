@@ -1,0 +1,120 @@
+package org.nunatak.placement;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each range its full number of voters on healthy nodes in as many zones as possible. A voter
+ * is only ever replaced, never just dropped.
+ */
+final class RepairPolicy {
+  /** The silence after which a copy to a node is abandoned, or a lost majority is repaired. */
+  private static final Duration URGENT_REPAIR_DELAY = Duration.ofSeconds(5);
+
+  private final ClusterPlan plan;
+  private final List<String> zones;
+
+  RepairPolicy(ClusterPlan plan) {
+    this.plan = plan;
+    zones = plan.eligibleNodes.stream().map(node -> node.zone).distinct().toList();
+  }
+
+  /** Plans repairs, first those of the ranges with the fewest reachable voters. */
+  void planRepairs() {
+    List<RangePlan> ranges = new ArrayList<>(plan.ranges);
+    ranges.sort(Comparator.comparingInt(this::countReachableVoters));
+    ranges.stream().filter(range -> countReachableReplicas(range) > 0).forEach(this::repairRange);
+  }
+
+  /** Plans moves that spread the voters of healthy ranges over more zones. */
+  void planZoneMoves() {
+    for (RangePlan range : plan.ranges) {
+      if (zones.size() > 1 && range.isStable()) {
+        NodePlan crowded =
+            Collections.max(
+                range.voters,
+                Comparator.comparingInt((NodePlan node) -> range.countVotersInZone(node.zone))
+                    .thenComparingDouble(node -> node.size));
+        int crowdedCount = range.countVotersInZone(crowded.zone);
+        NodePlan target = crowdedCount > 1 ? chooseTarget(range, crowded) : null;
+        if (target != null
+            && range.countVotersInZone(target.zone) + 1 < crowdedCount
+            && target.canReceive(range)) {
+          range.replaceVoter(crowded, target);
+        }
+      }
+    }
+  }
+
+  private void repairRange(RangePlan range) {
+    if (range.nonVoters.stream().anyMatch(RepairPolicy::isUnusable)) {
+      range.changeReplicas(() -> range.nonVoters.removeIf(RepairPolicy::isUnusable));
+    }
+    boolean lacksMajority = 2 * countReachableVoters(range) <= range.range.voters().size();
+    for (NodePlan voter : List.copyOf(range.voters)) {
+      boolean isIncoming = !range.range.voters().contains(voter.nodeId);
+      if (voter.role == NodeRole.LEAVING || ((lacksMajority || isIncoming) && isUnusable(voter))) {
+        addVoter(range, voter, lacksMajority);
+        if (isIncoming && range.voters.contains(voter) && chooseTarget(range, voter) == null) {
+          abandonMove(range);
+          return;
+        }
+      }
+    }
+    for (int count = range.voters.size(); count < plan.replicationFactor; count++) {
+      addVoter(range, null, lacksMajority);
+    }
+  }
+
+  private void abandonMove(RangePlan range) {
+    range.changeReplicas(() -> {
+      range.voters.clear();
+      range.range.voters().forEach(nodeId -> range.voters.add(plan.getNode(nodeId)));
+      range.nonVoters.removeAll(range.voters);
+    });
+  }
+
+  private void addVoter(RangePlan range, @Nullable NodePlan replaced, boolean isUrgent) {
+    NodePlan target = chooseTarget(range, replaced);
+    if (target != null && (isUrgent || target.canReceive(range))) {
+      range.replaceVoter(replaced, target);
+    }
+  }
+
+  /** Prefers an unused zone, then a node that has the data, then the node that stores least. */
+  private @Nullable NodePlan chooseTarget(RangePlan range, @Nullable NodePlan replaced) {
+    return plan.eligibleNodes.stream()
+        .filter(node -> !range.voters.contains(node) && node.hasDiskSpaceFor(range))
+        .min(
+            Comparator.comparingInt((NodePlan node) ->
+                    range.countVotersInZone(node.zone)
+                        - (replaced != null && replaced.zone.equals(node.zone) ? 1 : 0))
+                .thenComparing(node -> !range.isFilledOn(node))
+                .thenComparingDouble(node -> node.size))
+        .orElse(null);
+  }
+
+  private int countReachableVoters(RangePlan range) {
+    return countReachableNodes(range.range.voters());
+  }
+
+  private int countReachableReplicas(RangePlan range) {
+    return countReachableVoters(range) + countReachableNodes(range.range.nonVoters());
+  }
+
+  private int countReachableNodes(List<Long> nodeIds) {
+    int count = 0;
+    for (long nodeId : nodeIds) {
+      count += plan.getNode(nodeId).isReachable ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static boolean isUnusable(NodePlan node) {
+    return node.role == NodeRole.LEAVING || node.silenceDuration.compareTo(URGENT_REPAIR_DELAY) > 0;
+  }
+}
