@@ -1,8 +1,7 @@
 package org.nunatak.expression;
 
-import org.nunatak.runtime.StoreException;
-
 import java.time.Duration;
+import org.nunatak.runtime.StoreException;
 
 /** The time limit and cancellation flag of one request. Thread-safe. */
 public final class Deadline {

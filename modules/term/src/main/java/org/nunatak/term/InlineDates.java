@@ -33,8 +33,12 @@ public final class InlineDates {
     return getZone(id) != ZONE_ABSENT;
   }
 
-  /** Returns the first instant of the value as milliseconds from a fixed origin. */
-  public static long getInstant(long id) {
+  /** Returns the first instant of the value, in milliseconds since 1970. */
+  public static long getEpochMillis(long id) {
+    return getInstant(id) + FIRST_EPOCH_DAY * MILLIS_PER_DAY;
+  }
+
+  private static long getInstant(long id) {
     long payload = TermIds.getPayload(id);
     return TermIds.getTag(id) == TermIds.TAG_DATE
         ? (payload >>> ZONE_BITS) * MILLIS_PER_DAY - getOffsetMillis(getZone(id))
@@ -46,9 +50,9 @@ public final class InlineDates {
     return LocalDate.ofEpochDay(getLocalMillis(id) / MILLIS_PER_DAY + FIRST_EPOCH_DAY);
   }
 
-  /** Returns the first ID with {@code tag} at {@code instant}; a date ignores its zone. */
-  public static long findLowerBound(int tag, long instant) {
-    long clamped = Math.max(0, instant);
+  /** Returns the first ID with {@code tag} at {@code epochMillis}; a date ignores its zone. */
+  public static long findLowerBound(int tag, long epochMillis) {
+    long clamped = Math.max(0, epochMillis - FIRST_EPOCH_DAY * MILLIS_PER_DAY);
     return TermIds.createId(
         tag,
         tag == TermIds.TAG_DATE ? (clamped / MILLIS_PER_DAY) << ZONE_BITS : clamped << FORMAT_BITS);

@@ -34,6 +34,11 @@ public final class InlineDecimals {
     return packId(unscaledValue, fractionCount);
   }
 
+  /** Returns an ID that is at most every decimal ID with a value of {@code bound} or more. */
+  public static long findLowerBound(double bound) {
+    return packId(Math.clamp((long) Math.ceil(bound * ONE), -BIAS, BIAS - 1), 0);
+  }
+
   static long encode(byte[] data, int start, int end) {
     boolean negative = data[start] == '-';
     int integerStart = negative ? start + 1 : start;

@@ -31,6 +31,15 @@ public final class InlineIntegers {
         : (payload >>> TYPE_BITS) - DERIVED_BIAS;
   }
 
+  /**
+   * Returns an ID that is at most every ID with {@code tag} and a value of {@code bound} or more.
+   */
+  public static long findLowerBound(int tag, double bound) {
+    int shift = tag == TermIds.TAG_INTEGER ? 0 : TYPE_BITS;
+    long value = Math.clamp((long) Math.ceil(bound), -(BIAS >> shift), BIAS >> shift);
+    return TermIds.createId(tag, 0) + (value << shift) + BIAS;
+  }
+
   static XsdType getDerivedType(long id) {
     return XsdType.fromOrdinal((int) id & ((1 << TYPE_BITS) - 1));
   }

@@ -1,0 +1,26 @@
+package org.nunatak.expression;
+
+/**
+ * The state of one aggregate for any number of groups, which are numbered from 0. Not thread-safe.
+ * An unbound or erroneous value makes its group's result unbound, except in SAMPLE.
+ */
+public interface Accumulator {
+  /** Adds {@code values[i]}, which is 0 if unbound, to group {@code groups[i]}. */
+  void add(int[] groups, long[] values, int count);
+
+  /** Adds each group {@code g} of {@code other}, of the same aggregate, to {@code groupMap[g]}. */
+  void merge(Accumulator other, int[] groupMap);
+
+  /**
+   * Returns the result of each group. A group with no values has the result for empty input.
+   *
+   * @param needsStoreIds false if the results are only decoded, sorted or passed to expressions
+   */
+  long[] getResults(int groupCount, boolean needsStoreIds);
+
+  default long[] getResults(int groupCount) {
+    return getResults(groupCount, true);
+  }
+
+  long getSizeInBytes();
+}

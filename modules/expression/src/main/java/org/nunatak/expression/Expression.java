@@ -1,0 +1,210 @@
+package org.nunatak.expression;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_BNode;
+import org.apache.jena.sparql.expr.E_IRI;
+import org.apache.jena.sparql.expr.E_LogicalAnd;
+import org.apache.jena.sparql.expr.E_Now;
+import org.apache.jena.sparql.expr.E_Random;
+import org.apache.jena.sparql.expr.E_StrUUID;
+import org.apache.jena.sparql.expr.E_UUID;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprAggregator;
+import org.apache.jena.sparql.expr.ExprFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/** A SPARQL expression, without EXISTS, that is evaluated on columns of IDs. Thread-safe. */
+public final class Expression {
+  /**
+   * The IRI of a form of BNODE(name) whose second argument, a blank node, identifies the solution.
+   * It lets separate expressions agree on the node for a name.
+   */
+  public static final String SCOPED_BLANK_NODE_IRI = "urn:x-nunatak:scoped-bnode";
+
+  private static final int DEADLINE_CHECK_MASK = 0x3FF;
+
+  /** An evaluator tree with its state. */
+  private record Program(Frame frame, Evaluator root) {}
+
+  private final Expr expr;
+  private final Map<Var, Integer> columns = new HashMap<>();
+
+  /** The operands of a top-level {@code &&}, so that the second decodes only surviving rows. */
+  private final List<Expression> conjuncts;
+
+  private final Deque<Program> idlePrograms = new ConcurrentLinkedDeque<>();
+
+  private Expression(Expr expr, ToIntFunction<Var> columnOf) {
+    this.expr = expr;
+    collectColumns(expr, columnOf);
+    conjuncts =
+        expr instanceof E_LogicalAnd and
+            ? List.of(compile(and.getArg1(), columnOf), compile(and.getArg2(), columnOf))
+            : List.of();
+  }
+
+  /** Compiles {@code expr}. {@code columnOf} returns -1 for a variable that is never bound. */
+  public static Expression compile(Expr expr, ToIntFunction<Var> columnOf) {
+    return new Expression(expr, columnOf);
+  }
+
+  /** Returns whether equal rows of one query give equal results. */
+  public static boolean isDeterministic(Expr expr) {
+    return !containsCall(
+        expr,
+        call ->
+            call instanceof E_Random
+                || call instanceof E_UUID
+                || call instanceof E_StrUUID
+                || isBlankNodeCall(call));
+  }
+
+  /** Returns whether {@code expr} gives the same results when it is sent to a node as text. */
+  public static boolean isPortable(Expr expr) {
+    return isDeterministic(expr)
+        && !containsCall(expr, call -> call instanceof E_Now || call instanceof E_IRI);
+  }
+
+  /** Returns whether {@code function} is BNODE, whose Jena classes are not public. */
+  public static boolean isBlankNodeCall(ExprFunction function) {
+    return function.getClass().getEnclosingClass() == E_BNode.class;
+  }
+
+  public boolean isDeterministic() {
+    return isDeterministic(expr);
+  }
+
+  public boolean isPortable() {
+    return isPortable(expr);
+  }
+
+  /** Writes the rows for which the expression is true to {@code selected}; returns their count. */
+  public int filter(long[][] columns, int rowCount, int[] selected, QueryTerms terms) {
+    return filterRows(columns, null, rowCount, selected, terms);
+  }
+
+  /**
+   * Writes the value of each row to {@code results}, with 0 for an error.
+   *
+   * @param needsStoreIds false if the results are only decoded, sorted or passed to expressions
+   */
+  public void evaluate(
+      long[][] columns, int rowCount, long[] results, QueryTerms terms, boolean needsStoreIds) {
+    TermBatchBuilder computedTerms = new TermBatchBuilder();
+    IntArrayList computedRows = new IntArrayList();
+    Program program = openProgram(columns, null, rowCount, terms);
+    for (int row = 0; row < rowCount; row++) {
+      moveTo(program, row);
+      Value value = program.root.evaluate();
+      long id = value == null ? TermIds.UNBOUND : value.getId();
+      if (value != null && (needsStoreIds ? !QueryTerms.isCanonical(id) : id == TermIds.UNBOUND)) {
+        value.addTo(computedTerms);
+        computedRows.add(row);
+        LocalTermTable.checkSize(computedTerms.getSizeInBytes());
+      }
+      results[row] = id;
+    }
+    closeProgram(program);
+    if (!computedRows.isEmpty()) {
+      TermBatch batch = computedTerms.buildView();
+      long[] ids = needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+      for (int index = 0; index < ids.length; index++) {
+        results[computedRows.getInt(index)] = ids[index];
+      }
+    }
+  }
+
+  /** Returns the term of each row, empty for an error. The query does not retain these terms. */
+  public TermBatch evaluateTerms(long[][] columns, int rowCount, QueryTerms terms) {
+    TermBatchBuilder results = new TermBatchBuilder(rowCount, 32 * rowCount);
+    Program program = openProgram(columns, null, rowCount, terms);
+    for (int row = 0; row < rowCount; row++) {
+      moveTo(program, row);
+      Value value = program.root.evaluate();
+      if (value == null) {
+        results.finishTerm();
+      } else {
+        value.addTo(results);
+        LocalTermTable.checkSize(results.getSizeInBytes());
+      }
+    }
+    closeProgram(program);
+    return results.buildView();
+  }
+
+  @Override
+  public String toString() {
+    return expr.toString();
+  }
+
+  private int filterRows(
+      long[][] columns, int @Nullable [] rows, int count, int[] selected, QueryTerms terms) {
+    if (!conjuncts.isEmpty()) {
+      int firstCount = conjuncts.get(0).filterRows(columns, rows, count, selected, terms);
+      return conjuncts.get(1).filterRows(columns, selected, firstCount, selected, terms);
+    }
+    Program program = openProgram(columns, rows, count, terms);
+    int selectedCount = 0;
+    for (int position = 0; position < count; position++) {
+      moveTo(program, position);
+      if (program.root.evaluateBoolean() == InlineLiterals.TRUE) {
+        selected[selectedCount++] = program.frame.row;
+      }
+    }
+    closeProgram(program);
+    return selectedCount;
+  }
+
+  private static void moveTo(Program program, int position) {
+    program.frame.moveTo(position);
+    if ((position & DEADLINE_CHECK_MASK) == DEADLINE_CHECK_MASK) {
+      program.frame.getDeadline().checkActive();
+    }
+  }
+
+  /** A program whose batch fails is not returned, so no partial state is reused. */
+  private Program openProgram(long[][] batch, int @Nullable [] rows, int count, QueryTerms terms) {
+    Program program = idlePrograms.pollFirst();
+    if (program == null) {
+      Frame frame = new Frame();
+      program = new Program(frame, new EvaluatorCompiler(frame, columns).compileExpression(expr));
+    }
+    program.frame.openBatch(batch, rows, count, terms);
+    return program;
+  }
+
+  private void closeProgram(Program program) {
+    program.frame.closeBatch();
+    idlePrograms.addFirst(program);
+  }
+
+  private void collectColumns(Expr operand, ToIntFunction<Var> columnOf) {
+    if (operand instanceof ExprFunction function) {
+      function.getArgs().forEach(argument -> collectColumns(argument, columnOf));
+    } else if (!operand.isConstant()) {
+      Var variable = operand instanceof ExprAggregator call ? call.getVar() : operand.asVar();
+      int column = columnOf.applyAsInt(variable);
+      if (column >= 0) {
+        columns.put(variable, column);
+      }
+    }
+  }
+
+  private static boolean containsCall(Expr expr, Predicate<ExprFunction> test) {
+    return expr instanceof ExprFunction function
+        && (test.test(function)
+            || function.getArgs().stream().anyMatch(argument -> containsCall(argument, test)));
+  }
+}

@@ -1,0 +1,77 @@
+package org.nunatak.expression;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import org.nunatak.term.TermIds;
+
+/** MIN and MAX, in the order of ORDER BY. */
+final class ExtremumAccumulator implements Accumulator {
+  private static final long FAILED = -1;
+
+  private final TermOrder order;
+  private final int direction;
+  private long[] extrema = new long[0];
+
+  /** {@code direction} is -1 for MIN and 1 for MAX. */
+  ExtremumAccumulator(QueryTerms terms, int direction) {
+    this.order = new TermOrder(terms);
+    this.direction = direction;
+  }
+
+  @Override
+  public void add(int[] groups, long[] values, int count) {
+    LongOpenHashSet comparedIds = new LongOpenHashSet();
+    for (int index = 0; index < count; index++) {
+      extrema = LongArrays.grow(extrema, groups[index] + 1);
+      addIfStored(comparedIds, values[index]);
+      addIfStored(comparedIds, extrema[groups[index]]);
+    }
+    order.prefetch(comparedIds.toLongArray(), comparedIds.size());
+    for (int index = 0; index < count; index++) {
+      long value = values[index];
+      long extremum = extrema[groups[index]];
+      if (value <= TermIds.UNBOUND || extremum == FAILED) {
+        extrema[groups[index]] = FAILED;
+      } else if (extremum == TermIds.UNBOUND
+          || Integer.signum(order.compare(value, extremum)) == direction) {
+        extrema[groups[index]] = value;
+      }
+    }
+    order.clear();
+  }
+
+  @Override
+  public void merge(Accumulator other, int[] groupMap) {
+    long[] otherExtrema = ((ExtremumAccumulator) other).extrema;
+    IntArrayList groups = new IntArrayList();
+    LongArrayList values = new LongArrayList();
+    for (int group = 0; group < otherExtrema.length; group++) {
+      if (otherExtrema[group] != TermIds.UNBOUND) {
+        groups.add(groupMap[group]);
+        values.add(otherExtrema[group]);
+      }
+    }
+    add(groups.elements(), values.elements(), groups.size());
+  }
+
+  @Override
+  public long[] getResults(int groupCount, boolean needsStoreIds) {
+    long[] results = Arrays.copyOf(extrema, groupCount);
+    Arrays.setAll(results, group -> Math.max(TermIds.UNBOUND, results[group]));
+    return results;
+  }
+
+  @Override
+  public long getSizeInBytes() {
+    return (long) Long.BYTES * extrema.length;
+  }
+
+  private static void addIfStored(LongOpenHashSet ids, long id) {
+    if (id > TermIds.UNBOUND && !TermIds.isInline(id)) {
+      ids.add(id);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.nunatak.expression;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBytes;
+import org.nunatak.term.TermKind;
+
+/** String functions on UTF-8 bytes. Each returns {@code result}, or null for a type error. */
+final class StringFunctions {
+  /** The longest string that a function or aggregate may produce, in bytes. */
+  static final int LENGTH_LIMIT = 64 << 20;
+
+  /** A function of a string and a substring to look for. */
+  enum Search {
+    CONTAINS,
+    STARTS_WITH,
+    ENDS_WITH,
+    BEFORE,
+    AFTER
+  }
+
+  private StringFunctions() {}
+
+  static void checkLength(long length) {
+    if (length > LENGTH_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "a computed string exceeds the limit of %d MiB".formatted(LENGTH_LIMIT >> 20));
+    }
+  }
+
+  static @Nullable Value searchString(
+      Search search, Value string, Value substring, Deadline deadline, Value result) {
+    if (!areCompatible(string, substring)) {
+      return null;
+    }
+    Text text = string.getText();
+    Text searched = substring.getText();
+    if (search == Search.STARTS_WITH || search == Search.ENDS_WITH) {
+      int index = search == Search.STARTS_WITH ? text.start : text.end - searched.getLength();
+      return result.setBoolean(text.matchesAt(index, searched));
+    }
+    int index = text.findText(searched, deadline);
+    if (search == Search.CONTAINS) {
+      return result.setBoolean(index >= 0);
+    }
+    if (index < 0) {
+      return result.setText(TermBytes.STRING, text.data, 0, 0);
+    }
+    return search == Search.BEFORE
+        ? result.setStringLike(string, text.data, text.start, index)
+        : result.setStringLike(string, text.data, index + searched.getLength(), text.end);
+  }
+
+  static @Nullable Value convertCase(boolean upperCase, Value string, Value result) {
+    if (!string.isStringLiteral()) {
+      return null;
+    }
+    Text text = string.getText();
+    if (!text.isAscii()) {
+      String decoded = text.toString();
+      return result.setStringLike(
+          string, upperCase ? decoded.toUpperCase(Locale.ROOT) : decoded.toLowerCase(Locale.ROOT));
+    }
+    byte[] converted = new byte[text.getLength()];
+    text.convertAsciiCase(upperCase, converted);
+    return result.setStringLike(string, converted, 0, converted.length);
+  }
+
+  static @Nullable Value concatenateStrings(List<Value> strings, Value result) {
+    long length = 0;
+    boolean sameLanguage = !strings.isEmpty();
+    for (Value string : strings) {
+      if (!string.isStringLiteral()) {
+        return null;
+      }
+      length += string.getText().getLength();
+      sameLanguage &= string.getSuffix().equalsText(strings.getFirst().getSuffix());
+    }
+    checkLength(length);
+    ByteBuffer bytes = ByteBuffer.allocate((int) length);
+    for (Value string : strings) {
+      Text text = string.getText();
+      bytes.put(text.data, text.start, text.getLength());
+    }
+    return sameLanguage
+        ? result.setStringLike(strings.getFirst(), bytes.array(), 0, (int) length)
+        : result.setText(TermBytes.STRING, bytes.array(), 0, (int) length);
+  }
+
+  /** Implements the basic filtering of RFC 4647. */
+  static @Nullable Value matchLanguage(Value tag, Value range, Value result) {
+    if (tag.getKind() != TermKind.STRING || range.getKind() != TermKind.STRING) {
+      return null;
+    }
+    Text tagText = tag.getText();
+    Text rangeText = range.getText();
+    int length = rangeText.getLength();
+    if (length == 1 && rangeText.data[rangeText.start] == '*') {
+      return result.setBoolean(tagText.getLength() > 0);
+    }
+    boolean matches =
+        tagText.getLength() == length
+            || (tagText.getLength() > length && tagText.data[tagText.start + length] == '-');
+    for (int offset = 0; matches && offset < length; offset++) {
+      matches =
+          Character.toLowerCase(tagText.data[tagText.start + offset] & 0xFF)
+              == Character.toLowerCase(rangeText.data[rangeText.start + offset] & 0xFF);
+    }
+    return result.setBoolean(matches);
+  }
+
+  private static boolean areCompatible(Value string, Value substring) {
+    return string.isStringLiteral()
+        && (substring.getKind() == TermKind.STRING
+            || (substring.getKind() == TermKind.LANGUAGE_STRING
+                && string.getSuffix().equalsText(substring.getSuffix())));
+  }
+}

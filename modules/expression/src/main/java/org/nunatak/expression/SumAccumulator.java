@@ -1,0 +1,172 @@
+package org.nunatak.expression;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.expr.nodevalue.XSDFuncOp;
+import org.nunatak.term.InlineDecimals;
+import org.nunatak.term.InlineIntegers;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+
+/** SUM and AVG. Each numeric type has its own subtotal, so integers and decimals stay exact. */
+final class SumAccumulator implements Accumulator {
+  // The fields of a group in the states array.
+  private static final int COUNT = 0;
+  private static final int FLAGS = 1;
+  private static final int INTEGER_SUM = 2;
+  private static final int DECIMAL_SUM = 3;
+  private static final int DOUBLE_SUM = 4;
+  private static final int FIELD_COUNT = 5;
+
+  private static final long HAS_DECIMAL = 1;
+  private static final long HAS_FLOAT = 2;
+  private static final long HAS_DOUBLE = 4;
+  private static final long FAILED = 8;
+
+  /** A subtotal beyond this moves to {@link #bigSums}, so that adding two cannot overflow. */
+  private static final long SUBTOTAL_LIMIT = 1L << 61;
+
+  private final QueryTerms terms;
+  private final boolean averages;
+  private final Frame frame = new Frame();
+  private final Evaluator argument = new ColumnEvaluator(frame, 0);
+  private final Int2ObjectOpenHashMap<BigDecimal> bigSums = new Int2ObjectOpenHashMap<>();
+  private long[] states = new long[0];
+
+  SumAccumulator(QueryTerms terms, boolean averages) {
+    this.terms = terms;
+    this.averages = averages;
+  }
+
+  @Override
+  public void add(int[] groups, long[] values, int count) {
+    frame.openBatch(new long[][] {values}, null, count, terms);
+    for (int row = 0; row < count; row++) {
+      int group = groups[row];
+      int offset = reserveGroup(group);
+      states[offset + COUNT]++;
+      if (InlineIntegers.isInteger(values[row])) {
+        addExact(group, INTEGER_SUM, InlineIntegers.getValue(values[row]));
+      } else {
+        frame.moveTo(row);
+        Value value = argument.evaluate();
+        states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value);
+      }
+    }
+    frame.closeBatch();
+  }
+
+  @Override
+  public void merge(Accumulator other, int[] groupMap) {
+    SumAccumulator source = (SumAccumulator) other;
+    for (int from = 0; from < source.states.length; from += FIELD_COUNT) {
+      if (source.states[from + COUNT] > 0) {
+        int group = groupMap[from / FIELD_COUNT];
+        int offset = reserveGroup(group);
+        states[offset + COUNT] += source.states[from + COUNT];
+        states[offset + FLAGS] |= source.states[from + FLAGS];
+        addExact(group, INTEGER_SUM, source.states[from + INTEGER_SUM]);
+        addExact(group, DECIMAL_SUM, source.states[from + DECIMAL_SUM]);
+        addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]));
+      }
+    }
+    source
+        .bigSums
+        .int2ObjectEntrySet()
+        .forEach(entry -> addBig(groupMap[entry.getIntKey()], entry.getValue()));
+  }
+
+  @Override
+  public long[] getResults(int groupCount, boolean needsStoreIds) {
+    TermBatchBuilder results = new TermBatchBuilder();
+    Value result = new Value();
+    for (int group = 0; group < groupCount; group++) {
+      int offset = reserveGroup(group);
+      long count = states[offset + COUNT];
+      if ((states[offset + FLAGS] & FAILED) != 0) {
+        results.finishTerm();
+      } else if (states[offset + FLAGS] == 0 && !averages && !bigSums.containsKey(group)) {
+        result.setInteger(states[offset + INTEGER_SUM]).addTo(results);
+      } else {
+        NodeValue sum = computeSum(group);
+        boolean divides = averages && count > 0;
+        result.setNodeValue(divides ? XSDFuncOp.numDivide(sum, NodeValue.makeInteger(count)) : sum);
+        result.addTo(results);
+      }
+    }
+    TermBatch batch = results.buildView();
+    return needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+  }
+
+  @Override
+  public long getSizeInBytes() {
+    return (long) Long.BYTES * states.length + 128L * bigSums.size();
+  }
+
+  /** Adds {@code value} to {@code group} and returns the flags that it sets. */
+  private long addValue(int group, Value value) {
+    NumberType type = value.getNumberType();
+    switch (type) {
+      case INTEGER -> addExact(group, INTEGER_SUM, value.getExactValue());
+      case DECIMAL -> addExact(group, DECIMAL_SUM, value.getExactValue());
+      case BIG -> addBig(group, value.getNodeValue().getDecimal());
+      case FLOAT, DOUBLE -> addDouble(group, value.getDouble());
+      case NONE -> {}
+    }
+    return switch (type) {
+      case INTEGER -> 0;
+      case DECIMAL -> HAS_DECIMAL;
+      case BIG -> value.getNodeValue().isInteger() ? 0 : HAS_DECIMAL;
+      case FLOAT -> HAS_FLOAT;
+      case DOUBLE -> HAS_DOUBLE;
+      case NONE -> FAILED;
+    };
+  }
+
+  private NodeValue computeSum(int group) {
+    int offset = group * FIELD_COUNT;
+    long flags = states[offset + FLAGS];
+    BigDecimal exactSum =
+        bigSums
+            .getOrDefault(group, BigDecimal.ZERO)
+            .add(BigDecimal.valueOf(states[offset + INTEGER_SUM]))
+            .add(BigDecimal.valueOf(states[offset + DECIMAL_SUM], InlineDecimals.SCALE));
+    if ((flags & (HAS_FLOAT | HAS_DOUBLE)) == 0) {
+      return flags == 0
+          ? NodeValue.makeInteger(exactSum.toBigInteger())
+          : NodeValue.makeDecimal(exactSum);
+    }
+    double sum = Double.longBitsToDouble(states[offset + DOUBLE_SUM]) + exactSum.doubleValue();
+    return (flags & HAS_DOUBLE) != 0 ? NodeValue.makeDouble(sum) : NodeValue.makeFloat((float) sum);
+  }
+
+  private void addExact(int group, int field, long value) {
+    int index = group * FIELD_COUNT + field;
+    states[index] += value;
+    if (Math.abs(states[index]) > SUBTOTAL_LIMIT) {
+      int scale = field == DECIMAL_SUM ? InlineDecimals.SCALE : 0;
+      addBig(group, BigDecimal.valueOf(states[index], scale));
+      states[index] = 0;
+    }
+  }
+
+  private void addDouble(int group, double value) {
+    int index = group * FIELD_COUNT + DOUBLE_SUM;
+    states[index] = Double.doubleToRawLongBits(Double.longBitsToDouble(states[index]) + value);
+  }
+
+  private void addBig(int group, BigDecimal value) {
+    bigSums.put(group, bigSums.getOrDefault(group, BigDecimal.ZERO).add(value));
+  }
+
+  /** Returns the offset of the fields of {@code group}. */
+  private int reserveGroup(int group) {
+    int offset = group * FIELD_COUNT;
+    if (offset >= states.length) {
+      states = Arrays.copyOf(states, Math.max(offset + FIELD_COUNT, 2 * states.length));
+    }
+    return offset;
+  }
+}

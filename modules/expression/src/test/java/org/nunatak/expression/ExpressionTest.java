@@ -1,0 +1,176 @@
+package org.nunatak.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprLib;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.function.FunctionEnvBase;
+import org.apache.jena.sparql.sse.SSE;
+import org.apache.jena.sparql.util.ExprUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.MemoryDictionary;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+class ExpressionTest {
+  private static final List<Var> VARIABLES = List.of(Var.alloc("a"), Var.alloc("b"));
+
+  private final SampleTerms samples = new SampleTerms();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?a = ?b",
+        "?a != ?b",
+        "IF(isIRI(?a), 0, ?a < ?b)",
+        "IF(isIRI(?a), 0, ?a >= ?b)",
+        "sameTerm(?a, ?b)",
+        "?a = 7 || ?b = 'a'",
+        "?a IN (1, ?b, <http://example.org/item7>)",
+        "?a NOT IN (?b, 'Ab')",
+        "IF(DATATYPE(?a) = xsd:string, 0, ?a + ?b)",
+        "?a - ?b",
+        "?a * ?b",
+        "IF(?b = 0, 0, ?a / ?b)",
+        "-?a",
+        "ABS(?a) * 2 > ?b",
+        "STR(?a) = STR(?b)",
+        "LANG(?a)",
+        "DATATYPE(?a)",
+        "isNumeric(?a)",
+        "isLiteral(?a) && isIRI(?b)",
+        "LANGMATCHES(LANG(?a), 'EN')",
+        "LANGMATCHES(LANG(?a), '*')",
+        "CONTAINS(?a, ?b)",
+        "STRSTARTS(?a, ?b)",
+        "STRENDS(?a, ?b)",
+        "STRBEFORE(?a, ?b)",
+        "STRAFTER(STR(?a), STR(?b))",
+        "LCASE(?a)",
+        "UCASE(?a)",
+        "STRLEN(?a)",
+        "CONCAT(?a, ?b)",
+        "SUBSTR(?a, 2)",
+        "REGEX(?a, '^a', 'i')",
+        "REGEX(?a, 'B', 'i')",
+        "REGEX(STR(?a), '(?i)(A|[)m])+.$')",
+        "REGEX(STR(?a), STR(?b))",
+        "REPLACE(?a, '(a)(b?)', '$2$1')",
+        "REPLACE(?a, '.*', 'x')",
+        "YEAR(?a) + MONTH(?a) + DAY(?a)",
+        "COALESCE(?c, ?a * 1, ?b)",
+        "BOUND(?c)",
+        "xsd:integer(?a)",
+        "xsd:string(?a)",
+        "STRDT(STR(?a), xsd:integer) = ?b",
+        "STRLANG(?a, 'EN') = ?b",
+        "MD5(?a)"
+      })
+  void agreesWithJenaOnAllPairs(String text) {
+    Expr expr = ExprUtils.parse(text);
+    long[][] columns = samples.createPairs();
+    int rowCount = columns[0].length;
+    long[] results = new long[rowCount];
+    Expression.compile(expr, VARIABLES::indexOf)
+        .evaluate(columns, rowCount, results, samples.terms, true);
+    for (int row = 0; row < rowCount; row++) {
+      Node a = samples.terms.getNode(columns[0][row]);
+      Node b = samples.terms.getNode(columns[1][row]);
+      NodeValue expected =
+          ExprLib.evalOrNull(
+              expr,
+              BindingFactory.binding(VARIABLES.get(0), a, VARIABLES.get(1), b),
+              new FunctionEnvBase());
+      assertThat(results[row] == 0 ? null : samples.terms.getNode(results[row]))
+          .as("a=%s b=%s", a, b)
+          .isEqualTo(expected == null ? null : expected.asNode());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "'1' + '2';",
+        "xsd:double('NaN') > 1; false",
+        "-0.0e0 = 0.0e0; true",
+        "1 / 0.0;",
+        "!'x'^^xsd:integer; true",
+        "?c NOT IN (); true",
+        "STR(BNODE());",
+        "NOW() = NOW(); true",
+        "<java:java.lang.String>();",
+        "<http://jena.apache.org/ARQ/function#version>();",
+        "fn:apply(fn:abs, 1);",
+        "fn:abs(-1); 1",
+        "REGEX('a', STR('('));",
+        "<urn:a> <= <urn:a>;"
+      })
+  void followsSpecificationWhereJenaDiffers(String text, String expected) {
+    TermBatch result =
+        Expression.compile(ExprUtils.parse(text), VARIABLES::indexOf)
+            .evaluateTerms(new long[0][], 1, samples.terms);
+    assertThat(result.isUnbound(0) ? null : result.getNode(0))
+        .isEqualTo(expected == null ? null : SSE.parseNode(expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REGEX('aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa', '(.*a){40}b')",
+        "REGEX('', '((){2000000000}){2000000000}')"
+      })
+  void runawayRegexObeysDeadline(String text) {
+    QueryTerms terms =
+        new QueryTerms(new MemoryDictionary(), 0, new Deadline(Duration.ofMillis(20)));
+    Expression expression = Expression.compile(ExprUtils.parse(text), VARIABLES::indexOf);
+    assertThatThrownBy(() -> expression.filter(new long[0][], 1, new int[1], terms))
+        .isInstanceOf(StoreException.class)
+        .hasMessageContaining("timeout");
+  }
+
+  @Test
+  void candidateIntervalsAndOrderAgreeWithComparisons() {
+    long[][] columns = samples.createPairs();
+    int[] selected = new int[columns[0].length];
+    TermOrder order = new TermOrder(samples.terms);
+    for (String operator : List.of("<", "<=", "=", ">=", ">")) {
+      Expr expr = ExprUtils.parse("?a " + operator + " ?b && true");
+      Comparison comparison = Comparison.fromExpr(expr.getFunction().getArg(1));
+      int count =
+          Expression.compile(expr, VARIABLES::indexOf)
+              .filter(columns, selected.length, selected, samples.terms);
+      assertThat(count).isPositive();
+      for (int index = 0; index < count; index++) {
+        long a = columns[0][selected[index]];
+        long b = columns[1][selected[index]];
+        String description = samples.terms.getNode(a) + operator + samples.terms.getNode(b);
+        long[] bounds = CandidateIntervals.find(comparison, b, samples.terms);
+        if (bounds != null && !TermIds.isLocal(a)) {
+          assertThat(bounds).isSorted();
+          assertThat(LongStream.of(bounds).filter(bound -> bound <= a).count())
+              .as(description)
+              .isOdd();
+        }
+        if (comparison == Comparison.LESS) {
+          assertThat(order.compare(a, b)).as(description).isNegative();
+          long[] ranks = TermOrder.rankTerms(samples.terms, new long[] {a, b}, 2);
+          assertThat(ranks[0]).as(description).isLessThan(ranks[1]);
+        }
+      }
+    }
+  }
+}
