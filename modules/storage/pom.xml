@@ -15,6 +15,10 @@
       <artifactId>nunatak-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-simulator</artifactId>
       <scope>test</scope>

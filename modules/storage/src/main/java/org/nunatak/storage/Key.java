@@ -7,6 +7,20 @@ public record Key(long first, long second, long third, long fourth) implements C
   /** Greater than every stored key: {@code Long.MAX_VALUE} is not a term ID. */
   public static final Key MAX = new Key(Long.MAX_VALUE, 0, 0, 0);
 
+  /** Returns the key that starts at {@code values[offset]}. */
+  public static Key of(long[] values, int offset) {
+    return new Key(values[offset], values[offset + 1], values[offset + 2], values[offset + 3]);
+  }
+
+  public long[] toArray() {
+    return new long[] {first, second, third, fourth};
+  }
+
+  /** Returns the least key that is greater than this one. */
+  public Key getSuccessor() {
+    return new Key(first, second, third, fourth + 1);
+  }
+
   @Override
   public int compareTo(Key other) {
     if (first != other.first) {

@@ -16,6 +16,13 @@ public record KeyInterval(Key start, Key end) {
     return start.compareTo(other.end) < 0 && other.start.compareTo(end) < 0;
   }
 
+  /** Returns the smallest interval that encloses both. */
+  public KeyInterval span(KeyInterval other) {
+    return new KeyInterval(
+        start.compareTo(other.start) <= 0 ? start : other.start,
+        end.compareTo(other.end) >= 0 ? end : other.end);
+  }
+
   /** Returns the keys in both intervals, which must overlap. */
   public KeyInterval intersect(KeyInterval other) {
     return new KeyInterval(

@@ -15,4 +15,21 @@ public interface StatementCursor {
    * columns. Returns the row count, which is less than {@code limit} only at the end.
    */
   int read(long[] @Nullable [] columns, int offset, int limit);
+
+  /** Consumes and counts the remaining rows. Decodes only blocks that hold invisible versions. */
+  long countRemainingRows();
+
+  /**
+   * Looks up a batch of key prefixes, preferably sorted, and copies the matching rows as {@link
+   * #read} does. Prefix {@code i} is {@code prefixColumns[0..prefixLength)[i]}, for {@code i} from
+   * {@code from}, inclusive, to {@code to}, exclusive. Call {@link #readMatches} for the rows.
+   */
+  void seekPrefixes(long[][] prefixColumns, int prefixLength, int from, int to);
+
+  /**
+   * Copies up to {@code limit} next rows of the last {@link #seekPrefixes} call, and the index of
+   * each row's prefix to {@code prefixIndexes[offset...]}. Returns the row count, which is less
+   * than {@code limit} only at the end.
+   */
+  int readMatches(long[] @Nullable [] columns, int[] prefixIndexes, int offset, int limit);
 }

@@ -19,7 +19,10 @@ public interface StatementStore extends AutoCloseable {
   /** Removes every version now in {@code interval}. */
   void dropInterval(IndexOrder order, KeyInterval interval);
 
-  /** Allows compaction to drop versions that no snapshot from {@code timestamp} on can see. */
+  /**
+   * Allows compaction to drop versions that no snapshot from {@code timestamp} on can see. Every
+   * key that has a version here must already have all its versions up to {@code timestamp}.
+   */
   void setWatermark(long timestamp);
 
   /** Returns an immutable view of everything added so far. Cheap and thread-safe. */
@@ -27,9 +30,10 @@ public interface StatementStore extends AutoCloseable {
 
   /**
    * Makes the effect of all earlier calls, and of no later one, durable together with {@code
-   * metadata}. At most one checkpoint runs at a time.
+   * metadata}, but not before {@code prerequisite} completes. At most one checkpoint runs at a
+   * time.
    */
-  CompletableFuture<Void> checkpoint(byte[] metadata);
+  CompletableFuture<Void> checkpoint(byte[] metadata, CompletableFuture<Void> prerequisite);
 
   /** Returns the metadata of the checkpoint that was recovered, or null for a new store. */
   byte @Nullable [] getRecoveredMetadata();
@@ -40,7 +44,10 @@ public interface StatementStore extends AutoCloseable {
   /** Returns whether the caller must stop adding versions until a checkpoint completes. */
   boolean isFull();
 
-  /** Adds the versions of a chunk from {@link StoreView#exportVersions}. */
+  /**
+   * Adds the versions of a chunk from {@link StoreView#exportVersions}. A checkpoint covers them if
+   * it starts after the result completes.
+   */
   CompletableFuture<Void> importVersions(IndexOrder order, byte[] chunk);
 
   /** Stores a segment of a load, invisible to readers. Idempotent and thread-safe. */
@@ -65,7 +72,7 @@ public interface StatementStore extends AutoCloseable {
    */
   boolean publishLoad(long loadId, long timestamp);
 
-  /** Deletes the staged data of every load that {@code isOpen} rejects. */
+  /** Deletes the staged data of every unpublished load that {@code isOpen} rejects. */
   void discardLoads(LongPredicate isOpen);
 
   @Override

@@ -11,7 +11,11 @@ public interface StoreView extends AutoCloseable {
    */
   record VersionChunk(byte[] data, Key end) {}
 
-  /** Opens a cursor over the statements that are visible at {@code snapshot}. */
+  /**
+   * Opens a cursor over the statements that are visible at {@code snapshot}.
+   *
+   * @throws org.nunatak.runtime.StoreException if compaction has collected the snapshot
+   */
   StatementCursor openCursor(IndexOrder order, long snapshot);
 
   /** Returns the timestamp of the newest version of {@code key} up to {@code snapshot}, or 0. */
@@ -25,8 +29,14 @@ public interface StoreView extends AutoCloseable {
       long throughTimestamp,
       int byteLimit);
 
-  /** Estimates the number of versions in {@code interval} without scanning it. */
+  /**
+   * Estimates the number of statements in {@code interval} without scanning it. The result is exact
+   * for compacted data, and 0 only if a snapshot of the newest versions has no statement there.
+   */
   long estimateRowCount(IndexOrder order, KeyInterval interval);
+
+  /** Estimates the number of distinct prefixes of one or two key columns in {@code interval}. */
+  long estimatePrefixCount(IndexOrder order, KeyInterval interval, int prefixLength);
 
   /** Estimates the stored size of {@code interval} without scanning it. */
   long estimateByteCount(IndexOrder order, KeyInterval interval);

@@ -1,0 +1,88 @@
+package org.nunatak.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** A sorted stream of the versions that pass a filter, read through a buffer of {@link Rows}. */
+abstract class RowSource {
+  private static final long[] NO_ROWS = {};
+
+  /** Short reads are the most frequent, so the buffer starts small and doubles with each fill. */
+  private static final int INITIAL_FILL_ROW_COUNT = 8;
+
+  final VersionFilter filter;
+
+  /** The buffer, whose unread rows are at the offsets from {@link #offset} to {@link #limit}. */
+  long[] rows = NO_ROWS;
+
+  int offset;
+  int limit;
+
+  private int fillRowCount;
+  private long @Nullable [] lastKey;
+
+  RowSource(VersionFilter filter) {
+    this.filter = filter;
+  }
+
+  /** Replaces the buffer's contents by at least one further row, or returns false at the end. */
+  abstract boolean fillBuffer();
+
+  /**
+   * Copies further rows to {@code columns} without buffering them, while they are certainly visible
+   * and below the first row of {@code bound}. Requires an empty buffer. Returns the row count.
+   */
+  int readUnbuffered(
+      long[] @Nullable [] columns, int columnOffset, int rowLimit, @Nullable RowSource bound) {
+    return 0;
+  }
+
+  /** Returns whether there is a row at {@link #offset}, filling the buffer if necessary. */
+  final boolean ensureRow() {
+    return offset < limit || fillBuffer();
+  }
+
+  final long getVersion() {
+    return rows[offset + Rows.VERSION_COLUMN];
+  }
+
+  /** Discards the buffer and forgets the previous key, after a seek. */
+  final void resetBuffer() {
+    offset = 0;
+    limit = 0;
+    fillRowCount = INITIAL_FILL_ROW_COUNT;
+    if (lastKey != null) {
+      lastKey[0] = -1;
+    }
+  }
+
+  /** Empties the buffer and returns how many rows, up to {@code rowLimit}, to write into it. */
+  final int prepareBuffer(int rowLimit) {
+    int rowCount = Math.min(rowLimit, fillRowCount);
+    if (rows.length < rowCount * Rows.WIDTH) {
+      rows = new long[fillRowCount * Rows.WIDTH];
+    }
+    fillRowCount = Math.min(2 * fillRowCount, SegmentFormat.BLOCK_ROW_COUNT);
+    offset = 0;
+    limit = 0;
+    return rowCount;
+  }
+
+  /** Appends the row at {@code source[sourceOffset]} to the buffer if it passes the filter. */
+  final void offerRow(long[] source, int sourceOffset) {
+    long version = source[sourceOffset + Rows.VERSION_COLUMN];
+    if (!filter.includesTimestamp(Rows.getTimestamp(version))) {
+      return;
+    }
+    if (filter.isNewestOnly()) {
+      if (lastKey == null) {
+        lastKey = new long[Rows.KEY_WIDTH];
+      } else if (Rows.compareKeys(lastKey, 0, source, sourceOffset) == 0) {
+        return;
+      }
+      Rows.copyKey(source, sourceOffset, lastKey, 0);
+    }
+    Rows.copyKey(source, sourceOffset, rows, limit);
+    rows[limit + Rows.VERSION_COLUMN] = version;
+    limit += Rows.WIDTH;
+  }
+}

@@ -1,0 +1,52 @@
+package org.nunatak.storage;
+
+/**
+ * Operations on versions that are stored consecutively in a {@code long[]}. A row is four key
+ * columns and a version code. Rows are sorted by ascending key and then by descending version code,
+ * so the first row of a key is its newest version, and an add precedes a retraction of the same
+ * timestamp.
+ */
+final class Rows {
+  static final int KEY_WIDTH = IndexOrder.COLUMN_COUNT;
+  static final int VERSION_COLUMN = KEY_WIDTH;
+  static final int WIDTH = KEY_WIDTH + 1;
+
+  private Rows() {}
+
+  static long encodeVersion(long timestamp, boolean isRetraction) {
+    return timestamp << 1 | (isRetraction ? 0 : 1);
+  }
+
+  static long getTimestamp(long version) {
+    return version >>> 1;
+  }
+
+  static boolean isRetraction(long version) {
+    return (version & 1) == 0;
+  }
+
+  static int compareKeys(long[] left, int leftOffset, long[] right, int rightOffset) {
+    for (int column = 0; column < KEY_WIDTH; column++) {
+      long leftValue = left[leftOffset + column];
+      long rightValue = right[rightOffset + column];
+      if (leftValue != rightValue) {
+        return leftValue < rightValue ? -1 : 1;
+      }
+    }
+    return 0;
+  }
+
+  static int compareRows(long[] left, int leftOffset, long[] right, int rightOffset) {
+    int comparison = compareKeys(left, leftOffset, right, rightOffset);
+    return comparison != 0
+        ? comparison
+        : Long.compare(right[rightOffset + VERSION_COLUMN], left[leftOffset + VERSION_COLUMN]);
+  }
+
+  static void copyKey(long[] source, int sourceOffset, long[] target, int targetOffset) {
+    target[targetOffset] = source[sourceOffset];
+    target[targetOffset + 1] = source[sourceOffset + 1];
+    target[targetOffset + 2] = source[sourceOffset + 2];
+    target[targetOffset + 3] = source[sourceOffset + 3];
+  }
+}

@@ -1,0 +1,148 @@
+package org.nunatak.storage;
+
+import static org.nunatak.storage.SegmentFormat.BLOCK_MASK;
+import static org.nunatak.storage.SegmentFormat.BLOCK_ROW_COUNT;
+import static org.nunatak.storage.SegmentFormat.BLOCK_SHIFT;
+
+import org.jspecify.annotations.Nullable;
+
+/** The versions in a key range of some consecutive rows of a segment. */
+final class SegmentSource extends RowSource {
+  private Segment segment;
+  private int firstRow;
+  private int rowLimit;
+
+  /** The timestamp of all rows, for a segment of a load, or else 0. */
+  private long loadTimestamp;
+
+  /** Whether every row passes the filter and is the only version of its key. */
+  private boolean isUnfiltered;
+
+  /** The first row of the last range. */
+  private int startRow;
+
+  private int nextRow;
+  private int endRow;
+
+  SegmentSource(VersionFilter filter, Segment segment) {
+    super(filter);
+    this.segment = segment;
+    selectRows(segment, 0, segment.getRowCount(), 0);
+  }
+
+  /** Restricts later seeks to the rows [firstRow, rowLimit) of {@code segment}. */
+  void selectRows(Segment segment, int firstRow, int rowLimit, long loadTimestamp) {
+    this.segment = segment;
+    this.firstRow = firstRow;
+    this.loadTimestamp = loadTimestamp;
+    long minTimestamp = segment.getMinTimestamp() + loadTimestamp;
+    long maxTimestamp = segment.getMaxTimestamp() + loadTimestamp;
+    this.rowLimit = filter.overlapsTimestamps(minTimestamp, maxTimestamp) ? rowLimit : firstRow;
+    isUnfiltered =
+        segment.getShadowedRowCount() == 0
+            && filter.includesTimestamp(minTimestamp)
+            && filter.includesTimestamp(maxTimestamp);
+    startRow = -1;
+  }
+
+  /**
+   * Positions the source on {@code range}, and returns false if it certainly has no row there.
+   *
+   * @param isAhead whether the range starts at or after the previous one
+   */
+  boolean seek(KeyRange range, boolean isAhead) {
+    if (!isAhead) {
+      startRow = -1;
+    }
+    if (!segment.mayContainPrefix(range.prefixHash)) {
+      return false;
+    }
+    startRow =
+        startRow < 0
+            ? segment.findRow(range.start, firstRow, rowLimit)
+            : segment.findRowAhead(range.start, startRow, rowLimit);
+    nextRow = startRow;
+    endRow = segment.findAdjacentRow(range.end, startRow, rowLimit);
+    resetBuffer();
+    return nextRow < endRow;
+  }
+
+  @Override
+  boolean fillBuffer() {
+    while (nextRow < endRow) {
+      long blockOffset = segment.openBlock(nextRow >>> BLOCK_SHIFT);
+      int blockRowCount = getRemainingBlockRowCount();
+      if (!isUnfiltered
+          && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.afterTimestamp()) {
+        nextRow += blockRowCount;
+        continue;
+      }
+      int rowCount = prepareBuffer(blockRowCount);
+      int decodedLimit = rowCount * Rows.WIDTH;
+      for (int column = 0; column < Rows.WIDTH; column++) {
+        segment.decodeColumn(
+            blockOffset, column, nextRow & BLOCK_MASK, rowCount, rows, column, Rows.WIDTH);
+      }
+      nextRow += rowCount;
+      if (loadTimestamp != 0) {
+        for (int i = Rows.VERSION_COLUMN; i < decodedLimit; i += Rows.WIDTH) {
+          rows[i] += loadTimestamp << 1;
+        }
+      }
+      if (isUnfiltered) {
+        limit = decodedLimit;
+      } else {
+        for (int i = 0; i < decodedLimit; i += Rows.WIDTH) {
+          offerRow(rows, i);
+        }
+      }
+      if (limit > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  int readUnbuffered(
+      long[] @Nullable [] columns, int columnOffset, int maxRowCount, @Nullable RowSource bound) {
+    int readCount = 0;
+    while (nextRow < endRow && readCount < maxRowCount) {
+      int block = nextRow >>> BLOCK_SHIFT;
+      if (bound != null
+          && ((block + 1) << BLOCK_SHIFT >= segment.getRowCount()
+              || !segment.isFirstKeyBelow(block + 1, bound.rows, bound.offset))) {
+        break;
+      }
+      boolean isSegmentVisible = isUnfiltered && segment.getRetractionCount() == 0;
+      long blockOffset = isSegmentVisible && columns.length == 0 ? -1 : segment.openBlock(block);
+      if (!isSegmentVisible && !isBlockVisible(blockOffset)) {
+        break;
+      }
+      int rowCount = Math.min(getRemainingBlockRowCount(), maxRowCount - readCount);
+      int blockRow = nextRow & BLOCK_MASK;
+      int targetOffset = columnOffset + readCount;
+      for (int column = 0; column < columns.length; column++) {
+        long[] target = columns[column];
+        if (target != null && rowCount == 1) {
+          target[targetOffset] = segment.readValue(blockOffset, column, blockRow);
+        } else if (target != null) {
+          segment.decodeColumn(blockOffset, column, blockRow, rowCount, target, targetOffset, 1);
+        }
+      }
+      nextRow += rowCount;
+      readCount += rowCount;
+    }
+    return readCount;
+  }
+
+  private boolean isBlockVisible(long blockOffset) {
+    return segment.getShadowedRowCount() == 0
+        && !segment.hasBlockRetraction(blockOffset)
+        && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.throughTimestamp();
+  }
+
+  private int getRemainingBlockRowCount() {
+    return Math.min(BLOCK_ROW_COUNT - (nextRow & BLOCK_MASK), endRow - nextRow);
+  }
+}

@@ -1,0 +1,70 @@
+package org.nunatak.storage;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Merges row sources into their distinct versions, in the order of {@link Rows}. */
+final class VersionCursor {
+  /** The current row. */
+  final long[] row = new long[Rows.WIDTH];
+
+  private final SourceHeap heap;
+  private final BooleanSupplier sourceLoader;
+  private boolean isNewKey;
+
+  /**
+   * Creates a cursor before the first row.
+   *
+   * @param sourceLoader adds the sources of the next key range to the empty heap, or returns false
+   */
+  VersionCursor(SourceHeap heap, BooleanSupplier sourceLoader) {
+    this.heap = heap;
+    this.sourceLoader = sourceLoader;
+    row[0] = -1;
+  }
+
+  /** Opens a cursor over {@code interval} of segments that may overlap. */
+  static VersionCursor mergeSegments(List<Segment> segments, KeyInterval interval) {
+    KeyRange range = KeyRange.of(interval);
+    SourceHeap heap = new SourceHeap();
+    for (Segment segment : segments) {
+      SegmentSource source = new SegmentSource(VersionFilter.ALL, segment);
+      if (source.seek(range, false)) {
+        heap.addSource(source);
+      }
+    }
+    heap.buildHeap();
+    return new VersionCursor(heap, () -> false);
+  }
+
+  /** Moves to the next row, or returns false at the end. */
+  boolean advance() {
+    while (true) {
+      while (heap.getSize() == 0) {
+        if (!sourceLoader.getAsBoolean()) {
+          return false;
+        }
+        heap.buildHeap();
+      }
+      RowSource source = heap.getFirst();
+      long version = source.getVersion();
+      isNewKey = Rows.compareKeys(row, 0, source.rows, source.offset) != 0;
+      boolean isDuplicate = !isNewKey && version == getVersion();
+      Rows.copyKey(source.rows, source.offset, row, 0);
+      row[Rows.VERSION_COLUMN] = version;
+      heap.skipRow();
+      if (!isDuplicate) {
+        return true;
+      }
+    }
+  }
+
+  /** Returns whether the current row is the newest version of its key. */
+  boolean isNewKey() {
+    return isNewKey;
+  }
+
+  long getVersion() {
+    return row[Rows.VERSION_COLUMN];
+  }
+}
