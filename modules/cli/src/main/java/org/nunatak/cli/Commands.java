@@ -13,8 +13,15 @@ final class Commands {
   static Map<String, Class<?>> listCommands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
     // Running a cluster
+    commands.put("cluster", ClusterCommand.class);
+    commands.put("node", NodeCommand.class);
+    commands.put("status", StatusCommand.class);
+    commands.put("credentials", CredentialsCommand.class);
+    commands.put("jvm-options", JvmOptionsCommand.class);
 
     // Reading and writing
+    commands.put("query", QueryCommand.class);
+    commands.put("update", UpdateCommand.class);
 
     // Loading
 

@@ -25,7 +25,6 @@ public record AccessPolicy(
     Role anonymousRole,
     Set<String> allowedOrigins,
     Set<String> allowedHosts) {
-  private static final String ANONYMOUS_NAME = "(anonymous)";
 
   /** Looks up the user that a token belongs to. */
   @FunctionalInterface
@@ -37,7 +36,7 @@ public record AccessPolicy(
     if (principal.role().includes(role)) {
       return;
     }
-    if (principal.name().equals(ANONYMOUS_NAME)) {
+    if (principal.isAnonymous()) {
       throw new HttpException(401, "this request needs credentials with the " + role + " role");
     }
     throw new HttpException(
@@ -49,14 +48,14 @@ public record AccessPolicy(
   /** Returns the sender of {@code request} if it has {@code requiredRole}. */
   Principal authorize(HttpServerRequest request, Role requiredRole) {
     if (requiredRole == Role.NONE) {
-      return new Principal(ANONYMOUS_NAME, Role.NONE);
+      return Principal.createAnonymous(Role.NONE);
     }
     checkFetchSite(request);
     String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
     boolean anonymous = authenticator == null || authorization == null;
     Principal principal =
         anonymous
-            ? new Principal(ANONYMOUS_NAME, anonymousRole)
+            ? Principal.createAnonymous(anonymousRole)
             : authenticate(requireNonNull(authenticator), authorization);
     requireRole(principal, requiredRole);
     if (anonymous) {

@@ -34,23 +34,26 @@ public final class Dispatcher {
   private static final CharSequence VARYING_HEADERS =
       HttpHeaders.createOptimized("Accept, Accept-Encoding, Origin");
 
-  private final Routes routes;
   private final AccessPolicy accessPolicy;
   private final int requestCountLimit;
   private final ObjIntConsumer<Exchange> completionListener;
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
   private final AtomicInteger activeRequestCount = new AtomicInteger();
+  private volatile @Nullable Routes routes;
 
   /** The listener receives every exchange that reached its handler, with the response status. */
   public Dispatcher(
-      Routes routes,
       AccessPolicy accessPolicy,
       int requestCountLimit,
       ObjIntConsumer<Exchange> completionListener) {
-    this.routes = routes;
     this.accessPolicy = accessPolicy;
     this.requestCountLimit = requestCountLimit;
     this.completionListener = completionListener;
+  }
+
+  /** Starts serving. Until then every request gets 503. */
+  public void setRoutes(Routes routes) {
+    this.routes = routes;
   }
 
   public int getActiveRequestCount() {
@@ -75,8 +78,12 @@ public final class Dispatcher {
 
   /** Returns null after answering an OPTIONS request. */
   private Routes.@Nullable Route findRoute(HttpServerRequest request) {
+    Routes currentRoutes = routes;
+    if (currentRoutes == null) {
+      throw new HttpException(503, "the node is starting");
+    }
     String path = Objects.requireNonNullElse(request.path(), "");
-    Map<String, Routes.Route> routesByMethod = routes.findRoutes(path);
+    Map<String, Routes.Route> routesByMethod = currentRoutes.findRoutes(path);
     if (routesByMethod.isEmpty()) {
       throw new HttpException(404, "no resource at " + path + "; queries go to /sparql");
     }
@@ -158,6 +165,9 @@ public final class Dispatcher {
         responseBody.abandon();
       }
     } catch (Throwable failure) {
+      if (response.ended()) {
+        return response.getStatusCode();
+      }
       if (exchange.isDisconnected()) {
         request.connection().close();
         return DISCONNECTED_STATUS;

@@ -41,7 +41,7 @@ public final class Exchange {
     String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
     responseBody =
         new ResponseBody(
-            request.response(),
+            request,
             acceptEncoding != null
                 && Negotiation.selectOffer(acceptEncoding, CONTENT_CODINGS) != null);
   }
@@ -158,6 +158,13 @@ public final class Exchange {
 
   public boolean isDisconnected() {
     return disconnection.isDone();
+  }
+
+  /** Ends a response that has begun, whose writer may be waiting for the client. Thread-safe. */
+  public void abortIfStreaming() {
+    if (request.response().headWritten() && !request.response().ended()) {
+      HttpListener.abortConnection(request);
+    }
   }
 
   /** Sets the status, which is 200 by default. */

@@ -58,7 +58,7 @@ public final class Parameters {
   public String getRequired(String name) {
     String value = get(name);
     if (value == null) {
-      throw new HttpException(400, "parameter " + name + " is missing");
+      throw createMissingException(name);
     }
     return value;
   }
@@ -74,6 +74,10 @@ public final class Parameters {
       throw createInvalidValueException(name, value, "a non-negative integer");
     }
     return OptionalLong.of(number);
+  }
+
+  public long getRequiredLong(String name) {
+    return getLong(name).orElseThrow(() -> createMissingException(name));
   }
 
   /** Returns whether a parameter is present with no value or with the value {@code true}. */
@@ -113,6 +117,10 @@ public final class Parameters {
       String name, String value, String expected) {
     return new HttpException(
         400, "parameter " + name + " is '" + value + "', expected " + expected);
+  }
+
+  private static HttpException createMissingException(String name) {
+    return new HttpException(400, "parameter " + name + " is missing");
   }
 
   private static int findByte(byte[] bytes, char target, int start, int end) {

@@ -2,6 +2,8 @@ package org.nunatak.server.http;
 
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,12 +29,14 @@ final class ResponseBody extends OutputStream {
 
   private final HttpServerResponse response;
   private final boolean gzipAccepted;
+  private final boolean headersOnly;
   private Buffer buffer = Buffer.buffer(0);
   private @Nullable Compressor compressor;
   private @Nullable CompletableFuture<Void> previousWrite;
 
-  ResponseBody(HttpServerResponse response, boolean gzipAccepted) {
-    this.response = response;
+  ResponseBody(HttpServerRequest request, boolean gzipAccepted) {
+    this.response = request.response();
+    this.headersOnly = request.method().equals(HttpMethod.HEAD);
     this.gzipAccepted = gzipAccepted;
   }
 
@@ -65,6 +69,10 @@ final class ResponseBody extends OutputStream {
     if (previousWrite == null) {
       response.setChunked(true);
       startCompression();
+    }
+    if (headersOnly) {
+      response.end();
+      throw new StoreException(StoreException.Code.CANCELLED, "a HEAD response has no body");
     }
     Buffer chunk = takeBuffer(false);
     awaitPreviousWrite();

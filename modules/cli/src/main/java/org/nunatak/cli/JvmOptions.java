@@ -1,0 +1,53 @@
+package org.nunatak.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.server.settings.SharedSettings;
+
+/** Derives the JVM options of a node from its memory and cores. See journal/jvm-options.md. */
+final class JvmOptions {
+  private static final long SMALL_HEAP_BYTES = 512 << 20;
+
+  private JvmOptions() {}
+
+  /** Returns the memory that Nunatak uses by default; the rest is for the page cache. */
+  static long getDefaultMemoryBytes() {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.max(MemoryBudget.MIN_TOTAL_BYTES, machineBytes / 2);
+  }
+
+  static List<String> listOptions(SharedSettings settings) {
+    MemoryBudget budget =
+        MemoryBudget.forProcess(
+            Objects.requireNonNullElseGet(settings.memoryBytes, JvmOptions::getDefaultMemoryBytes));
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + (budget.getHeapBytes() >> 20) + "m");
+    options.add("-Xms" + (budget.getHeapBytes() >> 20) + "m");
+    options.add("-XX:MaxDirectMemorySize=" + (budget.getDirectBytes() >> 20) + "m");
+    if (settings.coreCount != null) {
+      options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
+    }
+    if (budget.getHeapBytes() < SMALL_HEAP_BYTES) {
+      options.add("-XX:+UseSerialGC");
+    } else {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+    }
+    options.addAll(
+        List.of(
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders",
+            // A write to the mapped statistics file can stall a safepoint behind a busy disk.
+            "-XX:+PerfDisableSharedMem",
+            "-Djdk.nio.maxCachedBufferSize=262144",
+            "-Djdk.trackAllThreads=false",
+            "-Dio.netty.leakDetection.level=disabled",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow"));
+    return options;
+  }
+}

@@ -1,0 +1,99 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.nunatak.server.monitoring.StatusReport;
+import org.nunatak.server.monitoring.StatusReport.NodeReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Changes the membership of a running cluster. */
+@Command(description = "Removes a node from the cluster.")
+final class NodeCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  @Command(
+      name = "decommission",
+      description = "Moves all data off nodes and removes them; their processes then exit.")
+  void decommissionNodes(
+      @Parameters(
+              paramLabel = "NODE",
+              arity = "1..*",
+              description = "HOST:PORT, URL or ID of a node, as status shows it.")
+          List<String> names,
+      @Option(names = "--no-wait", description = "Returns as soon as the data starts to move.")
+          boolean noWait,
+      @Mixin EndpointOptions endpoint)
+      throws IOException, InterruptedException {
+    NodeClient client = endpoint.createClient();
+    List<NodeReport> members = fetchStatus(client).nodes();
+    Set<String> nodeIds = new LinkedHashSet<>();
+    for (String name : names) {
+      nodeIds.add(findNode(members, name).id());
+    }
+    for (String nodeId : nodeIds) {
+      client.createRequest("POST", "/decommission").addParameter("id", nodeId).sendForText();
+    }
+    if (!noWait) {
+      awaitRemoval(client, members, nodeIds);
+    }
+    System.out.println((noWait ? "Decommissioning " : "Decommissioned ") + String.join(" ", names));
+  }
+
+  private static NodeReport findNode(List<NodeReport> members, String name) {
+    String address = name.replaceFirst("^(https?://)?localhost:", "127.0.0.1:");
+    return members.stream()
+        .filter(node ->
+            List.of(node.id(), node.address(), node.url()).contains(name)
+                || node.address().equals(address))
+        .min(Comparator.comparing(node -> node.state().equals("lost")))
+        .orElseThrow(() ->
+            new CommandException(
+                "no node is named "
+                    + name
+                    + "; the nodes are "
+                    + members.stream().map(NodeReport::address).collect(Collectors.joining(", "))));
+  }
+
+  private static void awaitRemoval(NodeClient client, List<NodeReport> members, Set<String> nodeIds)
+      throws IOException, InterruptedException {
+    NodeClient remainingClient = client;
+    try (ProgressLine progress = new ProgressLine()) {
+      while (true) {
+        StatusReport status;
+        try {
+          status = fetchStatus(remainingClient);
+        } catch (CommandException | IOException e) {
+          // The endpoint exits if it is one of the nodes that leave.
+          remainingClient =
+              members.stream()
+                  .filter(node -> node.reachable() && !nodeIds.contains(node.id()))
+                  .findFirst()
+                  .map(node -> client.withAddress(node.address()))
+                  .orElse(client);
+          status = fetchStatus(remainingClient);
+        }
+        List<NodeReport> leavingNodes =
+            status.nodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
+        if (leavingNodes.isEmpty()) {
+          return;
+        }
+        progress.showText(
+            "Replicas left to move: "
+                + leavingNodes.stream().mapToInt(NodeReport::rangeCount).sum());
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private static StatusReport fetchStatus(NodeClient client) throws IOException {
+    return client.createRequest("GET", "/status").sendForJson(StatusReport.class);
+  }
+}

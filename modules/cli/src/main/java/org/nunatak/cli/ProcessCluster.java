@@ -1,0 +1,261 @@
+package org.nunatak.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.files.TextFiles;
+import org.nunatak.server.security.NodeCredentials;
+import org.nunatak.server.settings.NodeAddresses;
+import org.nunatak.server.settings.Ports;
+import org.nunatak.server.settings.ServerSettings;
+import org.nunatak.server.settings.SettingValues;
+
+/**
+ * The node processes of one directory on this machine. The file {@code nunatak.conf} there keeps
+ * their settings, with the base port as {@code port}, from one start to the next.
+ */
+final class ProcessCluster {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+  private static final long DEFAULT_MEMORY_LIMIT_BYTES = 8L << 30;
+
+  /**
+   * The nodes together size their pools for this many times the machine's cores, because clients
+   * rarely spread their requests evenly over them.
+   */
+  private static final int CORE_OVERSUBSCRIPTION = 3;
+
+  private final Path directory;
+
+  ProcessCluster(Path directory) throws IOException {
+    this.directory = directory.toRealPath();
+  }
+
+  /**
+   * Starts those of the first {@code nodeCount} nodes that are down, and waits until they serve.
+   *
+   * @param newValues settings that replace the stored ones
+   * @return the URLs of the nodes
+   */
+  List<String> startNodes(int nodeCount, Map<String, String> newValues, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Map<NodeProcess, NodeClient> clients = new LinkedHashMap<>();
+    Map<NodeProcess, ProcessHandle> processes = new HashMap<>();
+    try (FileChannel _ = lockDirectory()) {
+      Map<String, String> storedValues = readStoredValues();
+      Map<String, String> values = new TreeMap<>(storedValues);
+      values.putAll(newValues);
+      List<NodeProcess> members =
+          listNodes(nodeCount).stream()
+              .filter(node -> !DataDirectory.isDecommissioned(node.getDataDirectory()))
+              .toList();
+      ServerSettings baseSettings = parseBaseSettings(values);
+      checkArgument(
+          listNodes(0).isEmpty() || baseSettings.port == parseBaseSettings(storedValues).port,
+          "the cluster in %s has base port %s, which cannot change",
+          directory,
+          parseBaseSettings(storedValues).port);
+
+      Map<NodeProcess, Map<String, String>> stoppedNodes = new LinkedHashMap<>();
+      for (NodeProcess node : members.stream().filter(node -> node.index() < nodeCount).toList()) {
+        Map<String, String> nodeValues = createNodeValues(node, members, values, baseSettings);
+        ServerSettings settings = ServerSettings.parseValues(nodeValues);
+        clients.put(node, createHealthClient(settings));
+        node.findProcess().ifPresent(process -> processes.put(node, process));
+        if (!processes.containsKey(node)) {
+          Ports.checkNodePortsFree(settings.shared.host, settings.port);
+          stoppedNodes.put(node, nodeValues);
+        }
+      }
+      if (!values.equals(storedValues)) {
+        TextFiles.writePrivateText(getSettingsFile(), SettingValues.formatFile(values));
+      }
+      for (Map.Entry<NodeProcess, Map<String, String>> entry : stoppedNodes.entrySet()) {
+        List<String> jvmOptions =
+            JvmOptions.listOptions(ServerSettings.parseValues(entry.getValue()).shared);
+        Process process =
+            entry.getKey().startProcess(jvmOptions, SettingValues.toArguments(entry.getValue()));
+        processes.put(entry.getKey(), process.toHandle());
+      }
+      awaitNodes(clients, processes, clients.size() == members.size(), deadlineNanos);
+    }
+    return clients.values().stream().map(client -> client.getEndpoint().toString()).toList();
+  }
+
+  /** Stops the running nodes, forcibly after a timeout, and returns their number. */
+  int stopNodes() throws IOException, InterruptedException {
+    Map<NodeProcess, ProcessHandle> processes = new HashMap<>();
+    for (NodeProcess node : listNodes(0)) {
+      node.findProcess().ifPresent(process -> processes.put(node, process));
+    }
+    processes.values().forEach(ProcessHandle::destroy);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
+      while (entry.getKey().isRunning(entry.getValue())) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          entry.getValue().destroyForcibly();
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    for (NodeProcess node : listNodes(0)) {
+      node.deletePidFile();
+    }
+    return processes.size();
+  }
+
+  /** Returns the nodes that have a directory or a log, and at least {@code minimumCount}. */
+  List<NodeProcess> listNodes(int minimumCount) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      int existingCount =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(name -> name.matches("node-\\d{1,3}(\\.log|\\.pid)?"))
+              .mapToInt(name -> Integer.parseInt(name.replaceAll("\\D", "")) + 1)
+              .max()
+              .orElse(0);
+      return IntStream.range(0, Math.max(minimumCount, existingCount))
+          .mapToObj(index -> new NodeProcess(directory, index))
+          .toList();
+    }
+  }
+
+  private FileChannel lockDirectory() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  private Path getSettingsFile() {
+    return directory.resolve("nunatak.conf");
+  }
+
+  private Map<String, String> readStoredValues() throws IOException {
+    return Files.exists(getSettingsFile()) ? SettingValues.readFile(getSettingsFile()) : Map.of();
+  }
+
+  private ServerSettings parseBaseSettings(Map<String, String> values) throws IOException {
+    Map<String, String> baseValues = new TreeMap<>(values);
+    baseValues.put("data-dir", directory.toString());
+    return ServerSettings.parseValues(baseValues);
+  }
+
+  /** Every node lists all members, so that a wiped one rejoins instead of creating a cluster. */
+  private static Map<String, String> createNodeValues(
+      NodeProcess node,
+      List<NodeProcess> members,
+      Map<String, String> values,
+      ServerSettings baseSettings)
+      throws IOException {
+    String host = NodeAddresses.resolveAddresses(baseSettings).advertisedHost();
+    int machineCoreCount = Runtime.getRuntime().availableProcessors();
+    int coreCount =
+        Math.max(
+            2,
+            Math.min(machineCoreCount, CORE_OVERSUBSCRIPTION * machineCoreCount / members.size()));
+    long memoryBytes =
+        Math.clamp(
+            JvmOptions.getDefaultMemoryBytes() / members.size(),
+            MemoryBudget.MIN_TOTAL_BYTES,
+            DEFAULT_MEMORY_LIMIT_BYTES);
+    Map<String, String> nodeValues = new TreeMap<>(values);
+    nodeValues.put("data-dir", node.getDataDirectory().toString());
+    nodeValues.put("port", Integer.toString(baseSettings.port + node.index()));
+    nodeValues.putIfAbsent("cores", Integer.toString(coreCount));
+    nodeValues.putIfAbsent("memory", Long.toString(memoryBytes));
+    nodeValues.put(
+        "join",
+        Stream.concat(
+                members.stream()
+                    .map(member ->
+                        HostAndPort.fromParts(host, baseSettings.port + member.index()).toString()),
+                baseSettings.joinAddresses.stream())
+            .collect(Collectors.joining(",")));
+    return nodeValues;
+  }
+
+  private static NodeClient createHealthClient(ServerSettings settings) throws IOException {
+    Path caFile = settings.shared.httpsCertificateFile;
+    if (caFile == null && settings.shared.credentialsDirectory != null) {
+      caFile = NodeCredentials.findCredentials(settings.shared.credentialsDirectory).getCaFile();
+    }
+    return NodeClient.create(NodeAddresses.resolveAddresses(settings).httpUrl(), null, caFile);
+  }
+
+  private static void awaitNodes(
+      Map<NodeProcess, NodeClient> clients,
+      Map<NodeProcess, ProcessHandle> processes,
+      boolean awaitSettled,
+      long deadlineNanos)
+      throws IOException, InterruptedException {
+    try (ProgressLine progress = new ProgressLine()) {
+      int readyCount = 0;
+      for (Map.Entry<NodeProcess, NodeClient> entry : clients.entrySet()) {
+        progress.showText(
+            "Waiting for the nodes: %d of %d ready".formatted(readyCount++, clients.size()));
+        awaitHealth(entry.getKey(), entry.getValue(), false, processes, deadlineNanos);
+      }
+      if (awaitSettled && !clients.isEmpty()) {
+        progress.showText("Waiting for full replication");
+        Map.Entry<NodeProcess, NodeClient> first = clients.entrySet().iterator().next();
+        awaitHealth(first.getKey(), first.getValue(), true, processes, deadlineNanos);
+      }
+    }
+  }
+
+  private static void awaitHealth(
+      NodeProcess node,
+      NodeClient client,
+      boolean settled,
+      Map<NodeProcess, ProcessHandle> processes,
+      long deadlineNanos)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        client
+            .createRequest("GET", "/health")
+            .addParameter("settled", settled)
+            .setReadTimeout(HEALTH_TIMEOUT)
+            .sendForText();
+        return;
+      } catch (CommandException | IOException e) {
+        for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
+          if (!entry.getValue().isAlive()) {
+            throw new CommandException(
+                "node %d exited; %s ends with:\n%s"
+                    .formatted(
+                        entry.getKey().index(),
+                        entry.getKey().getLogFile(),
+                        entry.getKey().readLogTail()));
+          }
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new CommandException(
+              "timed out waiting for node %d: %s. The nodes keep running; see %s"
+                  .formatted(node.index(), e.getMessage(), node.getLogFile()));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.nunatak.server;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.node.Node;
+import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.StatusService;
+
+/** Health, status, metrics and the operator's actions. */
+record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRegistry registry) {
+  private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  void addTo(Routes routes) {
+    routes.add("GET", "/health", Role.NONE, this::checkHealth);
+    routes.add("GET", "/status", Role.READ, this::sendStatus);
+    routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
+    routes.add("POST", "/cancel", Role.READ, this::cancelRequest);
+    routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode);
+  }
+
+  private void checkHealth(Exchange exchange) throws IOException {
+    if (!node.isReady()) {
+      throw new HttpException(503, "the node has no leader or is catching up");
+    }
+    if (exchange.getParameters().getFlag("settled") && !statusService.isSettled()) {
+      throw new HttpException(503, "a node is unreachable or replicas are being filled");
+    }
+    exchange.sendText("text/plain", "ready\n");
+  }
+
+  private void sendStatus(Exchange exchange) throws IOException {
+    exchange.setHeader("Cache-Control", "no-store");
+    exchange.sendJson(statusService.createReport(exchange.getPrincipal()));
+  }
+
+  private void sendMetrics(Exchange exchange) throws IOException {
+    registry.scrape(exchange.openResponseBody(METRICS_MEDIA_TYPE));
+  }
+
+  private void cancelRequest(Exchange exchange) {
+    long requestId = exchange.getParameters().getRequiredLong("id");
+    if (!statusService.cancelRequest(requestId, exchange.getPrincipal())) {
+      throw new HttpException(
+          404, "no running request with ID " + requestId + " that you may cancel");
+    }
+    exchange.setStatus(204);
+  }
+
+  private void decommissionNode(Exchange exchange) {
+    String nodeId = exchange.getParameters().getRequired("id");
+    NodeInfo member =
+        node.getClusterStatus().join().metadata().nodes().stream()
+            .filter(candidate -> Long.toString(candidate.getNodeId()).equals(nodeId))
+            .findAny()
+            .orElseThrow(() -> new HttpException(404, "no node has ID " + nodeId));
+    node.decommission(member.getNodeId()).join();
+    exchange.setStatus(202);
+  }
+}

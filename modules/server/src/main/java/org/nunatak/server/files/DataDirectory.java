@@ -1,0 +1,66 @@
+package org.nunatak.server.files;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** The exclusive use of a node's directory. */
+public final class DataDirectory implements AutoCloseable {
+  private static final String LOCK_FILE_NAME = "lock";
+  private static final String DECOMMISSIONED_FILE_NAME = "decommissioned";
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+
+  /** Creates the directory if necessary and locks it. */
+  public DataDirectory(Path directory) throws IOException {
+    this.directory = directory;
+    if (isDecommissioned(directory)) {
+      throw new IOException(
+          directory + " belongs to a decommissioned node; delete it to join as a new node");
+    }
+    Files.createDirectories(directory);
+    lockChannel =
+        FileChannel.open(
+            directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!tryLock(lockChannel)) {
+      lockChannel.close();
+      throw new IOException(directory + " is in use by another node");
+    }
+  }
+
+  public static boolean isDecommissioned(Path directory) {
+    return Files.exists(directory.resolve(DECOMMISSIONED_FILE_NAME));
+  }
+
+  public void markDecommissioned() throws IOException {
+    Files.write(directory.resolve(DECOMMISSIONED_FILE_NAME), new byte[0]);
+  }
+
+  /** Returns an empty directory for spill and sort files. */
+  public Path createScratchDirectory(String name) throws IOException {
+    Path scratchDirectory = directory.resolve("scratch").resolve(name);
+    if (Files.exists(scratchDirectory)) {
+      MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return Files.createDirectories(scratchDirectory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.nunatak.server.files;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Small UTF-8 files that users edit. */
+public final class TextFiles {
+  private TextFiles() {}
+
+  /** Returns the text without a byte order mark. */
+  public static String readText(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a directory, expected a file");
+    }
+    return decodeText(Files.readAllBytes(file), file.toString());
+  }
+
+  /** Returns the text without a byte order mark; {@code sourceName} is for the error message. */
+  public static String decodeText(byte[] bytes, String sourceName) throws IOException {
+    try {
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.startsWith("\ufeff") ? text.substring(1) : text;
+    } catch (CharacterCodingException e) {
+      throw new IOException(sourceName + " is not valid UTF-8", e);
+    }
+  }
+
+  /** Atomically replaces {@code file} with one that only its owner can read. */
+  public static void writePrivateText(Path file, String text) throws IOException {
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    Files.createDirectories(directory);
+    Path temporaryFile = Files.createTempFile(directory, ".nunatak", ".tmp");
+    Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

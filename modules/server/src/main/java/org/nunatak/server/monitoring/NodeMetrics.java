@@ -1,0 +1,145 @@
+package org.nunatak.server.monitoring;
+
+import com.google.common.base.Suppliers;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.node.Node;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.server.http.Dispatcher;
+
+/** The gauges of one node. Those that come from the leader are NaN while there is none. */
+public final class NodeMetrics implements AutoCloseable {
+  private static final Duration STATUS_CACHE_DURATION = Duration.ofSeconds(2);
+
+  private final MeterRegistry registry;
+  private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
+
+  public NodeMetrics(
+      MeterRegistry registry,
+      Node node,
+      StatusService statusService,
+      MemoryBudget budget,
+      Dispatcher dispatcher) {
+    this.registry = registry;
+    List.of(
+            collectorMetrics,
+            new JvmMemoryMetrics(),
+            new JvmThreadMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(registry));
+    addGauge("ready", "1 if this node serves requests", () -> node.isReady() ? 1 : 0);
+    addGauge("requests.active", "Requests in progress", dispatcher::getActiveRequestCount);
+    for (MemoryBudget.Share share : MemoryBudget.Share.values()) {
+      Gauge.builder("nunatak.memory.limit.bytes", budget.getPool(share)::getLimitBytes)
+          .description("The part of the memory setting for each use")
+          .tag("use", share.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
+
+    Supplier<Optional<ClusterStatus>> status =
+        Suppliers.memoizeWithExpiration(statusService::fetchLeaderStatus, STATUS_CACHE_DURATION);
+    addGauge(
+        status,
+        "cluster.settled",
+        "1 if all nodes are reachable and all data is fully replicated",
+        cluster -> cluster.isSettled() ? 1 : 0);
+    addGauge(status, "cluster.nodes", "Members", cluster -> cluster.nodes().size());
+    addGauge(
+        status,
+        "cluster.nodes.unreachable",
+        "Members that the leader does not hear from",
+        cluster -> cluster.nodes().stream().filter(member -> !member.isReachable()).count());
+    addGauge(status, "cluster.ranges", "Ranges", cluster -> cluster.metadata().ranges().size());
+    addGauge(
+        status,
+        "cluster.ranges.moving",
+        "Ranges whose replicas are changing",
+        cluster ->
+            cluster.metadata().ranges().stream().filter(range -> !range.isSettled()).count());
+    addGauge(
+        status, "cluster.loads", "Open bulk loads", cluster -> cluster.metadata().loads().size());
+    addGauge(
+        status,
+        "cluster.snapshot",
+        "The timestamp that a new query reads",
+        ClusterStatus::snapshot);
+    addGauge(
+        status,
+        "cluster.oldest.snapshot",
+        "The oldest timestamp that can be read",
+        cluster -> cluster.metadata().watermark());
+    addGauge(
+        status,
+        "cluster.log.bytes",
+        "Size of the retained commit log",
+        ClusterStatus::retainedLogBytes);
+
+    String nodeId = Long.toString(node.getGateway().getNodeId());
+    Supplier<Optional<StatusReport.NodeReport>> report =
+        () ->
+            status.get().stream()
+                .flatMap(cluster -> StatusReports.createNodeReports(cluster).stream())
+                .filter(member -> member.id().equals(nodeId))
+                .findAny();
+    addGauge(
+        report,
+        "leader",
+        "1 if this node leads the log",
+        self -> self.logRole().equals("leader") ? 1 : 0);
+    addGauge(
+        report,
+        "replica.lag",
+        "Committed log records that this node has not applied",
+        StatusReport.NodeReport::replicaLag);
+    addGauge(
+        report, "replicas", "Range replicas on this node", StatusReport.NodeReport::rangeCount);
+    addGauge(
+        report,
+        "stored.bytes",
+        "Size of this node's replicas",
+        StatusReport.NodeReport::storedBytes);
+    addGauge(
+        report,
+        "disk.usable.bytes",
+        "Free space in the data directory",
+        StatusReport.NodeReport::usableDiskBytes);
+    addGauge(
+        report,
+        "read.work",
+        "Index seeks per second, with scanned rows as fractions of one",
+        StatusReport.NodeReport::readWorkPerSecond);
+  }
+
+  @Override
+  public void close() {
+    collectorMetrics.close();
+  }
+
+  private <T> void addGauge(
+      Supplier<Optional<T>> source,
+      String name,
+      String description,
+      Function<T, @Nullable Number> value) {
+    addGauge(name, description, () -> source.get().map(value).orElse(Double.NaN));
+  }
+
+  private void addGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder("nunatak." + name, value).description(description).register(registry);
+  }
+}

@@ -1,0 +1,94 @@
+package org.nunatak.server.monitoring;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON of {@code /status}. Node IDs are strings, because they exceed the precision of a JSON
+ * number in many clients.
+ *
+ * @param leader the address of the log's leader; null if this node cannot reach one, in which case
+ *     the report shows the last state that this node has applied
+ * @param settled whether all nodes are reachable and all data is fully replicated
+ * @param snapshot the timestamp that a new query would read
+ * @param oldestSnapshot the oldest timestamp that can be read
+ * @param latencies by operation, summed over the nodes that answered
+ */
+public record StatusReport(
+    @Nullable String leader,
+    boolean settled,
+    long snapshot,
+    long oldestSnapshot,
+    int replicationFactor,
+    long retainedLogBytes,
+    List<NodeReport> nodes,
+    List<RangeReport> ranges,
+    List<LoadReport> loads,
+    List<RequestReport> queries,
+    Map<String, LatencyHistogram> latencies) {
+
+  /**
+   * One member.
+   *
+   * @param address the host and the HTTP port
+   * @param logRole leader, voter or none
+   * @param replicaLag the committed log records that the node has not applied, if known
+   */
+  public record NodeReport(
+      String id,
+      String address,
+      String url,
+      String zone,
+      String state,
+      String logRole,
+      boolean reachable,
+      @Nullable Long replicaLag,
+      int rangeCount,
+      long storedBytes,
+      long usableDiskBytes,
+      double readWorkPerSecond) {}
+
+  /**
+   * One range.
+   *
+   * @param voters the addresses of the replicas that acknowledge commits
+   * @param readReplicas the addresses of the replicas that only serve reads
+   * @param learners the addresses of the replicas that are being filled
+   * @param storedBytes the size of the largest replica
+   * @param readWorkPerSecond index seeks and their equivalent in scanned rows, on all replicas
+   */
+  public record RangeReport(
+      String keyspace,
+      String startKey,
+      List<String> voters,
+      List<String> readReplicas,
+      List<String> learners,
+      long storedBytes,
+      double readWorkPerSecond) {}
+
+  /** One open bulk load. */
+  public record LoadReport(long id, String phase, long statementCount, long elapsedMillis) {}
+
+  /**
+   * One running query or update.
+   *
+   * @param text its beginning; empty unless the reader sent it or is an administrator
+   */
+  public record RequestReport(
+      String id, String node, String user, String operation, long elapsedMillis, String text) {}
+
+  /**
+   * Request counts since the nodes started.
+   *
+   * @param counts for each bound, the requests that took at most that long; then all requests
+   */
+  public record LatencyHistogram(double[] boundsMillis, long[] counts) {
+    LatencyHistogram addHistogram(LatencyHistogram other) {
+      long[] sums = counts.clone();
+      Arrays.setAll(sums, index -> counts[index] + other.counts[index]);
+      return new LatencyHistogram(boundsMillis, sums);
+    }
+  }
+}

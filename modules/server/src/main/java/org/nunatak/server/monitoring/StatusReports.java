@@ -1,0 +1,99 @@
+package org.nunatak.server.monitoring;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.NodeStatistics;
+import org.nunatak.cluster.ProgressReport;
+import org.nunatak.cluster.Span;
+import org.nunatak.server.monitoring.StatusReport.NodeReport;
+import org.nunatak.server.monitoring.StatusReport.RangeReport;
+import org.nunatak.storage.Key;
+
+/** Turns the leader's view of the cluster into the reports that users read. */
+final class StatusReports {
+  private StatusReports() {}
+
+  static String getAddress(NodeInfo node) {
+    return node.httpUrl().substring(node.httpUrl().indexOf("://") + 3);
+  }
+
+  static List<NodeReport> createNodeReports(ClusterStatus status) {
+    Map<Long, Long> rangeCounts =
+        status.metadata().ranges().stream()
+            .flatMap(range -> range.getReplicas().stream())
+            .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
+    return status.nodes().stream()
+        .sorted(
+            Comparator.comparing((ClusterStatus.NodeStatus node) -> node.node().peer().host())
+                .thenComparingInt(node -> node.node().peer().port()))
+        .map(node ->
+            createNodeReport(status, node, rangeCounts.getOrDefault(node.node().getNodeId(), 0L)))
+        .toList();
+  }
+
+  static List<RangeReport> createRangeReports(ClusterStatus status) {
+    Map<Long, String> addresses = new HashMap<>();
+    Map<Span, Long> byteCounts = new HashMap<>();
+    Map<Span, Double> readWork = new HashMap<>();
+    for (ClusterStatus.NodeStatus node : status.nodes()) {
+      addresses.put(node.node().getNodeId(), getAddress(node.node()));
+      for (NodeStatistics.RangeStatistics replica : listReplicas(node)) {
+        byteCounts.merge(replica.span(), replica.byteCount(), Math::max);
+        readWork.merge(replica.span(), replica.readWorkPerSecond(), Double::sum);
+      }
+    }
+    Function<List<Long>, List<String>> toAddresses =
+        nodeIds -> nodeIds.stream().map(id -> addresses.getOrDefault(id, id.toString())).toList();
+    return status.metadata().ranges().stream()
+        .map(range ->
+            new RangeReport(
+                range.span().keyspace().name(),
+                formatKey(range.span().getStart()),
+                toAddresses.apply(range.voters()),
+                toAddresses.apply(range.nonVoters()),
+                toAddresses.apply(range.learners()),
+                byteCounts.getOrDefault(range.span(), 0L),
+                readWork.getOrDefault(range.span(), 0.0)))
+        .toList();
+  }
+
+  private static NodeReport createNodeReport(
+      ClusterStatus status, ClusterStatus.NodeStatus nodeStatus, long rangeCount) {
+    NodeInfo node = nodeStatus.node();
+    ProgressReport progress = nodeStatus.progress();
+    NodeStatistics statistics = nodeStatus.statistics();
+    List<NodeStatistics.RangeStatistics> replicas = listReplicas(nodeStatus);
+    boolean voter = status.metadata().logVoters().contains(node.getNodeId());
+    return new NodeReport(
+        Long.toString(node.getNodeId()),
+        getAddress(node),
+        node.httpUrl(),
+        node.zone(),
+        node.state().name().toLowerCase(Locale.ROOT),
+        node.getNodeId() == status.leaderId() ? "leader" : voter ? "voter" : "none",
+        nodeStatus.isReachable(),
+        progress == null
+            ? null
+            : Math.max(0, status.committedPosition() - progress.appliedPosition()),
+        (int) rangeCount,
+        replicas.stream().mapToLong(NodeStatistics.RangeStatistics::byteCount).sum(),
+        statistics == null ? 0 : statistics.usableDiskBytes(),
+        replicas.stream().mapToDouble(NodeStatistics.RangeStatistics::readWorkPerSecond).sum());
+  }
+
+  private static List<NodeStatistics.RangeStatistics> listReplicas(ClusterStatus.NodeStatus node) {
+    NodeStatistics statistics = node.statistics();
+    return statistics == null ? List.of() : statistics.ranges();
+  }
+
+  private static String formatKey(Key key) {
+    return "%x:%x:%x:%x".formatted(key.first(), key.second(), key.third(), key.fourth());
+  }
+}

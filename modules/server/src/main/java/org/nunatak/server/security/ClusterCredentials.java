@@ -1,0 +1,103 @@
+package org.nunatak.server.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.nunatak.server.files.TextFiles;
+import org.nunatak.server.http.Principal;
+import org.nunatak.server.http.Role;
+
+/**
+ * The operator's directory of credentials.
+ *
+ * <pre>
+ * ca.pem      the certificate that clients trust
+ * ca-key.pem  its key, which no node needs
+ * NAME.token  the token of each user
+ * node/       what every node needs; see {@link NodeCredentials}
+ * </pre>
+ */
+public record ClusterCredentials(Path directory) {
+  private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1", "::1");
+
+  /** Creates the authority, the node certificate and one user per role, named after it. */
+  public void createCredentials(List<String> hosts) throws IOException, GeneralSecurityException {
+    checkHosts(hosts);
+    checkArgument(
+        !Files.exists(getCaFile()) && !Files.exists(getNodeCredentials().directory()),
+        "%s already holds credentials",
+        directory);
+    CertificateAuthority authority = CertificateAuthority.createAuthority();
+    PemFiles.writePrivateKey(getCaKeyFile(), authority.privateKey());
+    PemFiles.writeCertificate(getCaFile(), authority.certificate());
+    PemFiles.writeCertificate(getNodeCredentials().getCaFile(), authority.certificate());
+    issueNodeCertificate(hosts);
+    for (Role role : List.of(Role.ADMIN, Role.WRITE, Role.READ)) {
+      addUser(new Principal(role.toString(), role));
+    }
+  }
+
+  /**
+   * Replaces the node certificate. Nodes with the old one and with the new one trust each other.
+   */
+  public void issueNodeCertificate(List<String> hosts)
+      throws IOException, GeneralSecurityException {
+    checkHosts(hosts);
+    CertificateAuthority authority =
+        new CertificateAuthority(
+            TrustedCertificates.readCertificates(getCaFile())[0],
+            PemFiles.readPrivateKey(getCaKeyFile()));
+    Set<String> allHosts = new LinkedHashSet<>(hosts);
+    allHosts.addAll(LOOPBACK_HOSTS);
+    KeyPair keyPair = CertificateAuthority.generateKeyPair();
+    NodeCredentials node = getNodeCredentials();
+    PemFiles.writeCertificate(
+        node.getCertificateFile(), authority.issueNodeCertificate(keyPair.getPublic(), allHosts));
+    PemFiles.writePrivateKey(node.getKeyFile(), keyPair.getPrivate());
+  }
+
+  /** Adds a user, or gives an existing one a new role and token. */
+  public void addUser(Principal user) throws IOException {
+    checkArgument(Files.exists(getCaFile()), "%s holds no credentials", directory);
+    String token = UserFile.addUser(getNodeCredentials().getUserFile(), user);
+    TextFiles.writePrivateText(getTokenFile(user.name()), token + "\n");
+  }
+
+  public void removeUser(String name) throws IOException {
+    UserFile.removeUser(getNodeCredentials().getUserFile(), name);
+    Files.deleteIfExists(getTokenFile(name));
+  }
+
+  public NodeCredentials getNodeCredentials() {
+    return new NodeCredentials(directory.resolve("node"));
+  }
+
+  public Path getCaFile() {
+    return directory.resolve("ca.pem");
+  }
+
+  public Path getTokenFile(String userName) {
+    return directory.resolve(userName + ".token");
+  }
+
+  private Path getCaKeyFile() {
+    return directory.resolve("ca-key.pem");
+  }
+
+  private static void checkHosts(List<String> hosts) {
+    for (String host : hosts) {
+      checkArgument(
+          InetAddresses.isInetAddress(host) || host.matches("(\\*\\.)?[\\w-]+(\\.[\\w-]+)*"),
+          "host '%s' must be an IP address, a DNS name or *.DOMAIN, without a port",
+          host);
+    }
+  }
+}

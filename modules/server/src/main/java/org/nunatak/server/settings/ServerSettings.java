@@ -1,0 +1,72 @@
+package org.nunatak.server.settings;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** All settings of one node. */
+public final class ServerSettings {
+  /** The distance from a node's HTTP port to its internal port. */
+  public static final int INTERNAL_PORT_OFFSET = 1000;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Directory of this node's data; created if missing. Required.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      defaultValue = "7070",
+      description = "HTTP port. Nodes talk to each other on this port plus 1000.")
+  public int port;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description =
+          "Nodes to join through, by HTTP or internal port. Without it, a node with an empty data directory creates a cluster. If all listed nodes are new, the first one does.")
+  public List<String> joinAddresses = new ArrayList<>();
+
+  @Mixin public SharedSettings shared = new SharedSettings();
+
+  /** Parses and validates values by setting name, such as {@code data-dir}. */
+  public static ServerSettings parseValues(Map<String, String> values) throws IOException {
+    ServerSettings settings = new ServerSettings();
+    try {
+      new CommandLine(settings)
+          .setCaseInsensitiveEnumValuesAllowed(true)
+          .parseArgs(SettingValues.toArguments(values).toArray(String[]::new));
+    } catch (CommandLine.ParameterException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    checkArgument(settings.dataDirectory != null, "--data-dir is required");
+    checkArgument(
+        settings.port > 0 && settings.getInternalPort() <= 65535,
+        "port is %s, expected 1 to %s",
+        settings.port,
+        65535 - INTERNAL_PORT_OFFSET);
+    settings.shared.validateValues();
+    return settings;
+  }
+
+  public Path getDataDirectory() {
+    return requireNonNull(dataDirectory);
+  }
+
+  public int getInternalPort() {
+    return port + INTERNAL_PORT_OFFSET;
+  }
+}

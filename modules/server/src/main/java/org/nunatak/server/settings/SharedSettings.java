@@ -1,0 +1,301 @@
+package org.nunatak.server.settings;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.monitoring.Logging;
+import org.slf4j.event.Level;
+import picocli.CommandLine.Option;
+
+/**
+ * The settings that the nodes of a cluster usually share. Each is an option of {@code server} and
+ * of {@code cluster start} and a key of the configuration file. docs/configuration.md is generated
+ * from these descriptions.
+ */
+public final class SharedSettings {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Configuration file. Options on the command line take precedence.")
+  public @Nullable Path configurationFile;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      defaultValue = "127.0.0.1",
+      description = "Address to listen on. Any other than loopback requires credentials.")
+  public String host = "";
+
+  @Option(
+      names = "--advertised-host",
+      paramLabel = "HOST",
+      description =
+          "Address under which others reach this node. Default: host or, if that is 0.0.0.0, this node's entry in join or the machine's name.")
+  public @Nullable String advertisedHost;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      defaultValue = "default",
+      description = "Failure domain. Replicas and log voters are spread over zones.")
+  public String zone = "";
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description =
+          "Memory of one node process, apart from the page cache; at least 256m. Default: half of the machine's, which cluster start divides among its nodes, up to 8g each.")
+  public @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "COUNT",
+      description =
+          "Cores that one node sizes its thread pools for. Default: all; cluster start uses fewer with more than 3 nodes.")
+  public @Nullable Integer coreCount;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description =
+          "Directory made by credentials create. Turns on authentication, HTTPS and mutual TLS between nodes.")
+  public @Nullable Path credentialsDirectory;
+
+  @Option(
+      names = "--https",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      defaultValue = "true",
+      description =
+          "With credentials, false serves clients plain HTTP, for use behind a proxy that terminates TLS.")
+  public boolean httpsEnabled;
+
+  @Option(
+      names = "--https-certificate",
+      paramLabel = "FILE",
+      description = "PEM certificate chain to present to clients in place of the node certificate.")
+  public @Nullable Path httpsCertificateFile;
+
+  @Option(
+      names = "--https-key",
+      paramLabel = "FILE",
+      description = "Unencrypted PEM private key of https-certificate.")
+  public @Nullable Path httpsKeyFile;
+
+  @Option(
+      names = "--anonymous-role",
+      paramLabel = "ROLE",
+      defaultValue = "none",
+      description = "With credentials, the role of requests that present none: none or read.")
+  public Role anonymousRole = Role.NONE;
+
+  @Option(
+      names = "--allowed-origins",
+      paramLabel = "ORIGIN",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "Origins, such as https://app.example.org, whose web pages may use this node.")
+  public List<String> allowedOrigins = new ArrayList<>();
+
+  @Option(
+      names = "--allowed-hosts",
+      paramLabel = "HOST",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description =
+          "DNS names, besides localhost and advertised-host, under which requests without credentials are served.")
+  public List<String> allowedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--allowed-remote-hosts",
+      paramLabel = "HOST[:PORT]",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "Hosts that SERVICE and LOAD may contact. Default: none.")
+  public List<String> allowedRemoteHosts = new ArrayList<>();
+
+  @Option(
+      names = "--request-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      converter = Units.DurationConverter.class,
+      description = "Deadline of a query or update that has no timeout parameter.")
+  public Duration requestTimeout = Duration.ZERO;
+
+  @Option(
+      names = "--max-request-size",
+      paramLabel = "SIZE",
+      defaultValue = "64m",
+      converter = Units.SizeConverter.class,
+      description =
+          "Largest body of a query or update. Loads and the Graph Store Protocol have no limit.")
+  public long maximumRequestBytes;
+
+  @Option(
+      names = "--max-requests",
+      paramLabel = "COUNT",
+      defaultValue = "4096",
+      description = "Requests that one node serves at a time. Further ones get 503.")
+  public int maximumRequestCount;
+
+  @Option(
+      names = "--slow-query-threshold",
+      paramLabel = "DURATION",
+      defaultValue = "1s",
+      converter = Units.DurationConverter.class,
+      description = "Queries and updates that take longer are logged with their text.")
+  public Duration slowQueryThreshold = Duration.ZERO;
+
+  @Option(
+      names = "--log-format",
+      paramLabel = "FORMAT",
+      defaultValue = "logfmt",
+      description = "Format of the log on standard error: logfmt or json.")
+  public Logging.Format logFormat = Logging.Format.LOGFMT;
+
+  @Option(
+      names = "--log-level",
+      paramLabel = "LEVEL",
+      defaultValue = "info",
+      description = "Lowest level that is logged: error, warn, info, debug or trace.")
+  public Level logLevel = Level.INFO;
+
+  @Option(
+      names = "--shutdown-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "20s",
+      converter = Units.DurationConverter.class,
+      description = "How long a stopping node waits for requests in progress.")
+  public Duration shutdownTimeout = Duration.ZERO;
+
+  @Option(
+      names = "--replication-factor",
+      paramLabel = "COUNT",
+      defaultValue = "3",
+      description = "Replicas of each range: 1, 3 or 5. Fixed when the cluster is created.")
+  public int replicationFactor;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      converter = Units.DurationConverter.class,
+      description = "How long snapshots stay readable and idempotency keys are remembered.")
+  public Duration retention = Duration.ZERO;
+
+  @Option(
+      names = "--max-query-age",
+      paramLabel = "DURATION",
+      defaultValue = "1h",
+      converter = Units.DurationConverter.class,
+      description = "How long a running request can keep its snapshot from being collected.")
+  public Duration maximumQueryAge = Duration.ZERO;
+
+  @Option(
+      names = "--max-log-size",
+      paramLabel = "SIZE",
+      defaultValue = "4g",
+      converter = Units.SizeConverter.class,
+      description = "Size of the commit log above which records are not kept for lagging replicas.")
+  public long maximumLogBytes;
+
+  @Option(
+      names = "--repair-delay",
+      paramLabel = "DURATION",
+      defaultValue = "1m",
+      converter = Units.DurationConverter.class,
+      description = "How long a node is unreachable before its replicas are rebuilt elsewhere.")
+  public Duration repairDelay = Duration.ZERO;
+
+  @Option(
+      names = "--load-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "1m",
+      converter = Units.DurationConverter.class,
+      description = "How long a load may go without a heartbeat before it is aborted.")
+  public Duration loadTimeout = Duration.ZERO;
+
+  @Option(
+      names = "--max-range-size",
+      paramLabel = "SIZE",
+      defaultValue = "256m",
+      converter = Units.SizeConverter.class,
+      description = "Size above which a range splits.")
+  public long maximumRangeBytes;
+
+  @Option(
+      names = "--balancing",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      defaultValue = "true",
+      description = "Whether ranges are split and moved for size and load. Repair always runs.")
+  public boolean balancingEnabled;
+
+  public ClusterSettings toClusterSettings() {
+    return new ClusterSettings(
+        replicationFactor,
+        retention,
+        maximumQueryAge,
+        maximumLogBytes,
+        repairDelay,
+        loadTimeout,
+        maximumRangeBytes,
+        balancingEnabled);
+  }
+
+  /** Returns whether clients connect with TLS. */
+  public boolean usesHttps() {
+    return credentialsDirectory != null && httpsEnabled;
+  }
+
+  void validateValues() throws UnknownHostException {
+    checkArgument(
+        credentialsDirectory != null || InetAddress.getByName(host).isLoopbackAddress(),
+        "refusing to listen on %s without authentication; run 'nunatak credentials create DIR"
+            + " --hosts NAME,...' and pass --credentials DIR",
+        host);
+    checkArgument(
+        (httpsCertificateFile == null) == (httpsKeyFile == null),
+        "https-certificate and https-key must be set together");
+    checkArgument(
+        httpsCertificateFile == null || usesHttps(),
+        "https-certificate requires credentials and https=true");
+    checkArgument(
+        Role.READ.includes(anonymousRole),
+        "anonymous-role is %s, expected none or read",
+        anonymousRole);
+    for (String origin : allowedOrigins) {
+      checkArgument(
+          origin.matches("https?://[^/A-Z\\s]+")
+              || (origin.equals("*") && credentialsDirectory != null),
+          "allowed-origins has '%s', expected http[s]://host[:port] in lower case, or * with credentials",
+          origin);
+    }
+    checkArgument(
+        memoryBytes == null || memoryBytes >= MemoryBudget.MIN_TOTAL_BYTES,
+        "memory is %s bytes, expected at least 256m",
+        memoryBytes);
+    checkArgument(
+        coreCount == null || coreCount > 0, "cores is %s, expected at least 1", coreCount);
+    checkArgument(
+        maximumRequestCount > 0, "max-requests is %s, expected at least 1", maximumRequestCount);
+    checkArgument(
+        maximumRequestBytes <= 1 << 30,
+        "max-request-size is %s bytes, expected at most 1g",
+        maximumRequestBytes);
+    checkArgument(
+        List.of(1, 3, 5).contains(replicationFactor),
+        "replication-factor is %s, expected 1, 3 or 5",
+        replicationFactor);
+  }
+}

@@ -1,0 +1,18 @@
+const SVG_TAGS = new Set(["svg", "line", "path", "text"]);
+
+/** Creates an element. Children that are not nodes become text, never markup. */
+export function createElement(tag, attributes, ...children) {
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/** Returns the response to a request to this node, or throws the node's error message. */
+export async function sendRequest(path, options) {
+  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
