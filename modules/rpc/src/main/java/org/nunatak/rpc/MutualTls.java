@@ -9,8 +9,9 @@ import java.nio.file.Path;
 /** The TLS contexts for accepted and for opened connections. */
 public record MutualTls(SslContext serverContext, SslContext clientContext) {
   /**
-   * Reads PEM files. Each end then requires a certificate that {@code authorityFile} signed, and
-   * the opening end also requires that it names the host that it connects to.
+   * Reads PEM files. Each end then requires a certificate that {@code authorityFile} signed. Such a
+   * certificate grants membership and host names are not checked, so the authority must sign
+   * certificates for this cluster only.
    */
   public static MutualTls load(Path certificateFile, Path keyFile, Path authorityFile)
       throws IOException {
@@ -22,7 +23,7 @@ public record MutualTls(SslContext serverContext, SslContext clientContext) {
         SslContextBuilder.forClient()
             .keyManager(certificateFile.toFile(), keyFile.toFile())
             .trustManager(authorityFile.toFile())
-            .endpointIdentificationAlgorithm("HTTPS")
+            .endpointIdentificationAlgorithm(null)
             .build());
   }
 }

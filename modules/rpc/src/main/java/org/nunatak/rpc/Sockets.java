@@ -50,6 +50,9 @@ final class Sockets implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("rpc-resolver", true));
   private final @Nullable MutualTls tls;
 
+  /** The address that opened connections come from, so that packet filters can identify nodes. */
+  private volatile @Nullable InetSocketAddress sourceAddress;
+
   Sockets(@Nullable MutualTls tls) {
     this.tls = tls;
     int threadCount = Math.clamp((Runtime.getRuntime().availableProcessors() + 2) / 4, 1, 4);
@@ -87,7 +90,11 @@ final class Sockets implements AutoCloseable {
           "cannot listen on %s:%d: %s".formatted(host, port, binding.cause().getMessage()),
           new IOException(binding.cause()));
     }
-    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    InetSocketAddress address = (InetSocketAddress) binding.channel().localAddress();
+    if (!address.getAddress().isAnyLocalAddress()) {
+      sourceAddress = new InetSocketAddress(address.getAddress(), 0);
+    }
+    return address.getPort();
   }
 
   /** Establishes {@code connection} in the background, or closes it. */
@@ -111,7 +118,7 @@ final class Sockets implements AutoCloseable {
       resolver.execute(() -> {
         try {
           bootstrap
-              .connect(new InetSocketAddress(InetAddress.getByName(host), port))
+              .connect(new InetSocketAddress(InetAddress.getByName(host), port), sourceAddress)
               .addListener(attempt -> {
                 if (!attempt.isSuccess()) {
                   failureHandler.accept(attempt.cause());
@@ -145,6 +152,8 @@ final class Sockets implements AutoCloseable {
           channel
               .config()
               .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+          // Lets connections to different peers share a source port, although they bind an address.
+          channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
           channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
         }
         pipelineBuilder.accept(channel);

@@ -168,10 +168,11 @@ class NettyTransportTest {
         new Peer(
             3,
             HOST,
-            startTransport(3, options.withTls(authority.issue(HOST, authority))).getPort());
-    NettyTransport trusted = startTransport(4, options.withTls(authority.issue(HOST, authority)));
+            startTransport(3, options.withTls(authority.issueCertificate(authority))).getPort());
+    NettyTransport trusted =
+        startTransport(4, options.withTls(authority.issueCertificate(authority)));
     NettyTransport untrusted =
-        startTransport(5, options.withTls(new TestAuthority("other").issue(HOST, authority)));
+        startTransport(5, options.withTls(new TestAuthority("other").issueCertificate(authority)));
     assertThat(trusted.call(tlsPeer, ECHO, new byte[200_000], TIMEOUT).join()).hasSize(200_000);
     assertThat(awaitFailure(untrusted.call(tlsPeer, ECHO, new byte[1], TIMEOUT)).getCode())
         .isIn(Code.WRONG_NODE, Code.TIMEOUT);

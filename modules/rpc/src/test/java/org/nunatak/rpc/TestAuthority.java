@@ -12,9 +12,9 @@ final class TestAuthority {
     root = createBuilder(name).setIsCertificateAuthority(true).buildSelfSigned();
   }
 
-  /** Returns the contexts of a node at {@code address} that trusts {@code trustedAuthority}. */
-  MutualTls issue(String address, TestAuthority trustedAuthority) throws Exception {
-    X509Bundle node = createBuilder("node").addSanIpAddress(address).buildIssuedBy(root);
+  /** Returns the contexts of a node that trusts {@code trustedAuthority}. */
+  MutualTls issueCertificate(TestAuthority trustedAuthority) throws Exception {
+    X509Bundle node = createBuilder("node").buildIssuedBy(root);
     return MutualTls.load(
         node.toTempCertChainPem().toPath(),
         node.toTempPrivateKeyPem().toPath(),

@@ -62,7 +62,13 @@ public final class Codecs {
     @Override
     public T decode(byte[] bytes) {
       ByteReader input = new ByteReader(bytes);
-      Object value = codec.read(input, 0);
+      Object value;
+      try {
+        value = codec.read(input, 0);
+      } catch (NullPointerException nullElement) {
+        throw new CorruptDataException(
+            "a value of %s has a null where none is permitted".formatted(type), nullElement);
+      }
       if (input.getRemainingBytes() != 0) {
         throw new CorruptDataException(
             "%d bytes remain after a value of %s".formatted(input.getRemainingBytes(), type));
