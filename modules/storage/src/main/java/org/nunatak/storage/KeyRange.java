@@ -14,10 +14,6 @@ final class KeyRange {
     return range;
   }
 
-  boolean isEmpty() {
-    return Rows.compareKeys(start, 0, end, 0) >= 0;
-  }
-
   void setBounds(long[] startKeys, int startOffset, long[] endKeys, int endOffset) {
     Rows.copyKey(startKeys, startOffset, start, 0);
     Rows.copyKey(endKeys, endOffset, end, 0);

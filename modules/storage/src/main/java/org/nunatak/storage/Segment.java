@@ -12,10 +12,11 @@ import static org.nunatak.storage.SegmentFormat.PREFIX_BYTES;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.UnsupportedFormatException;
 
 /**
  * Searches and decodes a segment in place. The index is verified on construction and each block on
@@ -76,6 +77,17 @@ final class Segment {
     long checksumOffset = memory.byteSize() - Integer.BYTES;
     verifyChecksum(prefixesOffset, checksumOffset, memory.get(INT, checksumOffset));
     verifiedBlocks = new int[blockCount / Integer.SIZE + 1];
+  }
+
+  /** Opens a segment from another node and verifies all its blocks. */
+  static Segment verifyReceivedBytes(byte[] data) {
+    try {
+      Segment segment = new Segment(MemorySegment.ofArray(data), "received segment");
+      segment.verifyRows(0, segment.rowCount);
+      return segment;
+    } catch (CorruptDataException | UnsupportedFormatException failure) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, failure.toString());
+    }
   }
 
   int getRowCount() {
@@ -333,8 +345,9 @@ final class Segment {
   }
 
   private void verifyChecksum(long startOffset, long endOffset, int expectedChecksum) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(memory.asSlice(startOffset, endOffset - startOffset).asByteBuffer());
-    Checksums.verifyChecksum(expectedChecksum, (int) checksum.getValue(), name, startOffset);
+    byte[] bytes =
+        memory.asSlice(startOffset, endOffset - startOffset).toArray(ValueLayout.JAVA_BYTE);
+    Checksums.verifyChecksum(
+        expectedChecksum, Checksums.computeChecksum(bytes, 0, bytes.length), name, startOffset);
   }
 }

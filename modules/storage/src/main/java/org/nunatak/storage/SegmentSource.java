@@ -30,8 +30,12 @@ final class SegmentSource extends RowSource {
     selectRows(segment, 0, segment.getRowCount(), 0);
   }
 
-  /** Restricts later seeks to the rows [firstRow, rowLimit) of {@code segment}. */
-  void selectRows(Segment segment, int firstRow, int rowLimit, long loadTimestamp) {
+  /** Restricts later seeks to the rows of {@code slice}. */
+  void selectSlice(Slice slice) {
+    selectRows(slice.getSegment(), slice.firstRow(), slice.rowLimit(), slice.loadTimestamp());
+  }
+
+  private void selectRows(Segment segment, int firstRow, int rowLimit, long loadTimestamp) {
     this.segment = segment;
     this.firstRow = firstRow;
     this.loadTimestamp = loadTimestamp;

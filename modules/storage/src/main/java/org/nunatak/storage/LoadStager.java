@@ -1,0 +1,273 @@
+package org.nunatak.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
+final class LoadStager {
+  /** A staged file is named {@code NUMBER.staged.LOAD_ID.SEGMENT_ID.ORDER.segment}. */
+  private static final String STAGED_LABEL = "staged";
+
+  private record StagedSegment(IndexOrder order, SegmentFile file) {}
+
+  private static final class Load {
+    final Map<Long, StagedSegment> stagedSegments = new TreeMap<>();
+    long[] sealedSegmentIds = {};
+    @Nullable CompletableFuture<Void> sealResult;
+    @Nullable SealedLoad pendingSeal;
+    @Nullable SealedLoad sealed;
+    boolean isDiscarded;
+  }
+
+  private final SegmentDirectory directory;
+  private final int segmentRowCount;
+  private final Map<Long, Load> loads = new TreeMap<>();
+
+  /** Published loads, which a replay of the caller's log needs until the next checkpoint. */
+  private final Map<Long, SealedLoad> publishedLoads = new TreeMap<>();
+
+  /** Orders the writes and deletions of load files, whose names can repeat. */
+  private CompletableFuture<Void> lastFileOperation = CompletableFuture.completedFuture(null);
+
+  LoadStager(SegmentDirectory directory, int segmentRowCount) {
+    this.directory = directory;
+    this.segmentRowCount = segmentRowCount;
+  }
+
+  /**
+   * Recovers the sealed and staged loads.
+   *
+   * @param checkpointFileNames the files of the recovered checkpoint, which are no longer staged
+   */
+  synchronized void recoverLoads(
+      Set<String> checkpointFileNames, Function<String, SegmentFile> fileOpener) {
+    List<String> names = directory.getDisk().listNames();
+    for (String name : names) {
+      if (name.endsWith(SealedLoad.FILE_SUFFIX)) {
+        SealedLoad sealed = SealedLoad.readFile(directory.getDisk(), name, fileOpener);
+        Load load = getOrCreateLoad(sealed.loadId());
+        load.sealedSegmentIds = sealed.segmentIds();
+        load.sealResult = CompletableFuture.completedFuture(null);
+        load.sealed = sealed;
+      }
+    }
+    for (String name : names) {
+      List<String> parts = Splitter.on('.').splitToList(name);
+      if (parts.size() == 6
+          && parts.get(1).equals(STAGED_LABEL)
+          && !checkpointFileNames.contains(name)) {
+        Load load = getOrCreateLoad(Long.parseLong(parts.get(2)));
+        long segmentId = Long.parseLong(parts.get(3));
+        if (isSegmentNeeded(load, segmentId)) {
+          SegmentFile file = fileOpener.apply(name);
+          file.retain();
+          load.stagedSegments.put(
+              segmentId, new StagedSegment(IndexOrder.valueOf(parts.get(4)), file));
+        }
+      }
+    }
+  }
+
+  synchronized CompletableFuture<Void> stageSegment(
+      long loadId, long segmentId, IndexOrder order, byte[] data) {
+    Load load = getOrCreateLoad(loadId);
+    if (!isSegmentNeeded(load, segmentId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    String label = STAGED_LABEL + "." + loadId + "." + segmentId + "." + order;
+    return directory.runTask(() -> {
+      if (Segment.verifyReceivedBytes(data).getMaxTimestamp() != 0) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "segment %d of load %d has timestamps".formatted(segmentId, loadId));
+      }
+      SegmentFile file = directory.writeSegment(label, data);
+      directory.getDisk().syncDirectory();
+      addSegment(loadId, load, segmentId, new StagedSegment(order, file));
+    });
+  }
+
+  synchronized CompletableFuture<Void> sealLoad(long loadId, long[] listedSegmentIds) {
+    long[] segmentIds = Arrays.stream(listedSegmentIds).sorted().distinct().toArray();
+    SealedLoad published = publishedLoads.get(loadId);
+    if (published != null && Arrays.equals(segmentIds, published.segmentIds())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Load load = getOrCreateLoad(loadId);
+    if (published != null || load.sealResult != null) {
+      return load.sealResult != null && Arrays.equals(segmentIds, load.sealedSegmentIds)
+          ? load.sealResult.copy()
+          : failSeal("load %d is already sealed with other segments".formatted(loadId));
+    }
+    List<StagedSegment> segments = new ArrayList<>();
+    for (long segmentId : segmentIds) {
+      StagedSegment segment = load.stagedSegments.get(segmentId);
+      if (segment == null) {
+        return failSeal("segment %d of load %d is not staged".formatted(segmentId, loadId));
+      }
+      segments.add(segment);
+    }
+    List<StagedSegment> allSegments = List.copyOf(load.stagedSegments.values());
+    load.stagedSegments.clear();
+    load.sealedSegmentIds = segmentIds;
+    LoadMerger merger = new LoadMerger(directory, segmentRowCount);
+    load.sealResult =
+        directory
+            .runTask(() -> planMerge(merger, segments))
+            .thenCompose(_ -> merger.mergeSegments())
+            .thenCompose(runs -> finishSeal(load, new SealedLoad(loadId, segmentIds, runs)))
+            .whenComplete((_, _) -> releaseSegments(allSegments));
+    return load.sealResult.copy();
+  }
+
+  /** Returns the SPO files of a sealed load that hold retractions, with a reference to each. */
+  synchronized List<SegmentFile> retainRetractionFiles(long loadId) {
+    Load load = loads.get(loadId);
+    if (load == null || load.sealed == null) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE, "load %d is not sealed here".formatted(loadId));
+    }
+    List<SegmentFile> files =
+        load.sealed.getRun(IndexOrder.SPO).stream()
+            .filter(file -> file.getSegment().getRetractionCount() > 0)
+            .toList();
+    files.forEach(SegmentFile::retain);
+    return files;
+  }
+
+  /** Passes a sealed load to {@code publisher}, or discards an unsealed one and returns false. */
+  synchronized boolean publishLoad(long loadId, Consumer<SealedLoad> publisher) {
+    Load load = loads.remove(loadId);
+    if (load != null && load.sealed != null) {
+      publishedLoads.put(loadId, load.sealed);
+      publisher.accept(load.sealed);
+    } else if (load != null) {
+      discardLoad(load);
+    }
+    return publishedLoads.containsKey(loadId);
+  }
+
+  synchronized List<Long> getPublishedLoadIds() {
+    return List.copyOf(publishedLoads.keySet());
+  }
+
+  /** Forgets published loads, once a checkpoint that covers them is durable. */
+  synchronized void retireLoads(List<Long> loadIds) {
+    loadIds.forEach(loadId -> deleteSealedLoad(requireNonNull(publishedLoads.remove(loadId))));
+  }
+
+  synchronized void discardLoads(LongPredicate isOpen) {
+    for (long loadId : List.copyOf(loads.keySet())) {
+      if (!isOpen.test(loadId)) {
+        discardLoad(requireNonNull(loads.remove(loadId)));
+      }
+    }
+  }
+
+  /** Unmaps all files. The directory must be closed, so that none is deleted. */
+  synchronized void close() {
+    for (Load load : loads.values()) {
+      load.isDiscarded = true;
+      releaseSegments(load.stagedSegments.values());
+      if (load.sealed != null) {
+        load.sealed.releaseFiles();
+      }
+    }
+    publishedLoads.values().forEach(SealedLoad::releaseFiles);
+    loads.clear();
+    publishedLoads.clear();
+  }
+
+  private Load getOrCreateLoad(long loadId) {
+    return loads.computeIfAbsent(loadId, _ -> new Load());
+  }
+
+  private synchronized void addSegment(
+      long loadId, Load load, long segmentId, StagedSegment segment) {
+    if (!load.isDiscarded && isSegmentNeeded(load, segmentId)) {
+      load.stagedSegments.put(segmentId, segment);
+    } else {
+      segment.file().release();
+      checkNotDiscarded(loadId, load);
+    }
+  }
+
+  private synchronized CompletableFuture<Void> finishSeal(Load load, SealedLoad sealed) {
+    if (load.isDiscarded) {
+      sealed.releaseFiles();
+      checkNotDiscarded(sealed.loadId(), load);
+    }
+    // A discard from now on queues its deletion behind this write, and before any later seal.
+    load.pendingSeal = sealed;
+    return queueFileOperation(() -> sealed.writeFile(directory.getDisk()))
+        .thenRun(() -> markSealed(load, sealed));
+  }
+
+  private synchronized void markSealed(Load load, SealedLoad sealed) {
+    checkNotDiscarded(sealed.loadId(), load);
+    load.sealed = sealed;
+  }
+
+  private void discardLoad(Load load) {
+    load.isDiscarded = true;
+    releaseSegments(load.stagedSegments.values());
+    SealedLoad sealed = load.sealed != null ? load.sealed : load.pendingSeal;
+    if (sealed != null) {
+      deleteSealedLoad(sealed);
+    }
+  }
+
+  private void deleteSealedLoad(SealedLoad sealed) {
+    queueFileOperation(() -> sealed.deleteFile(directory.getDisk())).thenRun(sealed::releaseFiles);
+  }
+
+  private CompletableFuture<Void> queueFileOperation(Runnable operation) {
+    lastFileOperation = lastFileOperation.thenCompose(_ -> directory.runTask(operation));
+    return lastFileOperation;
+  }
+
+  private static void planMerge(LoadMerger merger, List<StagedSegment> segments) {
+    for (IndexOrder order : IndexOrder.values()) {
+      merger.addSegments(
+          order,
+          segments.stream()
+              .filter(segment -> segment.order() == order)
+              .map(StagedSegment::file)
+              .toList());
+    }
+  }
+
+  private static boolean isSegmentNeeded(Load load, long segmentId) {
+    return load.sealResult == null && !load.stagedSegments.containsKey(segmentId);
+  }
+
+  private static void releaseSegments(Collection<StagedSegment> segments) {
+    segments.forEach(segment -> segment.file().release());
+  }
+
+  private static void checkNotDiscarded(long loadId, Load load) {
+    if (load.isDiscarded) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "load %d was discarded".formatted(loadId));
+    }
+  }
+
+  private static CompletableFuture<Void> failSeal(String message) {
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Code.INVALID_INPUT, message));
+  }
+}

@@ -1,0 +1,241 @@
+package org.nunatak.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+
+/** A statement store made of memtables and key-partitioned segment files; see docs/storage.md. */
+public final class LsmStore implements StatementStore {
+  /** Reads scan a memtable several times slower than a segment, so it is flushed early. */
+  private static final long MAX_FLUSH_BYTES = 24 << 20;
+
+  /** The memtable bytes of one statement in three index orders. */
+  private static final int STATEMENT_BYTES = 150;
+
+  /** Batches the compactions that a moving watermark causes. */
+  private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
+
+  private final long memtableByteLimit;
+  private final long flushByteCount;
+  private final SegmentDirectory directory;
+  private final StateManager states;
+  private final LoadStager loads;
+  private final Compactor compactor;
+  private final Checkpointer checkpointer;
+  private final byte @Nullable [] recoveredMetadata;
+
+  /**
+   * Opens the store in {@code directory} at its last checkpoint, or creates it.
+   *
+   * @throws CorruptDataException if a file is damaged, or was found damaged by an earlier process
+   */
+  public static StatementStore open(
+      Environment environment, Disk directory, long memtableByteLimit) {
+    return open(environment, directory, memtableByteLimit, SegmentEncoder.TARGET_ROW_COUNT);
+  }
+
+  /** Opens a store that cuts its segments at {@code segmentRowCount} rows. */
+  public static LsmStore open(
+      Environment environment, Disk directory, long memtableByteLimit, int segmentRowCount) {
+    return new LsmStore(environment, directory, memtableByteLimit, segmentRowCount);
+  }
+
+  private LsmStore(
+      Environment environment, Disk disk, long memtableByteLimit, int segmentRowCount) {
+    this.memtableByteLimit = memtableByteLimit;
+    flushByteCount = Math.clamp(memtableByteLimit / 6, 1, MAX_FLUSH_BYTES);
+    directory = new SegmentDirectory(environment, disk);
+    loads = new LoadStager(directory, segmentRowCount);
+    Map<String, SegmentFile> files = new TreeMap<>();
+    Function<String, SegmentFile> fileOpener =
+        name -> files.computeIfAbsent(name, directory::openSegment);
+    try {
+      // After a process crash, the manifest that is read here may not be durable yet.
+      disk.syncDirectory();
+      Manifest manifest = Manifest.readFile(disk);
+      recoveredMetadata = manifest == null ? null : manifest.metadata();
+      states =
+          new StateManager(
+              manifest == null
+                  ? Collections.nCopies(IndexOrder.values().length, SegmentIndex.EMPTY)
+                  : manifest.openIndexes(fileOpener),
+              manifest == null ? 0 : manifest.collectedTimestamp(),
+              flushByteCount / STATEMENT_BYTES);
+      loads.recoverLoads(Set.copyOf(files.keySet()), fileOpener);
+      disk.listNames().stream()
+          .filter(
+              name -> name.endsWith(SegmentDirectory.SEGMENT_SUFFIX) && !files.containsKey(name))
+          .forEach(disk::delete);
+    } catch (RuntimeException failure) {
+      directory.close();
+      throw failure;
+    } finally {
+      files.values().forEach(SegmentFile::release);
+    }
+    EventLoop eventLoop = environment.createEventLoop("compaction");
+    compactor = new Compactor(states, directory, eventLoop, segmentRowCount);
+    checkpointer = new Checkpointer(states, loads, directory, eventLoop, segmentRowCount);
+    compactor.requestCompactionAfter(WATERMARK_DELAY);
+  }
+
+  @Override
+  public void addVersions(IndexOrder order, long[] keys, long timestamp, boolean isRetraction) {
+    checkArgument(timestamp > 0, "timestamp=%s is not positive", timestamp);
+    if (keys.length > 0) {
+      states.addVersions(order, keys, Rows.encodeVersion(timestamp, isRetraction));
+    }
+  }
+
+  @Override
+  public void dropInterval(IndexOrder order, KeyInterval interval) {
+    states.dropInterval(order, interval);
+    compactor.requestCompaction();
+  }
+
+  @Override
+  public void setWatermark(long timestamp) {
+    if (states.advanceWatermark(timestamp)) {
+      compactor.requestCompactionAfter(WATERMARK_DELAY);
+    }
+  }
+
+  @Override
+  public StoreView openView() {
+    return new LsmView(states.retainState());
+  }
+
+  @Override
+  public CompletableFuture<Void> checkpoint(byte[] metadata, CompletableFuture<Void> prerequisite) {
+    return checkpointer
+        .writeCheckpoint(metadata, prerequisite)
+        .thenRun(compactor::requestCompaction);
+  }
+
+  @Override
+  public byte @Nullable [] getRecoveredMetadata() {
+    return recoveredMetadata;
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return countMemtableBytes(false) >= flushByteCount || checkpointer.isCleanupDue();
+  }
+
+  @Override
+  public boolean isFull() {
+    // A memtable's array is up to twice as large as its contents.
+    return 2 * countMemtableBytes(true) > memtableByteLimit;
+  }
+
+  @Override
+  public CompletableFuture<Void> importVersions(IndexOrder order, byte[] chunk) {
+    StateManager.Task task = states.beginTask(order);
+    return directory
+        .runTask(() -> importChunk(task, chunk))
+        .whenComplete((_, _) -> states.endTask(task))
+        .thenRun(compactor::requestCompaction);
+  }
+
+  @Override
+  public CompletableFuture<Void> stageSegment(
+      long loadId, long segmentId, IndexOrder order, byte[] data) {
+    return loads.stageSegment(loadId, segmentId, order, data);
+  }
+
+  @Override
+  public CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds) {
+    return loads.sealLoad(loadId, segmentIds);
+  }
+
+  @Override
+  public @Nullable Key findCollision(
+      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+    List<SegmentFile> files = loads.retainRetractionFiles(loadId);
+    if (files.isEmpty()) {
+      return null;
+    }
+    try (LsmView view = new LsmView(states.retainState())) {
+      SourceSelector changes = view.selectChanges(IndexOrder.SPO, afterTimestamp, throughTimestamp);
+      for (SegmentFile file : files) {
+        VersionCursor cursor = VersionCursor.mergeSegments(List.of(file.getSegment()), interval);
+        while (cursor.advance()) {
+          if (Rows.isRetraction(cursor.getVersion())
+              && changes.findNewestVersion(cursor.row) >= 0) {
+            return Key.of(cursor.row, 0);
+          }
+        }
+      }
+      return null;
+    } finally {
+      files.forEach(SegmentFile::release);
+    }
+  }
+
+  @Override
+  public boolean publishLoad(long loadId, long timestamp) {
+    checkArgument(timestamp > 0, "timestamp=%s is not positive", timestamp);
+    boolean isPublished =
+        loads.publishLoad(
+            loadId,
+            sealed -> {
+              for (IndexOrder order : IndexOrder.values()) {
+                states.addRun(order, Slice.ofAll(sealed.getRun(order), timestamp));
+              }
+            });
+    compactor.requestCompaction();
+    return isPublished;
+  }
+
+  @Override
+  public void discardLoads(LongPredicate isOpen) {
+    loads.discardLoads(isOpen);
+  }
+
+  @Override
+  public void close() {
+    directory.close();
+    states.close();
+    checkpointer.close();
+    loads.close();
+  }
+
+  /** Returns the current state, whose files must not be read. */
+  StoreState peekState() {
+    return states.peekState();
+  }
+
+  private void importChunk(StateManager.Task task, byte[] chunk) {
+    Segment segment = Segment.verifyReceivedBytes(chunk);
+    List<SegmentFile> files =
+        segment.getRowCount() == 0 ? List.of() : List.of(directory.writeSegment("imported", chunk));
+    Rewrite rewrite = new Rewrite(List.of(), files, List.of(), 0, segment.getCollectedTimestamp());
+    try {
+      states.installImport(task, rewrite);
+    } finally {
+      rewrite.releaseFiles();
+    }
+  }
+
+  private long countMemtableBytes(boolean includesFrozen) {
+    long byteCount = 0;
+    for (OrderState order : states.peekState().getOrders()) {
+      byteCount += order.active().memtable().getByteCount();
+      if (includesFrozen && order.frozen() != null) {
+        byteCount += order.frozen().memtable().getByteCount();
+      }
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,117 @@
+package org.nunatak.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.nunatak.runtime.StoreException;
+
+/** A retained store state, with its memtables cut off at their size when the view was opened. */
+final class LsmView implements StoreView {
+  private final StoreState state;
+  private final List<List<MemtableView>> memtablesByOrder;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** Takes over one reference to {@code state}. */
+  LsmView(StoreState state) {
+    this.state = state;
+    memtablesByOrder = new ArrayList<>(state.getOrders().size());
+    for (OrderState order : state.getOrders()) {
+      memtablesByOrder.add(order.captureMemtables());
+    }
+  }
+
+  @Override
+  public StatementCursor openCursor(IndexOrder order, long snapshot) {
+    checkNotCollected(snapshot);
+    return new SnapshotCursor(createSelector(order, VersionFilter.forSnapshot(snapshot)));
+  }
+
+  @Override
+  public long getLastChange(IndexOrder order, Key key, long snapshot) {
+    checkNotCollected(snapshot);
+    long version =
+        createSelector(order, new VersionFilter(-1, snapshot, false))
+            .findNewestVersion(key.toArray());
+    return version < 0 ? 0 : Rows.getTimestamp(version);
+  }
+
+  @Override
+  public VersionChunk exportVersions(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit) {
+    VersionCursor cursor =
+        selectChanges(order, afterTimestamp, throughTimestamp).openVersionCursor(interval);
+    SegmentEncoder encoder = new SegmentEncoder();
+    Key end = interval.end();
+    while (cursor.advance()) {
+      if (cursor.isNewKey()
+          && encoder.getRowCount() > 0
+          && encoder.getEncodedByteCount() >= byteLimit) {
+        end = Key.of(cursor.row, 0);
+        break;
+      }
+      encoder.addVersion(cursor.row, cursor.getVersion());
+    }
+    return new VersionChunk(encoder.finish(state.getCollectedTimestamp()), end);
+  }
+
+  /** Selects the versions in (afterTimestamp, throughTimestamp], if all of them still exist. */
+  SourceSelector selectChanges(IndexOrder order, long afterTimestamp, long throughTimestamp) {
+    checkNotCollected(afterTimestamp > 0 ? afterTimestamp : throughTimestamp);
+    return createSelector(order, new VersionFilter(afterTimestamp, throughTimestamp, false));
+  }
+
+  @Override
+  public long estimateRowCount(IndexOrder order, KeyInterval interval) {
+    return createStatistics(order, interval).estimateRowCount();
+  }
+
+  @Override
+  public long estimatePrefixCount(IndexOrder order, KeyInterval interval, int prefixLength) {
+    return createStatistics(order, interval).estimatePrefixCount(prefixLength);
+  }
+
+  @Override
+  public long estimateByteCount(IndexOrder order, KeyInterval interval) {
+    return createStatistics(order, interval).estimateByteCount();
+  }
+
+  @Override
+  public List<Key> sampleKeys(IndexOrder order, KeyInterval interval, int count) {
+    return createStatistics(order, interval).sampleKeys(count);
+  }
+
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      state.release();
+    }
+  }
+
+  private SourceSelector createSelector(IndexOrder order, VersionFilter filter) {
+    return new SourceSelector(getIndex(order), memtablesByOrder.get(order.ordinal()), filter);
+  }
+
+  private IntervalStatistics createStatistics(IndexOrder order, KeyInterval interval) {
+    return new IntervalStatistics(getIndex(order), memtablesByOrder.get(order.ordinal()), interval);
+  }
+
+  private SegmentIndex getIndex(IndexOrder order) {
+    checkState(!isClosed.get(), "the view is closed");
+    return state.getOrder(order).index();
+  }
+
+  private void checkNotCollected(long snapshot) {
+    if (snapshot < state.getCollectedTimestamp()) {
+      throw new StoreException(
+          StoreException.Code.SNAPSHOT_COLLECTED,
+          "snapshot %d has been garbage collected; the oldest readable snapshot is %d"
+              .formatted(snapshot, state.getCollectedTimestamp()));
+    }
+  }
+}

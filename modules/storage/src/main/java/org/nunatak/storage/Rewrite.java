@@ -1,0 +1,39 @@
+package org.nunatak.storage;
+
+import java.util.List;
+
+/**
+ * The output of a flush or compaction, which owns one reference to each of its files.
+ *
+ * @param inputs the slices that the output replaces
+ * @param collectedTimestamp the oldest snapshot for which the output equals its input
+ */
+record Rewrite(
+    List<Slice> inputs,
+    List<SegmentFile> currentFiles,
+    List<SegmentFile> historyFiles,
+    long obsoleteTimestamp,
+    long collectedTimestamp) {
+
+  /** Applies the output, less the keys in {@code droppedIntervals}, to {@code index}. */
+  SegmentIndex applyTo(SegmentIndex index, List<KeyInterval> droppedIntervals) {
+    return index
+        .replaceSlices(inputs, createSlices(currentFiles, droppedIntervals))
+        .addHistory(createSlices(historyFiles, droppedIntervals), obsoleteTimestamp);
+  }
+
+  void releaseFiles() {
+    currentFiles.forEach(SegmentFile::release);
+    historyFiles.forEach(SegmentFile::release);
+  }
+
+  private static List<Slice> createSlices(
+      List<SegmentFile> files, List<KeyInterval> droppedIntervals) {
+    List<Slice> slices = Slice.ofAll(files, 0);
+    for (KeyInterval interval : droppedIntervals) {
+      KeyRange range = KeyRange.of(interval);
+      slices = slices.stream().flatMap(slice -> slice.subtract(range).stream()).toList();
+    }
+    return slices;
+  }
+}

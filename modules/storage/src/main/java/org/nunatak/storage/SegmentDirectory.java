@@ -1,0 +1,126 @@
+package org.nunatak.storage;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.MappedFile;
+import org.nunatak.runtime.StoreException;
+
+/** Creates, maps and deletes the segment files of a store, and runs its background tasks. */
+final class SegmentDirectory {
+  static final String SEGMENT_SUFFIX = ".segment";
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** Makes the next start fail, because a start does not verify every block. */
+  private static final String CORRUPTION_MARKER = "corrupt";
+
+  private final Environment environment;
+  private final Disk disk;
+  private final AtomicLong lastFileNumber = new AtomicLong();
+  private volatile boolean isClosed;
+
+  SegmentDirectory(Environment environment, Disk disk) {
+    this.environment = environment;
+    this.disk = disk;
+    if (disk.exists(CORRUPTION_MARKER)) {
+      throw new CorruptDataException("a segment in %s failed its checksum".formatted(disk));
+    }
+    for (String name : disk.listNames()) {
+      if (name.endsWith(TEMPORARY_SUFFIX)) {
+        disk.delete(name);
+      } else if (name.endsWith(SEGMENT_SUFFIX)) {
+        long fileNumber = Long.parseLong(name, 0, name.indexOf('.'), 10);
+        lastFileNumber.accumulateAndGet(fileNumber, Math::max);
+      }
+    }
+  }
+
+  /** Returns the disk, or fails if the store is closed. */
+  Disk getDisk() {
+    if (isClosed) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the statement store is closed");
+    }
+    return disk;
+  }
+
+  /**
+   * Writes a file named {@code NUMBER.label.segment}. Its name is durable after the next directory
+   * sync. The caller owns one reference.
+   */
+  SegmentFile writeSegment(String label, byte[] data) {
+    String name = lastFileNumber.incrementAndGet() + "." + label + SEGMENT_SUFFIX;
+    try (DiskFile file = getDisk().openFile(name + TEMPORARY_SUFFIX)) {
+      file.write(0, ByteBuffer.wrap(data));
+      file.sync();
+    }
+    getDisk().rename(name + TEMPORARY_SUFFIX, name);
+    return openSegment(name);
+  }
+
+  /** Maps an existing file. The caller owns one reference. */
+  SegmentFile openSegment(String name) {
+    if (!getDisk().exists(name)) {
+      throw new CorruptDataException("segment %s is missing from %s".formatted(name, disk));
+    }
+    MappedFile mappedFile = disk.mapFile(name);
+    try {
+      Segment segment = new Segment(mappedFile.getMemory(), name, this::handleCorruption);
+      return new SegmentFile(this, name, mappedFile, segment);
+    } catch (RuntimeException failure) {
+      mappedFile.close();
+      throw failure;
+    }
+  }
+
+  void disposeFile(String name, MappedFile mappedFile) {
+    if (isClosed) {
+      mappedFile.close();
+      return;
+    }
+    runTask(() -> {
+      mappedFile.close();
+      getDisk().delete(name);
+    });
+  }
+
+  /**
+   * Runs {@code task} on the background executor. A {@link StoreException} only fails the result;
+   * any other exception, such as a disk failure, also halts the node.
+   */
+  CompletableFuture<Void> runTask(Runnable task) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    environment
+        .getBackgroundExecutor()
+        .execute(() -> {
+          try {
+            task.run();
+          } catch (RuntimeException failure) {
+            if (!isClosed && !(failure instanceof StoreException)) {
+              environment.halt(failure);
+            }
+            result.completeExceptionally(failure);
+            return;
+          }
+          result.complete(null);
+        });
+    return result;
+  }
+
+  /** Stops all changes to the directory. Files released from now on are only unmapped. */
+  void close() {
+    isClosed = true;
+  }
+
+  private void handleCorruption(CorruptDataException failure) {
+    try {
+      getDisk().openFile(CORRUPTION_MARKER).close();
+      disk.syncDirectory();
+    } finally {
+      environment.halt(failure);
+    }
+  }
+}

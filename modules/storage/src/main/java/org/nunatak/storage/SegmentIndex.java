@@ -1,0 +1,249 @@
+package org.nunatak.storage;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The segment slices of one index order: current versions in key partitions, and beside them the
+ * history, which only old snapshots read. Immutable.
+ */
+final class SegmentIndex {
+  static final SegmentIndex EMPTY =
+      new SegmentIndex(List.of(new Partition(Key.MIN, List.of())), List.of());
+
+  private final List<Partition> partitions;
+  private final List<HistorySlice> history;
+
+  /** The start key of each partition, followed by {@link Key#MAX}. */
+  private final long[] boundaries;
+
+  SegmentIndex(List<Partition> partitions, List<HistorySlice> history) {
+    this.partitions = List.copyOf(partitions);
+    this.history = List.copyOf(history);
+    boundaries = new long[(partitions.size() + 1) * Rows.KEY_WIDTH];
+    for (int i = 0; i <= partitions.size(); i++) {
+      Key start = i < partitions.size() ? partitions.get(i).start() : Key.MAX;
+      Rows.copyKey(start.toArray(), 0, boundaries, i * Rows.KEY_WIDTH);
+    }
+  }
+
+  List<Partition> getPartitions() {
+    return partitions;
+  }
+
+  /** Returns the history slices in ascending order of their obsolete timestamps. */
+  List<HistorySlice> getHistory() {
+    return history;
+  }
+
+  long[] getBoundaries() {
+    return boundaries;
+  }
+
+  KeyInterval getPartitionInterval(int partitionIndex) {
+    return getInterval(partitions, partitionIndex);
+  }
+
+  int findPartition(long[] key) {
+    int low = 0;
+    for (int high = partitions.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (Rows.compareKeys(boundaries, middle * Rows.KEY_WIDTH, key, 0) <= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the non-empty parts of the current slices in {@code range}, in partition order. */
+  List<Slice> clipSlices(KeyRange range) {
+    List<Slice> result = new ArrayList<>();
+    int firstIndex = findPartition(range.start);
+    for (int i = firstIndex; i < partitions.size() && isBoundaryBelow(i, range.end); i++) {
+      boolean isEnclosed = i > firstIndex && isBoundaryBelow(i + 1, range.end);
+      for (Slice slice : partitions.get(i).slices()) {
+        Slice part = isEnclosed ? slice : slice.clip(range);
+        if (!part.isEmpty()) {
+          result.add(part);
+        }
+      }
+    }
+    return result;
+  }
+
+  /** Passes the file of each slice to {@code action}, once per slice. */
+  void forEachFile(Consumer<SegmentFile> action) {
+    partitions.forEach(
+        partition -> partition.slices().forEach(slice -> action.accept(slice.file())));
+    history.forEach(entry -> action.accept(entry.slice().file()));
+  }
+
+  /** Adds non-empty slices that are in key order and do not overlap each other. */
+  SegmentIndex addRun(List<Slice> run) {
+    return replaceSlices(List.of(), run);
+  }
+
+  /** Removes whatever remains of {@code inputs}, and adds {@code run} as {@link #addRun} does. */
+  SegmentIndex replaceSlices(List<Slice> inputs, List<Slice> run) {
+    Map<SegmentFile, List<Slice>> inputsByFile = new HashMap<>();
+    for (Slice input : inputs) {
+      inputsByFile.computeIfAbsent(input.file(), _ -> new ArrayList<>()).add(input);
+    }
+    List<Partition> result = new ArrayList<>(partitions.size() + run.size());
+    for (Partition partition : partitions) {
+      result.add(
+          partition.slices().stream().noneMatch(slice -> inputsByFile.containsKey(slice.file()))
+              ? partition
+              : partition.replaceSlices(
+                  slice -> subtractAll(slice, inputsByFile.getOrDefault(slice.file(), List.of()))));
+    }
+    int previousIndex = -1;
+    for (Slice slice : run) {
+      previousIndex = insertSlice(result, slice, previousIndex);
+    }
+    return new SegmentIndex(joinPartitions(result), history);
+  }
+
+  SegmentIndex removeInterval(KeyInterval interval) {
+    KeyRange range = KeyRange.of(interval);
+    List<Partition> result = new ArrayList<>(partitions);
+    for (int i = 0; i < result.size(); i++) {
+      if (getPartitionInterval(i).overlaps(interval)) {
+        result.set(i, result.get(i).replaceSlices(slice -> slice.subtract(range)));
+      }
+    }
+    return new SegmentIndex(joinPartitions(result), subtractHistory(interval));
+  }
+
+  SegmentIndex addHistory(List<Slice> slices, long obsoleteTimestamp) {
+    long timestamp = Math.max(obsoleteTimestamp, getMaxObsoleteTimestamp());
+    List<HistorySlice> result = new ArrayList<>(history);
+    slices.forEach(slice -> result.add(new HistorySlice(slice, timestamp)));
+    return new SegmentIndex(partitions, result);
+  }
+
+  boolean hasExpiredHistory(long watermark) {
+    return !history.isEmpty() && history.getFirst().obsoleteTimestamp() <= watermark;
+  }
+
+  SegmentIndex removeExpiredHistory(long watermark) {
+    return new SegmentIndex(
+        partitions,
+        history.stream().filter(entry -> entry.obsoleteTimestamp() > watermark).toList());
+  }
+
+  /**
+   * Prepares for versions from {@code timestamp} on that arrive out of order in {@code interval}. A
+   * retraction in the history may shadow them, so the history there becomes current again.
+   */
+  SegmentIndex restoreHistory(KeyInterval interval, long timestamp) {
+    KeyRange range = KeyRange.of(interval);
+    List<Partition> result = new ArrayList<>(partitions);
+    boolean isAffected = false;
+    for (HistorySlice entry : history.reversed()) {
+      if (!isAffected && entry.obsoleteTimestamp() <= timestamp) {
+        return this;
+      }
+      Slice part = entry.bounds().overlaps(interval) ? entry.slice().clip(range) : null;
+      if (part != null && !part.isEmpty()) {
+        isAffected = true;
+        insertSlice(result, part, -1);
+      }
+    }
+    return isAffected ? new SegmentIndex(result, subtractHistory(interval)) : this;
+  }
+
+  long getMaxObsoleteTimestamp() {
+    return history.isEmpty() ? 0 : history.getLast().obsoleteTimestamp();
+  }
+
+  private boolean isBoundaryBelow(int partitionIndex, long[] key) {
+    return Rows.compareKeys(boundaries, partitionIndex * Rows.KEY_WIDTH, key, 0) < 0;
+  }
+
+  private List<HistorySlice> subtractHistory(KeyInterval interval) {
+    KeyRange range = KeyRange.of(interval);
+    List<HistorySlice> result = new ArrayList<>();
+    for (HistorySlice entry : history) {
+      if (entry.bounds().overlaps(interval)) {
+        for (Slice part : entry.slice().subtract(range)) {
+          result.add(new HistorySlice(part, entry.obsoleteTimestamp()));
+        }
+      } else {
+        result.add(entry);
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Distributes {@code slice} over the partitions and returns the index of the last one used. The
+   * first one is split if it already received the previous slice of the run, or if {@code slice} is
+   * a substantial extension beyond its last key.
+   */
+  private static int insertSlice(List<Partition> partitions, Slice slice, int previousIndex) {
+    Key firstKey = slice.getSegment().getKey(slice.firstRow());
+    int index = Collections.binarySearch(Lists.transform(partitions, Partition::start), firstKey);
+    if (index < 0) {
+      index = -index - 2;
+      Partition partition = partitions.get(index);
+      if (index == previousIndex || isExtension(partition, slice, firstKey)) {
+        partitions.set(index, partition.clip(new KeyInterval(partition.start(), firstKey)));
+        partitions.add(++index, partition.clip(new KeyInterval(firstKey, Key.MAX)));
+      }
+    }
+    for (int row = slice.firstRow(); ; index++) {
+      long[] end = getInterval(partitions, index).end().toArray();
+      int endRow = slice.getSegment().findRowAhead(end, row, slice.rowLimit());
+      if (endRow > row) {
+        partitions.set(index, partitions.get(index).addSlice(slice.selectRows(row, endRow)));
+      }
+      row = endRow;
+      if (row == slice.rowLimit()) {
+        return index;
+      }
+    }
+  }
+
+  private static boolean isExtension(Partition partition, Slice slice, Key firstKey) {
+    return slice.getRowCount() * 8L >= partition.getRowCount()
+        && partition.slices().stream()
+            .allMatch(existing -> existing.getBounds().end().compareTo(firstKey) <= 0);
+  }
+
+  private static List<Slice> subtractAll(Slice slice, List<Slice> removedSlices) {
+    List<Slice> parts = List.of(slice);
+    for (Slice removed : removedSlices) {
+      if (removed.firstRow() < slice.rowLimit() && slice.firstRow() < removed.rowLimit()) {
+        parts = parts.stream().flatMap(part -> part.subtract(removed).stream()).toList();
+      }
+    }
+    return parts;
+  }
+
+  private static List<Partition> joinPartitions(List<Partition> partitions) {
+    List<Partition> result = new ArrayList<>(partitions.size());
+    for (Partition partition : partitions) {
+      Partition joined = result.isEmpty() ? null : result.getLast().tryJoin(partition);
+      if (joined == null) {
+        result.add(partition);
+      } else {
+        result.set(result.size() - 1, joined);
+      }
+    }
+    return result;
+  }
+
+  private static KeyInterval getInterval(List<Partition> partitions, int index) {
+    return new KeyInterval(
+        partitions.get(index).start(),
+        index + 1 < partitions.size() ? partitions.get(index + 1).start() : Key.MAX);
+  }
+}

@@ -1,0 +1,80 @@
+package org.nunatak.storage;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The rows [firstRow, rowLimit) of a segment file. Slices let a store drop or compact part of a
+ * file without rewriting the rest.
+ *
+ * @param loadTimestamp the timestamp of all rows, for a segment of a load, or else 0
+ */
+record Slice(SegmentFile file, int firstRow, int rowLimit, long loadTimestamp) {
+  static Slice of(SegmentFile file, long loadTimestamp) {
+    return new Slice(file, 0, file.getSegment().getRowCount(), loadTimestamp);
+  }
+
+  /** Returns whole-file slices of non-empty {@code files}. */
+  static List<Slice> ofAll(List<SegmentFile> files, long loadTimestamp) {
+    return files.stream().map(file -> of(file, loadTimestamp)).toList();
+  }
+
+  Segment getSegment() {
+    return file.getSegment();
+  }
+
+  int getRowCount() {
+    return rowLimit - firstRow;
+  }
+
+  boolean isEmpty() {
+    return rowLimit <= firstRow;
+  }
+
+  /** Returns this slice's share of a quantity of the whole segment, rounded up. */
+  long prorate(long segmentQuantity) {
+    return Math.ceilDiv(segmentQuantity * getRowCount(), getSegment().getRowCount());
+  }
+
+  long getMinTimestamp() {
+    return getSegment().getMinTimestamp() + loadTimestamp;
+  }
+
+  long getMaxTimestamp() {
+    return getSegment().getMaxTimestamp() + loadTimestamp;
+  }
+
+  /** Returns the smallest interval that contains the keys of a non-empty slice. */
+  KeyInterval getBounds() {
+    return new KeyInterval(
+        getSegment().getKey(firstRow), getSegment().getKey(rowLimit - 1).getSuccessor());
+  }
+
+  Slice selectRows(int newFirstRow, int newRowLimit) {
+    return new Slice(file, newFirstRow, newRowLimit, loadTimestamp);
+  }
+
+  /** Returns the rows in {@code range}, possibly none. */
+  Slice clip(KeyRange range) {
+    if (!getSegment().mayContainPrefix(range.prefixHash)) {
+      return selectRows(firstRow, firstRow);
+    }
+    int startRow = getSegment().findRow(range.start, firstRow, rowLimit);
+    return selectRows(startRow, getSegment().findRowAhead(range.end, startRow, rowLimit));
+  }
+
+  /** Returns the non-empty parts before and after {@code removed}, a slice of the same file. */
+  List<Slice> subtract(Slice removed) {
+    if (removed.isEmpty() || removed.rowLimit <= firstRow || removed.firstRow >= rowLimit) {
+      return List.of(this);
+    }
+    return Stream.of(selectRows(firstRow, removed.firstRow), selectRows(removed.rowLimit, rowLimit))
+        .filter(part -> !part.isEmpty())
+        .toList();
+  }
+
+  /** Returns the non-empty parts outside {@code range}. */
+  List<Slice> subtract(KeyRange range) {
+    return subtract(clip(range));
+  }
+}

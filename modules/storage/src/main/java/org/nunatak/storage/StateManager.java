@@ -1,0 +1,256 @@
+package org.nunatak.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Holds the current state of a store and serializes its changes. Readers never take the lock.
+ * Thread-safe.
+ */
+final class StateManager {
+  /**
+   * The starting point of a flush, compaction or import, and the changes since then that its output
+   * has to follow. It keeps {@link #base} until {@link #endTask}.
+   */
+  static final class Task {
+    final IndexOrder order;
+    final StoreState base;
+    final long flushedTimestamp;
+    final long watermark;
+    private final List<KeyInterval> droppedIntervals = new ArrayList<>();
+    private @Nullable KeyInterval lateInterval;
+    private long minLateTimestamp = Long.MAX_VALUE;
+
+    private Task(IndexOrder order, StoreState base, long flushedTimestamp, long watermark) {
+      this.order = order;
+      this.base = base;
+      this.flushedTimestamp = flushedTimestamp;
+      this.watermark = Math.min(watermark, flushedTimestamp);
+    }
+
+    SegmentIndex getIndex() {
+      return base.getOrder(order).index();
+    }
+  }
+
+  private final long memtableRowCount;
+  private final List<Task> tasks = new ArrayList<>();
+  private volatile StoreState state;
+  private volatile boolean isClosed;
+  private long watermark;
+  private long maxTimestamp;
+
+  /** Counts the changes that a checkpoint would make durable, apart from memtable insertions. */
+  private long changeCount;
+
+  StateManager(List<SegmentIndex> indexes, long collectedTimestamp, long memtableRowCount) {
+    this.memtableRowCount = memtableRowCount;
+    state =
+        new StoreState(
+            indexes.stream().map(index -> new OrderState(index, createMemtable(), null)).toList(),
+            collectedTimestamp);
+    for (SegmentIndex index : indexes) {
+      maxTimestamp = Math.max(maxTimestamp, index.getMaxObsoleteTimestamp());
+      for (Slice slice : index.clipSlices(KeyRange.of(KeyInterval.ALL))) {
+        maxTimestamp = Math.max(maxTimestamp, slice.getMaxTimestamp());
+      }
+    }
+  }
+
+  /** Returns the current state without a reference, so its files must not be read. */
+  StoreState peekState() {
+    return state;
+  }
+
+  /** Returns the current state, to which the caller then owns one reference. */
+  StoreState retainState() {
+    while (true) {
+      checkOpen();
+      StoreState current = state;
+      if (current.tryRetain()) {
+        return current;
+      }
+    }
+  }
+
+  synchronized long getWatermark() {
+    return watermark;
+  }
+
+  synchronized long getChangeCount() {
+    return changeCount;
+  }
+
+  /** Returns whether the watermark advanced. */
+  synchronized boolean advanceWatermark(long timestamp) {
+    boolean isAdvanced = timestamp > watermark;
+    watermark = Math.max(watermark, timestamp);
+    return isAdvanced;
+  }
+
+  synchronized void addVersions(IndexOrder order, long[] keys, long version) {
+    long timestamp = Rows.getTimestamp(version);
+    if (timestamp < maxTimestamp) {
+      prepareLateVersions(order, computeBounds(keys), timestamp);
+    }
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    state.getOrder(order).active().memtable().addVersions(keys, version);
+  }
+
+  /** Adds a run as {@link SegmentIndex#addRun} does. */
+  synchronized void addRun(IndexOrder order, List<Slice> run) {
+    run.forEach(slice -> prepareSlice(order, slice));
+    OrderState current = state.getOrder(order);
+    replaceOrder(order, current.withIndex(current.index().addRun(run)), 0);
+  }
+
+  synchronized void dropInterval(IndexOrder order, KeyInterval interval) {
+    OrderState current = state.getOrder(order);
+    MemtableView frozen = current.frozen();
+    replaceOrder(
+        order,
+        new OrderState(
+            current.index().removeInterval(interval),
+            current.active().dropInterval(interval),
+            frozen == null ? null : frozen.dropInterval(interval)),
+        0);
+    tasks.stream()
+        .filter(task -> task.order == order)
+        .forEach(task -> task.droppedIntervals.add(interval));
+  }
+
+  synchronized void removeExpiredHistory() {
+    for (IndexOrder order : IndexOrder.values()) {
+      OrderState current = state.getOrder(order);
+      if (current.index().hasExpiredHistory(watermark)) {
+        replaceOrder(
+            order, current.withIndex(current.index().removeExpiredHistory(watermark)), watermark);
+      }
+    }
+  }
+
+  /** Freezes the non-empty memtables and begins one task per order, all with the same base. */
+  synchronized List<Task> beginFlush() {
+    List<OrderState> orders = new ArrayList<>();
+    for (OrderState current : state.getOrders()) {
+      checkState(current.frozen() == null, "a flush is already running");
+      MemtableView active = current.active().refresh();
+      orders.add(
+          new OrderState(current.index(), createMemtable(), active.isEmpty() ? null : active));
+    }
+    replaceState(orders, 0);
+    return Stream.of(IndexOrder.values()).map(order -> beginTask(order, Long.MAX_VALUE)).toList();
+  }
+
+  synchronized Task beginTask(IndexOrder order) {
+    return beginTask(order, state.getOrder(order).getFlushedTimestamp());
+  }
+
+  /** Replaces the frozen memtable by its segments, which the running checkpoint makes durable. */
+  synchronized void installFlush(Task task, Rewrite rewrite) {
+    OrderState current = state.getOrder(task.order);
+    long previousChangeCount = changeCount;
+    installRewrite(task, rewrite, new OrderState(current.index(), current.active(), null));
+    changeCount = previousChangeCount;
+  }
+
+  synchronized void installCompaction(Task task, Rewrite rewrite) {
+    installRewrite(task, rewrite, state.getOrder(task.order));
+  }
+
+  synchronized void installImport(Task task, Rewrite rewrite) {
+    Slice.ofAll(rewrite.currentFiles(), 0).forEach(slice -> prepareSlice(task.order, slice));
+    OrderState current = state.getOrder(task.order);
+    SegmentIndex index = rewrite.applyTo(current.index(), task.droppedIntervals);
+    replaceOrder(task.order, current.withIndex(index), rewrite.collectedTimestamp());
+  }
+
+  synchronized void endTask(Task task) {
+    if (tasks.remove(task)) {
+      task.base.release();
+    }
+  }
+
+  synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      state.release();
+    }
+  }
+
+  private Task beginTask(IndexOrder order, long flushedTimestamp) {
+    Task task = new Task(order, retainState(), flushedTimestamp, watermark);
+    tasks.add(task);
+    return task;
+  }
+
+  private void installRewrite(Task task, Rewrite rewrite, OrderState current) {
+    checkOpen();
+    SegmentIndex index = rewrite.applyTo(current.index(), task.droppedIntervals);
+    if (task.lateInterval != null) {
+      index = index.restoreHistory(task.lateInterval, task.minLateTimestamp);
+    }
+    replaceOrder(task.order, current.withIndex(index), rewrite.collectedTimestamp());
+  }
+
+  private void prepareSlice(IndexOrder order, Slice slice) {
+    if (slice.getMinTimestamp() < maxTimestamp) {
+      prepareLateVersions(order, slice.getBounds(), slice.getMinTimestamp());
+    }
+    maxTimestamp = Math.max(maxTimestamp, slice.getMaxTimestamp());
+  }
+
+  /** Prepares for versions that are older than one that is already stored. */
+  private void prepareLateVersions(IndexOrder order, KeyInterval interval, long minTimestamp) {
+    checkOpen();
+    for (Task task : tasks) {
+      if (task.order == order) {
+        task.lateInterval = task.lateInterval == null ? interval : task.lateInterval.span(interval);
+        task.minLateTimestamp = Math.min(task.minLateTimestamp, minTimestamp);
+      }
+    }
+    OrderState current = state.getOrder(order);
+    if (current.index().getMaxObsoleteTimestamp() > minTimestamp) {
+      replaceOrder(
+          order, current.withIndex(current.index().restoreHistory(interval, minTimestamp)), 0);
+    }
+  }
+
+  private void replaceOrder(IndexOrder order, OrderState orderState, long collectedTimestamp) {
+    List<OrderState> orders = new ArrayList<>(state.getOrders());
+    orders.set(order.ordinal(), orderState);
+    replaceState(orders, collectedTimestamp);
+    changeCount++;
+  }
+
+  private void replaceState(List<OrderState> orders, long collectedTimestamp) {
+    checkOpen();
+    StoreState previous = state;
+    state = new StoreState(orders, Math.max(collectedTimestamp, previous.getCollectedTimestamp()));
+    previous.release();
+  }
+
+  private MemtableView createMemtable() {
+    return MemtableView.createEmpty(memtableRowCount);
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, "the statement store is closed");
+    }
+  }
+
+  private static KeyInterval computeBounds(long[] keys) {
+    KeyInterval bounds = new KeyInterval(Key.MAX, Key.MIN);
+    for (int offset = 0; offset < keys.length; offset += Rows.KEY_WIDTH) {
+      Key key = Key.of(keys, offset);
+      bounds = bounds.span(new KeyInterval(key, key.getSuccessor()));
+    }
+    return bounds;
+  }
+}

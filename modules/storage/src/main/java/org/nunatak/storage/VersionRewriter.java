@@ -1,0 +1,79 @@
+package org.nunatak.storage;
+
+import java.util.List;
+
+/**
+ * Merges versions for a flush or compaction. The newest version of each key goes to the current
+ * run, unless it retracts a key that no other current slice holds. All other versions go to the
+ * history, or are dropped if no snapshot from the watermark on can see them.
+ *
+ * @param watermark the oldest snapshot to preserve, at most {@code flushedTimestamp}
+ * @param flushedTimestamp up to this timestamp, no version is in a memtable that is not an input
+ */
+record VersionRewriter(
+    SegmentDirectory directory, int segmentRowCount, long watermark, long flushedTimestamp) {
+
+  Rewrite flushMemtable(MemtableView memtable, SegmentIndex index) {
+    VersionCursor input =
+        new SourceSelector(SegmentIndex.EMPTY, List.of(memtable), VersionFilter.ALL)
+            .openVersionCursor(KeyInterval.ALL);
+    return rewriteVersions(input, List.of(), index, false, segmentRowCount);
+  }
+
+  Rewrite compactSlices(CompactionJob job, SegmentIndex index) {
+    List<Slice> inputs = job.inputs().clipSlices(KeyRange.of(KeyInterval.ALL));
+    // A block may have been read from the disk again since its first verification.
+    inputs.forEach(slice -> slice.getSegment().verifyRows(slice.firstRow(), slice.rowLimit()));
+    long rowCount = inputs.stream().mapToLong(Slice::getRowCount).sum();
+    int equalRowCount = (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, segmentRowCount));
+    VersionCursor input =
+        new SourceSelector(job.inputs(), List.of(), VersionFilter.ALL)
+            .openVersionCursor(KeyInterval.ALL);
+    return rewriteVersions(
+        input, inputs, index.replaceSlices(inputs, List.of()), job.isMajor(), equalRowCount);
+  }
+
+  /**
+   * Writes the versions of {@code input}.
+   *
+   * @param remainder the index without the inputs
+   * @param isMajor whether the input has all current versions of its keys
+   */
+  private Rewrite rewriteVersions(
+      VersionCursor input,
+      List<Slice> inputs,
+      SegmentIndex remainder,
+      boolean isMajor,
+      int outputRowCount) {
+    RunWriter current = new RunWriter(directory, "current", outputRowCount, !isMajor);
+    RunWriter history = new RunWriter(directory, "history", segmentRowCount, true);
+    SourceSelector otherSlices =
+        new SourceSelector(
+            new SegmentIndex(remainder.getPartitions(), List.of()), List.of(), VersionFilter.ALL);
+    boolean hasHistory = !remainder.getHistory().isEmpty();
+    // One timestamp for all rows below the watermark makes the version column constant.
+    long minAddVersion = isMajor ? Rows.encodeVersion(watermark, false) : 0;
+    long obsoleteTimestamp = 0;
+    long newerTimestamp = 0;
+    while (input.advance()) {
+      long version = input.getVersion();
+      long timestamp = Rows.getTimestamp(version);
+      if (!input.isNewKey()) {
+        if (newerTimestamp > watermark) {
+          history.addVersion(input.row, version);
+          obsoleteTimestamp = Math.max(obsoleteTimestamp, newerTimestamp);
+        }
+      } else if (!Rows.isRetraction(version)) {
+        current.addVersion(input.row, Math.max(version, minAddVersion));
+      } else if (timestamp > flushedTimestamp
+          || (!isMajor && otherSlices.findNewestVersion(input.row) >= 0)) {
+        current.addVersion(input.row, version);
+      } else if (timestamp > watermark || hasHistory) {
+        history.addVersion(input.row, version);
+        obsoleteTimestamp = Math.max(obsoleteTimestamp, timestamp);
+      }
+      newerTimestamp = timestamp;
+    }
+    return new Rewrite(inputs, current.finish(), history.finish(), obsoleteTimestamp, watermark);
+  }
+}

@@ -1,0 +1,12 @@
+package org.nunatak.storage;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class LsmStorePropertyTest {
+  @Property(tries = 120, seed = "1", shrinking = ShrinkingMode.OFF)
+  void agreesWithTheModelThroughCompactionsAndCrashes(@ForAll long seed) {
+    new StoreScenario(seed).run(300);
+  }
+}

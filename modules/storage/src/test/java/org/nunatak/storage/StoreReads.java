@@ -1,0 +1,41 @@
+package org.nunatak.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Conversions between keys and the array interfaces of a store. */
+final class StoreReads {
+  private StoreReads() {}
+
+  static List<Key> readKeys(StatementCursor cursor, KeyInterval interval, int batchSize) {
+    cursor.seek(interval.start().toArray(), interval.end().toArray());
+    long[][] columns = new long[4][batchSize + 1];
+    List<Key> keys = new ArrayList<>();
+    for (int rowCount = batchSize; rowCount == batchSize; ) {
+      rowCount = cursor.read(columns, 1, batchSize);
+      for (int row = 1; row <= rowCount; row++) {
+        keys.add(getKey(columns, row));
+      }
+    }
+    return keys;
+  }
+
+  static Key getKey(long[][] columns, int row) {
+    return new Key(columns[0][row], columns[1][row], columns[2][row], columns[3][row]);
+  }
+
+  static long[] flattenKeys(Collection<Key> keys) {
+    return keys.stream().flatMapToLong(key -> Arrays.stream(key.toArray())).toArray();
+  }
+
+  static byte[] encodeLoadSegment(Collection<Key> keys, boolean isRetraction) {
+    SegmentEncoder encoder = new SegmentEncoder();
+    for (Key key : new TreeSet<>(keys)) {
+      encoder.add(key.first(), key.second(), key.third(), key.fourth(), isRetraction);
+    }
+    return encoder.finish();
+  }
+}
