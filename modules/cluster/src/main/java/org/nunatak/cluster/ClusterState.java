@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
 
 /** The cluster metadata at one log position: a deterministic function of the log. Immutable. */
 public final class ClusterState {
@@ -97,6 +98,16 @@ public final class ClusterState {
 
   public long getWatermark() {
     return metadata.watermark();
+  }
+
+  /** Throws {@code SNAPSHOT_COLLECTED} if {@code snapshot} is below the watermark. */
+  public void checkReadable(long snapshot) {
+    if (snapshot < getWatermark()) {
+      throw new StoreException(
+          StoreException.Code.SNAPSHOT_COLLECTED,
+          "snapshot %d has been garbage collected; the oldest readable one is %d"
+              .formatted(snapshot, getWatermark()));
+    }
   }
 
   private static <T> List<T> put(List<T> values, T value, ToLongFunction<T> getId) {

@@ -3,6 +3,7 @@ package org.nunatak.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
@@ -11,6 +12,15 @@ import org.nunatak.runtime.StoreException;
 /** Combinators for futures whose timers must come from an {@link EventLoop}. */
 public final class Futures {
   private Futures() {}
+
+  /** Blocks for the value of {@code future}, or throws its {@link StoreException}. */
+  public static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      throw StoreException.from(failure);
+    }
+  }
 
   /** Completes {@code target} as {@code source} completes. */
   public static <T> void forward(CompletableFuture<T> source, CompletableFuture<T> target) {

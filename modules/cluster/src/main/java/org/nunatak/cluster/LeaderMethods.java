@@ -17,6 +17,9 @@ public final class LeaderMethods {
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
       RpcMethod.of("leader.submit", Submission.class, Submission.Result.class);
 
+  public static final RpcMethod<TransactionId, Submission.Result> FIND_OUTCOME =
+      RpcMethod.of("leader.findOutcome", TransactionId.class, Submission.Result.class);
+
   /** Orders a batch of terms and returns its committed position. */
   public static final RpcMethod<TermBatch, Long> INTERN =
       RpcMethod.of("leader.intern", TermBatch.class, Long.class);

@@ -14,7 +14,7 @@ public sealed interface LogRecord {
     TransactionId id();
   }
 
-  /** Changes statements, given as quads. No quad is in both arrays. */
+  /** Changes statements, given as quads. A quad in both arrays is added. */
   record Commit(TransactionId id, long[] adds, long[] retractions) implements Outcome {}
 
   /** Records that a transaction was aborted, so that a retry gets the same answer. */

@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nunatak.storage.Key;
+import org.nunatak.term.TermIds;
 
 /** The ranges of all keyspaces, which cover every key exactly once. Immutable. */
 public final class RangeMap {
@@ -55,6 +58,18 @@ public final class RangeMap {
       end++;
     }
     return ranges.subList(first, end);
+  }
+
+  /** Returns the ranges that hold any of {@code shards}, in key order. */
+  public List<Range> findLexiconRanges(IntStream shards) {
+    BitSet distinctShards = new BitSet(TermIds.SHARD_COUNT);
+    shards.forEach(distinctShards::set);
+    List<Range> found = new ArrayList<>();
+    for (int shard = distinctShards.nextSetBit(0); shard >= 0; ) {
+      found.add(findRange(Keyspace.LEXICON, Span.getShardKey(shard)));
+      shard = distinctShards.nextSetBit(found.getLast().span().getEndShard());
+    }
+    return found;
   }
 
   /** Returns the keys that the node stores in any role. */

@@ -47,8 +47,16 @@ public record Span(Keyspace keyspace, KeyInterval interval) {
 
   /** Returns the shards of a lexicon span. */
   public IntStream getShards() {
-    return IntStream.range(
-        (int) getStart().first(), (int) Math.min(getEnd().first(), TermIds.SHARD_COUNT));
+    return IntStream.range(getFirstShard(), getEndShard());
+  }
+
+  public int getFirstShard() {
+    return (int) getStart().first();
+  }
+
+  /** Returns the exclusive end of the shards of a lexicon span. */
+  public int getEndShard() {
+    return (int) Math.min(getEnd().first(), TermIds.SHARD_COUNT);
   }
 
   public boolean overlaps(Span other) {

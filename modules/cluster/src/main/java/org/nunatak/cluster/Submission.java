@@ -32,6 +32,9 @@ public record Submission(
   /** The first outcome for the ID is an abort. */
   public record Aborted(String message) implements Result {}
 
+  /** There is no outcome for the ID. Only a lookup gets this answer. */
+  public record Absent() implements Result {}
+
   /** Nothing was ordered. The sender must validate up to the committed {@code position} first. */
   public record ValidationRequired(long position) implements Result {}
 }

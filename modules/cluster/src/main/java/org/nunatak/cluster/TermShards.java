@@ -1,6 +1,7 @@
 package org.nunatak.cluster;
 
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -27,14 +28,28 @@ public final class TermShards {
     return TermIds.isMinted(id) ? TermIds.getShard(id) : NONE;
   }
 
+  /** Returns the terms at the ascending {@code indexes}. */
+  public static TermBatch select(TermBatch terms, int[] indexes) {
+    if (indexes.length == terms.getCount()) {
+      return terms;
+    }
+    int byteCount = 0;
+    for (int index : indexes) {
+      byteCount += terms.getEnd(index) - terms.getStart(index);
+    }
+    TermBatchBuilder selected = new TermBatchBuilder(indexes.length, byteCount);
+    for (int index : indexes) {
+      selected.addTerm(terms, index);
+    }
+    return selected.buildView();
+  }
+
   /** Returns the terms whose shards satisfy {@code isSelected}, in their original order. */
   public static TermBatch filter(TermBatch terms, IntPredicate isSelected) {
-    TermBatchBuilder selected = new TermBatchBuilder();
-    for (int index = 0; index < terms.getCount(); index++) {
-      if (isSelected.test(getShard(terms, index))) {
-        selected.addTerm(terms, index);
-      }
-    }
-    return selected.build();
+    return select(
+        terms,
+        IntStream.range(0, terms.getCount())
+            .filter(index -> isSelected.test(getShard(terms, index)))
+            .toArray());
   }
 }

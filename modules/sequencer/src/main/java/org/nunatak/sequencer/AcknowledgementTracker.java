@@ -1,0 +1,115 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Submission;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Acknowledges a record once it is committed and a majority of each touched range has fsynced it.
+ * The highest acknowledged position is the snapshot that new queries read.
+ */
+final class AcknowledgementTracker {
+  private static final int PENDING_LIMIT = 20_000;
+
+  /** The gateway asks again after this time, so records on blocked ranges do not accumulate. */
+  private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final class Pending {
+    final long position;
+    final List<Range> ranges;
+    final RangeMap rangeMap;
+    final long startNanos;
+    final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
+    int durableRangeCount;
+
+    Pending(long position, List<Range> ranges, RangeMap rangeMap, long startNanos) {
+      this.position = position;
+      this.ranges = ranges;
+      this.rangeMap = rangeMap;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final CommittedLog committedLog;
+  private final NodeTracker nodes;
+  private final List<Pending> pending = new ArrayList<>();
+  private long snapshot;
+
+  AcknowledgementTracker(CommittedLog committedLog, NodeTracker nodes) {
+    this.committedLog = committedLog;
+    this.nodes = nodes;
+    // An earlier leader may have acknowledged or issued anything up to here.
+    snapshot = committedLog.getHead().position();
+  }
+
+  long getSnapshot() {
+    return snapshot;
+  }
+
+  boolean isOverloaded() {
+    return pending.size() >= PENDING_LIMIT;
+  }
+
+  /** Waits for the record at {@code position}, which touches {@code ranges} of the latest map. */
+  CompletableFuture<Submission.Result> waitForDurability(long position, List<Range> ranges) {
+    Pending entry =
+        new Pending(position, ranges, nodes.getState().getRangeMap(), nodes.getNanoTime());
+    if (!tryAcknowledge(entry)) {
+      pending.add(entry);
+    }
+    return entry.future;
+  }
+
+  /** Acknowledges what has become durable. Called after each report and each log commit. */
+  void acknowledgeDurable() {
+    pending.removeIf(this::tryAcknowledge);
+  }
+
+  /** Lets the snapshot pass records that change no statement, so that retention can follow. */
+  void advanceSnapshot(long committedPosition) {
+    snapshot = Math.max(snapshot, committedPosition);
+  }
+
+  void expirePending() {
+    long oldestStartNanos = nodes.getNanoTime() - PENDING_TIMEOUT.toNanos();
+    pending.removeIf(entry ->
+        entry.startNanos - oldestStartNanos < 0
+            && entry.future.completeExceptionally(
+                new StoreException(
+                    StoreException.Code.TIMEOUT,
+                    "commit %d is not yet durable on a majority of each of its ranges"
+                        .formatted(entry.position))));
+  }
+
+  void close(StoreException failure) {
+    pending.forEach(entry -> entry.future.completeExceptionally(failure));
+    pending.clear();
+  }
+
+  private boolean tryAcknowledge(Pending entry) {
+    CommittedLog.Head head = committedLog.getHead();
+    if (head.position() < entry.position) {
+      return false;
+    }
+    RangeMap currentMap = head.state().getRangeMap();
+    for (; entry.durableRangeCount < entry.ranges.size(); entry.durableRangeCount++) {
+      Range range = entry.ranges.get(entry.durableRangeCount);
+      boolean isDurable =
+          currentMap == entry.rangeMap
+              ? nodes.isDurable(range, entry.position)
+              : currentMap.findRanges(range.span()).stream()
+                  .allMatch(current -> nodes.isDurable(current, entry.position));
+      if (!isDurable) {
+        return false;
+      }
+    }
+    advanceSnapshot(entry.position);
+    entry.future.complete(new Submission.Committed(entry.position));
+    return true;
+  }
+}

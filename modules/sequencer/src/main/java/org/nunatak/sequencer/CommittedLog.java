@@ -1,0 +1,98 @@
+package org.nunatak.sequencer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.log.LogEntry;
+import org.nunatak.log.ReplicatedLog;
+
+/**
+ * What a voter derives from the committed log. Confined to the log's event loop, apart from {@link
+ * #getHead}.
+ */
+final class CommittedLog {
+  /** The last committed entry and the state after it. */
+  record Head(long position, long hash, ClusterState state) {}
+
+  private final OutcomeIndex outcomes = new OutcomeIndex();
+
+  /** For each retained checkpoint, the value of {@link #deliveredBytes} before it. */
+  private final NavigableMap<Long, Long> byteOffsetsByCheckpoint = new TreeMap<>();
+
+  private long deliveredBytes;
+  private volatile Head head = new Head(0, 0, ClusterState.EMPTY);
+
+  /** Applies {@code entries} and releases the part of {@code log} that they make obsolete. */
+  void apply(List<LogEntry> entries, ReplicatedLog log) {
+    ClusterState state = head.state();
+    long position = head.position();
+    for (LogEntry entry : entries) {
+      if (entry.position() != position + 1) {
+        forgetBefore(entry.position());
+      }
+      position = entry.position();
+      if (entry.payload().length == 0) {
+        continue;
+      }
+      LogRecord record = LogRecord.CODEC.decode(entry.payload());
+      state = state.apply(record, position);
+      if (record instanceof LogRecord.Outcome outcome) {
+        outcomes.add(outcome.id(), position);
+      } else if (record instanceof LogRecord.Checkpoint checkpoint) {
+        byteOffsetsByCheckpoint.put(position, deliveredBytes);
+        if (checkpoint.firstRetainedPosition() > log.getFirstPosition()) {
+          forgetBefore(checkpoint.firstRetainedPosition());
+          log.truncateBefore(checkpoint.firstRetainedPosition());
+        }
+      }
+      deliveredBytes += entry.payload().length;
+    }
+    if (!entries.isEmpty()) {
+      head = new Head(position, entries.getLast().hash(), state);
+    }
+  }
+
+  Head getHead() {
+    return head;
+  }
+
+  OutcomeIndex getOutcomes() {
+    return outcomes;
+  }
+
+  /** Returns the last retained checkpoint at or before {@code position}, or 0. */
+  long findCheckpoint(long position) {
+    return Objects.requireNonNullElse(byteOffsetsByCheckpoint.floorKey(position), 0L);
+  }
+
+  /** Returns the first checkpoint that at most {@code byteCount} bytes follow, or the last one. */
+  long findCheckpointWithin(long byteCount) {
+    return byteOffsetsByCheckpoint.entrySet().stream()
+        .filter(entry -> deliveredBytes - entry.getValue() <= byteCount)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElseGet(() -> findCheckpoint(Long.MAX_VALUE));
+  }
+
+  long getRetainedBytes() {
+    return getBytesAfter(byteOffsetsByCheckpoint.firstEntry());
+  }
+
+  long getBytesSinceCheckpoint() {
+    return getBytesAfter(byteOffsetsByCheckpoint.lastEntry());
+  }
+
+  private long getBytesAfter(Map.@Nullable Entry<Long, Long> checkpoint) {
+    return checkpoint == null ? 0 : deliveredBytes - checkpoint.getValue();
+  }
+
+  private void forgetBefore(long position) {
+    outcomes.forgetThrough(position - 1);
+    byteOffsetsByCheckpoint.headMap(position).clear();
+  }
+}

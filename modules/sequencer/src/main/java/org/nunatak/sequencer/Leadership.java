@@ -1,0 +1,211 @@
+package org.nunatak.sequencer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.Heartbeat;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.NodeStatistics;
+import org.nunatak.cluster.ProgressReport;
+import org.nunatak.log.LogEntry;
+import org.nunatak.placement.PlacementAction;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.StoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One period during which this node leads. It serves nothing until more than half of all nodes have
+ * reported and none of them has applied an entry that this log lacks.
+ */
+final class Leadership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+
+  private enum Phase {
+    POLLING,
+    ACTIVE,
+    ENDED
+  }
+
+  private final Peer self;
+  private final Transport transport;
+  private final LeaderContext context;
+  private final AcknowledgementTracker acknowledgements;
+  private final WriteAdmission admission;
+  private final LoadCoordinator loads;
+  private final MembershipCoordinator membership;
+  private final RangeReconfigurer ranges;
+  private final RetentionCoordinator retention;
+  private Phase phase = Phase.POLLING;
+  private boolean isLogIncomplete;
+
+  Leadership(Peer self, Transport transport, LeaderContext context, SnapshotHistory history) {
+    this.self = self;
+    this.transport = transport;
+    this.context = context;
+    acknowledgements = new AcknowledgementTracker(context.committedLog(), context.nodes());
+    admission = new WriteAdmission(context, acknowledgements);
+    loads = new LoadCoordinator(context);
+    membership = new MembershipCoordinator(context);
+    ranges = new RangeReconfigurer(context);
+    retention = new RetentionCoordinator(context, history, acknowledgements);
+  }
+
+  boolean isActive() {
+    return phase == Phase.ACTIVE;
+  }
+
+  WriteAdmission getAdmission() {
+    return admission;
+  }
+
+  LoadCoordinator getLoads() {
+    return loads;
+  }
+
+  MembershipCoordinator getMembership() {
+    return membership;
+  }
+
+  /** Sends heartbeats and does the periodic work, until the leadership ends. */
+  void tick() {
+    if (phase == Phase.ENDED) {
+      return;
+    }
+    context.loop().schedule(LeaderTracker.HEARTBEAT_INTERVAL, this::tick);
+    context.nodes().refresh();
+    acknowledgements.expirePending();
+    if (isLogIncomplete) {
+      context.log().transferLeadership();
+      return;
+    }
+    sendHeartbeats();
+    if (isActive() && context.nodes().hearsFromMajority()) {
+      membership.updateLogVoters();
+      ranges.advanceMoves();
+      List<PlacementAction> actions = context.placement().planActions(context.nodes());
+      ranges.startActions(actions);
+      for (PlacementAction action : actions) {
+        if (action instanceof PlacementAction.RemoveNode(long nodeId)) {
+          membership.removeNode(nodeId);
+        }
+      }
+      loads.tick();
+      retention.tick();
+    }
+  }
+
+  CompletableFuture<Long> getSnapshot() {
+    return context
+        .log()
+        .confirmLeadership()
+        .handle((_, failure) -> {
+          if (failure != null) {
+            throw Sequencer.createNotLeaderException();
+          }
+          return acknowledgements.getSnapshot();
+        });
+  }
+
+  CompletableFuture<ClusterStatus> getStatus() {
+    ClusterState state = context.getState();
+    NodeTracker nodes = context.nodes();
+    List<ClusterStatus.NodeStatus> nodeStatuses = new ArrayList<>();
+    for (NodeInfo node : state.getNodes()) {
+      long nodeId = node.getNodeId();
+      nodeStatuses.add(
+          new ClusterStatus.NodeStatus(
+              node,
+              nodes.isReachable(nodeId),
+              nodes.getProgress(nodeId),
+              nodes.getStatistics(nodeId)));
+    }
+    int voterCount = Math.min(state.getReplicationFactor(), nodeStatuses.size());
+    boolean isSettled =
+        nodeStatuses.stream().allMatch(Leadership::isSettled)
+            && membership.areLogVotersSettled()
+            && state.getRangeMap().getRanges().stream()
+                .allMatch(range -> range.isSettled() && range.voters().size() == voterCount);
+    return CompletableFuture.completedFuture(
+        new ClusterStatus(
+            self.nodeId(),
+            context.committedLog().getHead().position(),
+            acknowledgements.getSnapshot(),
+            context.committedLog().getRetainedBytes(),
+            isSettled,
+            state.getMetadata(),
+            nodeStatuses));
+  }
+
+  void addProgress(ProgressReport report) {
+    if (phase == Phase.POLLING && !isInLog(report)) {
+      LOGGER.error(
+          "node {} applied position {}, which this log lacks; giving up the leadership",
+          report.nodeId(),
+          report.appliedPosition());
+      isLogIncomplete = true;
+    }
+    context.nodes().addProgress(report);
+    if (phase == Phase.POLLING
+        && !isLogIncomplete
+        && context.nodes().isMajority(nodeId -> context.nodes().getProgress(nodeId) != null)) {
+      LOGGER.info("leading from position {}", acknowledgements.getSnapshot());
+      phase = Phase.ACTIVE;
+      sendHeartbeats();
+    }
+    acknowledgements.acknowledgeDurable();
+  }
+
+  void addStatistics(NodeStatistics statistics) {
+    context.nodes().addStatistics(statistics);
+  }
+
+  void onCommitted(long position) {
+    context.appender().onCommitted(position);
+    acknowledgements.acknowledgeDurable();
+  }
+
+  void close() {
+    phase = Phase.ENDED;
+    StoreException failure =
+        new StoreException(StoreException.Code.TIMEOUT, "the leader changed during the request");
+    context.appender().close(failure);
+    acknowledgements.close(failure);
+    admission.close(failure);
+    loads.close(failure);
+  }
+
+  private boolean isInLog(ProgressReport report) {
+    if (report.appliedPosition() < context.log().getFirstPosition()) {
+      return true;
+    }
+    List<LogEntry> entries = context.log().read(report.appliedPosition(), 0);
+    return !entries.isEmpty() && entries.getFirst().hash() == report.appliedHash();
+  }
+
+  private void sendHeartbeats() {
+    Heartbeat heartbeat =
+        new Heartbeat(
+            self,
+            context.committedLog().getHead().position(),
+            isActive() ? acknowledgements.getSnapshot() : 0,
+            context.nodes().getSuspectedNodeIds());
+    for (NodeInfo node : context.getState().getNodes()) {
+      // This node may have restarted on another address than the recorded one.
+      Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
+      transport.send(peer, LeaderTracker.HEARTBEAT, heartbeat);
+    }
+  }
+
+  private static boolean isSettled(ClusterStatus.NodeStatus status) {
+    ProgressReport progress = status.progress();
+    return status.isReachable()
+        && status.node().state() == NodeInfo.State.ACTIVE
+        && progress != null
+        && progress.gaps().isEmpty();
+  }
+}

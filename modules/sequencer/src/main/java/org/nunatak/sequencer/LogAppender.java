@@ -1,0 +1,94 @@
+package org.nunatak.sequencer;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.PositionWaiters;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/** Appends records during one leadership, and tracks the state that they will produce. */
+final class LogAppender {
+  private static final long UNCOMMITTED_BYTE_LIMIT = 64L << 20;
+
+  private record Uncommitted(long position, int byteCount, @Nullable TransactionId id) {}
+
+  private final ReplicatedLog log;
+  private final PositionWaiters commitWaiters = new PositionWaiters();
+  private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
+  private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
+  private ClusterState state;
+  private long lastPosition;
+  private long uncommittedBytes;
+
+  LogAppender(ReplicatedLog log, CommittedLog.Head head) {
+    this.log = log;
+    state = head.state();
+    lastPosition = head.position();
+    commitWaiters.advanceTo(lastPosition);
+  }
+
+  /** Returns the state after all appended records, committed or not. */
+  ClusterState getState() {
+    return state;
+  }
+
+  /** Returns a position at or after every appended record, and before every later one. */
+  long getLastPosition() {
+    return lastPosition;
+  }
+
+  /** Appends {@code record} and returns its position. */
+  long append(LogRecord record) {
+    byte[] payload = LogRecord.CODEC.encode(record);
+    lastPosition = log.append(payload);
+    state = state.apply(record, lastPosition);
+    TransactionId id = record instanceof LogRecord.Outcome outcome ? outcome.id() : null;
+    if (id != null) {
+      uncommittedPositionsById.put(id, lastPosition);
+    }
+    uncommitted.add(new Uncommitted(lastPosition, payload.length, id));
+    uncommittedBytes += payload.length;
+    return lastPosition;
+  }
+
+  /** Completes with {@code position} once it is committed, or fails with the leadership. */
+  CompletableFuture<Long> waitForCommit(long position) {
+    return commitWaiters.waitFor(position).thenApply(_ -> position);
+  }
+
+  /** Completes once everything appended so far is committed. */
+  CompletableFuture<Empty> waitForLastCommit() {
+    return commitWaiters.waitFor(lastPosition).thenApply(_ -> Empty.INSTANCE);
+  }
+
+  /** Returns the position of the uncommitted outcome with {@code id}, or null. */
+  @Nullable Long findUncommitted(TransactionId id) {
+    return uncommittedPositionsById.get(id);
+  }
+
+  boolean isOverloaded() {
+    return uncommittedBytes > UNCOMMITTED_BYTE_LIMIT;
+  }
+
+  void onCommitted(long position) {
+    lastPosition = Math.max(lastPosition, position);
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().position() <= position) {
+      Uncommitted entry = uncommitted.removeFirst();
+      uncommittedBytes -= entry.byteCount();
+      uncommittedPositionsById.remove(entry.id());
+    }
+    commitWaiters.advanceTo(position);
+  }
+
+  void close(StoreException failure) {
+    commitWaiters.failAll(failure);
+  }
+}

@@ -1,0 +1,148 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LogFetch;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.log.LogEntry;
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.EventLoop;
+
+/** Answers {@link LogFetch} requests from the committed log, on an event loop of its own. */
+final class LogServer {
+  private static final int BATCH_BYTE_LIMIT = 1 << 20;
+
+  /** A held request is answered within twice this time, so that its sender can detect a failure. */
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(30);
+
+  private record Filter(long version, SpanSet spans) {}
+
+  private record HeldFetch(
+      LogFetch request,
+      SpanSet spans,
+      long startNanos,
+      CompletableFuture<LogFetch.Response> future) {}
+
+  private final EventLoop loop;
+  private final ReplicatedLog log;
+  private final CommittedLog committedLog;
+  private final Map<Long, Filter> filtersByNode = new HashMap<>();
+  private final List<HeldFetch> heldFetches = new ArrayList<>();
+  private final AtomicBoolean isAnswerScheduled = new AtomicBoolean();
+  private boolean isTimerScheduled;
+
+  LogServer(EventLoop loop, Transport transport, ReplicatedLog log, CommittedLog committedLog) {
+    this.loop = loop;
+    this.log = log;
+    this.committedLog = committedLog;
+    transport.register(LogFetch.METHOD, loop, this::handleFetch);
+  }
+
+  /** Signals that the committed log has grown. Thread-safe. */
+  void onCommitted() {
+    if (!isAnswerScheduled.getAndSet(true)) {
+      loop.execute(() -> {
+        isAnswerScheduled.set(false);
+        heldFetches.removeIf(this::tryAnswer);
+      });
+    }
+  }
+
+  private CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+    List<Span> spans = request.filter();
+    if (spans != null) {
+      ClusterState state = committedLog.getHead().state();
+      filtersByNode.keySet().removeIf(nodeId -> state.findNode(nodeId) == null);
+      filtersByNode.put(request.nodeId(), new Filter(request.filterVersion(), SpanSet.of(spans)));
+    }
+    Filter filter = filtersByNode.get(request.nodeId());
+    if (filter == null || filter.version() != request.filterVersion()) {
+      return CompletableFuture.completedFuture(new LogFetch.FilterRequired());
+    }
+    HeldFetch fetch =
+        new HeldFetch(request, filter.spans(), loop.getNanoTime(), new CompletableFuture<>());
+    if (!tryAnswer(fetch)) {
+      heldFetches.add(fetch);
+      scheduleIdleAnswers();
+    }
+    return fetch.future();
+  }
+
+  private void scheduleIdleAnswers() {
+    if (isTimerScheduled || heldFetches.isEmpty()) {
+      return;
+    }
+    isTimerScheduled = true;
+    loop.schedule(
+        IDLE_INTERVAL,
+        () -> {
+          isTimerScheduled = false;
+          long nowNanos = loop.getNanoTime();
+          heldFetches.removeIf(fetch ->
+              nowNanos - fetch.startNanos() >= IDLE_INTERVAL.toNanos()
+                  && fetch.future().complete(new LogFetch.Idle()));
+          scheduleIdleAnswers();
+        });
+  }
+
+  private boolean tryAnswer(HeldFetch fetch) {
+    CommittedLog.Head head = committedLog.getHead();
+    LogFetch request = fetch.request();
+    if (head.position() <= request.afterPosition() || head.state().getNodes().isEmpty()) {
+      return false;
+    }
+    fetch
+        .future()
+        .complete(
+            needsReset(request, head)
+                ? new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash())
+                : readBatch(request, fetch.spans()));
+    return true;
+  }
+
+  private boolean needsReset(LogFetch request, CommittedLog.Head head) {
+    if (request.afterPosition() + 1 < log.getFirstPosition()) {
+      return head.position() >= log.getFirstPosition();
+    }
+    // A new node has no use for the history, unless it is one of the replicas that must have it.
+    return request.afterPosition() == 0
+        && head.state().getRangeMap().getRanges().stream()
+            .noneMatch(range -> range.voters().contains(request.nodeId()));
+  }
+
+  private LogFetch.Response readBatch(LogFetch request, SpanSet spans) {
+    List<LogEntry> previous = log.read(request.afterPosition(), 0);
+    if (!previous.isEmpty() && previous.getFirst().hash() != request.afterHash()) {
+      return new LogFetch.Diverged(previous.getFirst().hash());
+    }
+    List<LogFetch.Entry> entries = new ArrayList<>();
+    LogEntry last = null;
+    for (LogEntry entry : log.read(request.afterPosition() + 1, BATCH_BYTE_LIMIT)) {
+      last = entry;
+      if (entry.payload().length == 0) {
+        continue;
+      }
+      LogRecord record = LogRecord.CODEC.decode(entry.payload());
+      LogRecord part = RecordFilter.filter(record, spans);
+      if (part != null) {
+        byte[] payload = part.equals(record) ? entry.payload() : LogRecord.CODEC.encode(part);
+        entries.add(new LogFetch.Entry(entry.position(), payload));
+      }
+      if (part instanceof LogRecord.ReplaceRanges || part instanceof LogRecord.Checkpoint) {
+        return new LogFetch.Batch(entries, entry.position(), entry.hash(), true);
+      }
+    }
+    return last == null
+        ? new LogFetch.Idle()
+        : new LogFetch.Batch(entries, last.position(), last.hash(), false);
+  }
+}

@@ -1,0 +1,151 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.NodeStatistics;
+import org.nunatak.cluster.ProgressReport;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.Span;
+import org.nunatak.placement.ClusterObservation;
+import org.nunatak.runtime.EventLoop;
+
+/** The reports that one leadership has received. */
+final class NodeTracker implements ClusterObservation {
+  private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
+  private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final long leaderId;
+  private final LogAppender appender;
+  private final long startNanos;
+  private final Map<Long, ProgressReport> progressByNode = new HashMap<>();
+  private final Map<Long, Long> reportNanosByNode = new HashMap<>();
+  private final Map<Long, NodeStatistics> statisticsByNode = new HashMap<>();
+
+  /** The members that were silent at the last {@link #refresh}; checked for each commit. */
+  private Set<Long> silentNodeIds = Set.of();
+
+  private boolean hearsFromMajority = true;
+
+  NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
+    this.loop = loop;
+    this.leaderId = leaderId;
+    this.appender = appender;
+    startNanos = loop.getNanoTime();
+  }
+
+  void addProgress(ProgressReport report) {
+    ProgressReport previous = progressByNode.get(report.nodeId());
+    if (previous == null
+        || previous.bootId() != report.bootId()
+        || previous.sequenceNumber() < report.sequenceNumber()) {
+      progressByNode.put(report.nodeId(), report);
+      reportNanosByNode.put(report.nodeId(), loop.getNanoTime());
+      if (silentNodeIds.contains(report.nodeId())) {
+        refresh();
+      }
+    }
+  }
+
+  void addStatistics(NodeStatistics statistics) {
+    statisticsByNode.put(statistics.nodeId(), statistics);
+  }
+
+  /** Re-evaluates which nodes are silent, and forgets those that have left. */
+  void refresh() {
+    Set<Long> silent = Set.copyOf(findSilentNodes(REACHABILITY_TIMEOUT));
+    silentNodeIds = silent;
+    hearsFromMajority = isMajority(nodeId -> !silent.contains(nodeId));
+    for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
+      reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
+    }
+  }
+
+  /** Returns whether more than half of all members satisfy {@code condition}. */
+  boolean isMajority(LongPredicate condition) {
+    int balance = 0;
+    for (NodeInfo node : getState().getNodes()) {
+      if (node.state() != NodeInfo.State.LOST) {
+        balance += condition.test(node.getNodeId()) ? 1 : -1;
+      }
+    }
+    return balance > 0;
+  }
+
+  boolean hearsFromMajority() {
+    return hearsFromMajority;
+  }
+
+  /** Returns whether {@code range} is not known to lack a majority. */
+  boolean isAvailable(Range range) {
+    return silentNodeIds.isEmpty() || range.hasMajority(nodeId -> !silentNodeIds.contains(nodeId));
+  }
+
+  List<Long> getSuspectedNodeIds() {
+    return findSilentNodes(SUSPICION_TIMEOUT);
+  }
+
+  @Nullable ProgressReport getProgress(long nodeId) {
+    return progressByNode.get(nodeId);
+  }
+
+  /** Returns whether the node has reported {@code span} fsynced up to {@code position}. */
+  boolean isDurable(long nodeId, Span span, long position) {
+    ProgressReport progress = progressByNode.get(nodeId);
+    return progress != null && progress.isDurable(span, position);
+  }
+
+  /** Returns whether a majority of the voters has fsynced the range up to {@code position}. */
+  boolean isDurable(Range range, long position) {
+    return range.hasMajority(nodeId -> isDurable(nodeId, range.span(), position));
+  }
+
+  @Override
+  public ClusterState getState() {
+    return appender.getState();
+  }
+
+  @Override
+  public long getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
+  @Override
+  public Duration getSilenceDuration(long nodeId) {
+    return Duration.ofNanos(getNanoTime() - reportNanosByNode.getOrDefault(nodeId, startNanos));
+  }
+
+  @Override
+  public boolean isReachable(long nodeId) {
+    return progressByNode.containsKey(nodeId) && !silentNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public @Nullable NodeStatistics getStatistics(long nodeId) {
+    return statisticsByNode.get(nodeId);
+  }
+
+  /** Starts the silence of a joining node now rather than at the start of the leadership. */
+  void addJoiningNode(long nodeId) {
+    reportNanosByNode.put(nodeId, loop.getNanoTime());
+  }
+
+  private List<Long> findSilentNodes(Duration timeout) {
+    return getState().getNodes().stream()
+        .map(NodeInfo::getNodeId)
+        .filter(nodeId -> getSilenceDuration(nodeId).compareTo(timeout) > 0)
+        .toList();
+  }
+}

@@ -1,0 +1,163 @@
+package org.nunatak.sequencer;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.cluster.Heartbeat;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.log.LogEntry;
+import org.nunatak.log.RaftLog;
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.placement.Balancer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The log roles of one node: as a voter it holds the log and delivers it to storage nodes, and as
+ * the leader it admits, orders and acknowledges changes.
+ */
+public final class Sequencer implements AutoCloseable {
+  private final EventLoop loop;
+  private final Transport transport;
+  private final NodeInfo self;
+  private final ClusterSettings settings;
+  private final CommittedLog committedLog = new CommittedLog();
+  private final SnapshotHistory history;
+  private final ReplicatedLog log;
+  private final LogServer logServer;
+  private @Nullable Leadership leadership;
+
+  /**
+   * Opens the log. Must be called on {@code loop}.
+   *
+   * @param isFounder whether to create the log if this node has none
+   */
+  public Sequencer(
+      Environment environment,
+      EventLoop loop,
+      Disk directory,
+      Transport transport,
+      NodeInfo self,
+      ClusterSettings settings,
+      boolean isFounder) {
+    this.loop = loop;
+    this.transport = transport;
+    this.self = self;
+    this.settings = settings;
+    history = new SnapshotHistory(settings.retention());
+
+    log =
+        RaftLog.open(
+            environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
+    logServer =
+        new LogServer(environment.createEventLoop("delivery"), transport, log, committedLog);
+    registerHandlers();
+  }
+
+  /** Records the leader's current snapshot. Must be called on the event loop. */
+  public void onHeartbeat(Heartbeat heartbeat) {
+    history.addSample(loop.getNanoTime(), heartbeat.snapshot());
+  }
+
+  /** Hands over the leadership, if this node has it. Thread-safe. */
+  public CompletableFuture<Void> transferLeadership() {
+    return CompletableFuture.supplyAsync(log::transferLeadership, loop)
+        .thenCompose(future -> future);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  static StoreException createNotLeaderException() {
+    return new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
+  }
+
+  private void registerHandlers() {
+    register(LeaderMethods.GET_SNAPSHOT, (leader, _) -> leader.getSnapshot());
+    register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatus());
+    register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
+    register(LeaderMethods.FIND_OUTCOME, (leader, id) -> leader.getAdmission().findOutcome(id));
+    register(LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().intern(terms));
+    register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
+    register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
+    register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
+    register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
+    register(LeaderMethods.JOIN, (leader, node) -> leader.getMembership().join(node));
+    register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
+    registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
+    registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
+  }
+
+  private <Q, R> void register(
+      RpcMethod<Q, R> method, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
+    transport.register(
+        method,
+        loop,
+        request -> {
+          if (leadership == null || !leadership.isActive()) {
+            throw createNotLeaderException();
+          }
+          return handler.apply(leadership, request);
+        });
+  }
+
+  private <Q> void registerReport(RpcMethod<Q, Empty> method, BiConsumer<Leadership, Q> handler) {
+    transport.register(
+        method,
+        loop,
+        report -> {
+          if (leadership != null) {
+            handler.accept(leadership, report);
+          }
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
+  }
+
+  private final class LogListener implements ReplicatedLog.Listener {
+    @Override
+    public void onCommitted(List<LogEntry> entries) {
+      committedLog.apply(entries, log);
+      logServer.onCommitted();
+      if (leadership != null) {
+        leadership.onCommitted(committedLog.getHead().position());
+      }
+    }
+
+    @Override
+    public void onLeadershipGained() {
+      LogAppender appender = new LogAppender(log, committedLog.getHead());
+      if (appender.getState().getNodes().isEmpty()) {
+        appender.append(
+            new LogRecord.Checkpoint(
+                InitialMetadata.create(self, settings.replicationFactor()), 0));
+      }
+      NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender);
+      LeaderContext context =
+          new LeaderContext(
+              loop, settings, log, committedLog, appender, nodes, new Balancer(settings));
+      leadership = new Leadership(self.peer(), transport, context, history);
+      leadership.tick();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      Leadership ended = leadership;
+      leadership = null;
+      if (ended != null) {
+        ended.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+
+/** Decides which commits, term batches and loads enter the log. */
+final class WriteAdmission {
+  private static final Duration PAUSE_LIMIT = Duration.ofSeconds(10);
+
+  /** Holds back the commits that would invalidate a large update again. */
+  private record Pause(ChangeScope scope, CompletableFuture<Void> end) {}
+
+  private final LeaderContext context;
+  private final AcknowledgementTracker acknowledgements;
+  private final ConflictWindow conflicts = new ConflictWindow();
+  private final Map<TransactionId, Pause> pausesById = new LinkedHashMap<>();
+
+  WriteAdmission(LeaderContext context, AcknowledgementTracker acknowledgements) {
+    this.context = context;
+    this.acknowledgements = acknowledgements;
+    conflicts.addUnknownChanges(context.appender().getLastPosition());
+  }
+
+  CompletableFuture<Long> intern(TermBatch terms) {
+    LogRecord record = new LogRecord.Intern(terms);
+    checkWritable(findTouchedRanges(record));
+    return context.appender().waitForCommit(context.appender().append(record));
+  }
+
+  CompletableFuture<Submission.Result> findOutcome(TransactionId id) {
+    return findOutcomeOrElse(id, () -> CompletableFuture.completedFuture(new Submission.Absent()));
+  }
+
+  CompletableFuture<Submission.Result> submit(Submission submission) {
+    return findOutcomeOrElse(submission.record().id(), () -> admit(submission));
+  }
+
+  void close(StoreException failure) {
+    pausesById.values().forEach(pause -> pause.end().completeExceptionally(failure));
+    pausesById.clear();
+  }
+
+  private CompletableFuture<Submission.Result> findOutcomeOrElse(
+      TransactionId id, Supplier<CompletableFuture<Submission.Result>> ifAbsent) {
+    Long uncommittedPosition = context.appender().findUncommitted(id);
+    if (uncommittedPosition != null) {
+      return context
+          .appender()
+          .waitForCommit(uncommittedPosition)
+          .thenCompose(_ -> findOutcomeOrElse(id, ifAbsent));
+    }
+    long position = context.committedLog().getOutcomes().findPosition(id);
+    if (position != 0
+        && LogRecord.CODEC.decode(context.log().read(position, 0).getFirst().payload())
+            instanceof LogRecord.Outcome first
+        && first.id().equals(id)) {
+      return awaitOutcome(first, position, findTouchedRanges(first));
+    }
+    return ifAbsent.get();
+  }
+
+  private CompletableFuture<Submission.Result> admit(Submission submission) {
+    LogRecord.Outcome record = submission.record();
+    if (submission.firstAttemptPosition()
+        < context.committedLog().getOutcomes().getHorizon(record.id())) {
+      throw refuse("the submission is older than the retained transaction outcomes");
+    }
+    List<Range> ranges = findTouchedRanges(record);
+    checkWritable(ranges);
+    if (record instanceof LogRecord.Commit commit) {
+      for (Pause pause : pausesById.values()) {
+        if (pause.scope().containsAny(commit.adds())
+            || pause.scope().containsAny(commit.retractions())) {
+          return pause.end().thenCompose(_ -> submit(submission));
+        }
+      }
+    }
+    if (!isValidated(submission, ranges)) {
+      Submission.Fence fence = submission.fence();
+      if (fence != null) {
+        startPause(record.id(), fence);
+      }
+      return context
+          .appender()
+          .waitForCommit(context.appender().getLastPosition())
+          .thenApply(Submission.ValidationRequired::new);
+    }
+    long position = context.appender().append(record);
+    if (record instanceof LogRecord.Commit commit) {
+      conflicts.addChanges(commit.adds(), position);
+      conflicts.addChanges(commit.retractions(), position);
+    } else if (record instanceof LogRecord.Publish) {
+      conflicts.addUnknownChanges(position);
+    }
+    endPause(record.id(), pausesById.get(record.id()));
+    return awaitOutcome(record, position, ranges);
+  }
+
+  /** Returns whether nothing after the validated position affects the record's condition. */
+  private boolean isValidated(Submission submission, List<Range> ranges) {
+    long position = submission.validatedPosition();
+    return switch (submission.record()) {
+      case LogRecord.Abort _ -> true;
+      case LogRecord.Commit commit -> !conflicts.mayHaveChanged(commit.retractions(), position);
+      // Replicas discard staged terms that are older than the watermark.
+      case LogRecord.InternStaged _ ->
+          position >= context.getState().getWatermark()
+              && ranges.stream().allMatch(range -> range.epoch() <= position);
+      case LogRecord.Publish publish -> {
+        checkPublishable(publish);
+        Submission.Fence fence = submission.fence();
+        yield fence == null || !conflicts.mayHaveChanged(fence.scope(), position);
+      }
+    };
+  }
+
+  private void checkPublishable(LogRecord.Publish publish) {
+    context.checkLoadOpen(publish.loadId());
+    for (LogRecord.StagedSpan staged : publish.spans()) {
+      for (Range range : context.getState().getRangeMap().findRanges(staged.span())) {
+        if (!range.hasMajority(staged.nodeIds()::contains)) {
+          throw refuse(
+              "load %d is not staged on a majority of the replicas of a %s range; load it again"
+                  .formatted(publish.loadId(), range.span().keyspace()));
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<Submission.Result> awaitOutcome(
+      LogRecord.Outcome record, long position, List<Range> ranges) {
+    return switch (record) {
+      case LogRecord.Abort abort ->
+          context
+              .appender()
+              .waitForCommit(position)
+              .thenApply(_ -> new Submission.Aborted(abort.message()));
+      case LogRecord.InternStaged _ ->
+          context.appender().waitForCommit(position).thenApply(Submission.Committed::new);
+      case LogRecord.Commit _, LogRecord.Publish _ ->
+          acknowledgements.waitForDurability(position, ranges);
+    };
+  }
+
+  private void checkWritable(List<Range> ranges) {
+    if (!context.nodes().hearsFromMajority()) {
+      throw refuse("the leader hears from no more than half of all nodes");
+    }
+    if (context.appender().isOverloaded() || acknowledgements.isOverloaded()) {
+      throw refuse("too many commits are waiting to become durable");
+    }
+    if (context.committedLog().getRetainedBytes() / 2 > context.settings().logByteLimit()) {
+      throw refuse("the log is full because a majority of some range has not stored its records");
+    }
+    for (Range range : ranges) {
+      if (!context.nodes().isAvailable(range)) {
+        throw refuse(
+            "a majority of the replicas of a %s range is unreachable"
+                .formatted(range.span().keyspace()));
+      }
+    }
+  }
+
+  private void startPause(TransactionId id, Submission.Fence fence) {
+    Pause previous = pausesById.get(id);
+    Pause pause =
+        new Pause(fence.scope(), previous == null ? new CompletableFuture<>() : previous.end());
+    pausesById.put(id, pause);
+    Duration duration = Duration.ofMillis(Math.min(fence.pauseMillis(), PAUSE_LIMIT.toMillis()));
+    context.loop().schedule(duration, () -> endPause(id, pause));
+  }
+
+  private void endPause(TransactionId id, @Nullable Pause pause) {
+    if (pause != null && pausesById.remove(id, pause)) {
+      pause.end().complete(null);
+    }
+  }
+
+  private List<Range> findTouchedRanges(LogRecord record) {
+    return TouchedRanges.find(record, context.getState().getRangeMap());
+  }
+
+  private static StoreException refuse(String reason) {
+    return new StoreException(StoreException.Code.UNAVAILABLE, reason);
+  }
+}
