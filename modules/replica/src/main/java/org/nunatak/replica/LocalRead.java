@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import org.nunatak.cluster.SpanSet;
+import org.nunatak.lexicon.Lexicon;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.StatementCursor;
 import org.nunatak.storage.StoreView;
@@ -17,6 +18,9 @@ public interface LocalRead extends AutoCloseable {
 
   /** Returns the underlying view, for estimates and version history. */
   StoreView getView();
+
+  /** Returns the local lexicon, for reads of the served shards. */
+  Lexicon getLexicon();
 
   @Override
   void close();

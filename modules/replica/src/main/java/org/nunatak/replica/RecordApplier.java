@@ -1,0 +1,268 @@
+package org.nunatak.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Gap;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.LogFetch;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.cluster.TermShards;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.StatementStore;
+import org.nunatak.term.TermBatch;
+
+/**
+ * Applies log records to the local statement store and lexicon. It is a deterministic function of
+ * the log, except that it opens a gap where it lacks data that a record refers to. Confined to one
+ * thread, apart from {@link #getState}.
+ */
+final class RecordApplier {
+  private static final IndexOrder[] ORDERS = IndexOrder.values();
+
+  private final long nodeId;
+  private final StatementStore store;
+  private final Lexicon lexicon;
+  private final Map<TransactionId, ReplicaMethods.StagedTerms> stagedTermsById =
+      new LinkedHashMap<>();
+  private volatile AppliedState state;
+  private long stagedTermBytes;
+
+  /** The term batches since {@link #startTermRecording}; null if one is missing. */
+  private @Nullable List<TermBatch> recordedTerms;
+
+  RecordApplier(long nodeId, StatementStore store, Lexicon lexicon, ReplicaCheckpoint checkpoint) {
+    this.nodeId = nodeId;
+    this.store = store;
+    this.lexicon = lexicon;
+    ClusterState cluster = ClusterState.of(checkpoint.metadata());
+    Coverage coverage =
+        Coverage.of(cluster.getRangeMap().getStoredSpans(nodeId), checkpoint.gaps());
+    state = new AppliedState(checkpoint.position(), checkpoint.hash(), cluster, coverage);
+    checkpoint.stagedTerms().forEach(this::stageTerms);
+    updateWatermark();
+  }
+
+  AppliedState getState() {
+    return state;
+  }
+
+  ReplicaCheckpoint createCheckpoint(long walFileNumber) {
+    return new ReplicaCheckpoint(
+        state.position(),
+        state.hash(),
+        state.cluster().getMetadata(),
+        state.coverage().gaps(),
+        List.copyOf(stagedTermsById.values()),
+        walFileNumber);
+  }
+
+  void apply(LogFetch.Advance advance) {
+    switch (advance) {
+      case LogFetch.Batch batch -> {
+        for (LogFetch.Entry entry : batch.entries()) {
+          applyRecord(LogRecord.CODEC.decode(entry.payload()), entry.position());
+        }
+      }
+      case LogFetch.Reset reset -> {
+        changeStoredSpans(SpanSet.EMPTY, reset.position());
+        publish(ClusterState.of(reset.metadata()), state.coverage());
+        changeStoredSpans(getAssignedSpans(), reset.position());
+        discardEndedLoads(reset.position());
+      }
+    }
+    state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
+  }
+
+  void stageTerms(ReplicaMethods.StagedTerms staged) {
+    if (stagedTermsById.putIfAbsent(staged.id(), staged) == null) {
+      stagedTermBytes += staged.terms().data().length;
+    }
+  }
+
+  long getStagedTermBytes() {
+    return stagedTermBytes;
+  }
+
+  /** Deletes the staged segments of the loads that have ended by {@code position}. */
+  void discardEndedLoads(long position) {
+    ClusterState cluster = state.cluster();
+    store.discardLoads(loadId -> loadId > position || cluster.isLoadOpen(loadId));
+  }
+
+  /** Marks a part of a statement gap as copied. */
+  void closeStatementGap(Gap part) {
+    publish(state.cluster(), state.coverage().removeGaps(part.span(), part::hasSameCause));
+    updateWatermark();
+  }
+
+  /** Discards the statements of {@code span}, so that they are copied from the beginning. */
+  void restartStatementGap(Span span) {
+    Coverage coverage = state.coverage().removeGaps(span, _ -> true);
+    publish(state.cluster(), coverage.addGaps(List.of(span), 0, state.position()));
+    dropStatements(List.of(span));
+  }
+
+  /** Starts to remember the term batches that a copy taken from now on may lack. */
+  void startTermRecording() {
+    recordedTerms = new ArrayList<>();
+  }
+
+  /** Returns the recorded term batches, or null if the recording is incomplete. */
+  @Nullable List<TermBatch> stopTermRecording() {
+    List<TermBatch> batches = recordedTerms;
+    recordedTerms = null;
+    return batches;
+  }
+
+  /** Serves a lexicon span that lacks at most the terms of {@code laterBatches}. */
+  void closeLexiconGap(Span span, List<TermBatch> laterBatches) {
+    SpanSet shards = SpanSet.of(List.of(span));
+    laterBatches.forEach(terms -> lexicon.intern(TermShards.filter(terms, shards::containsShard)));
+    publish(state.cluster(), state.coverage().removeGaps(span, _ -> true));
+  }
+
+  private void applyRecord(LogRecord record, long position) {
+    boolean isFirstRecord = state.cluster().getNodes().isEmpty();
+    ClusterState cluster = state.cluster().apply(record, position);
+    if (cluster != state.cluster()) {
+      publish(cluster, state.coverage());
+    }
+    switch (record) {
+      case LogRecord.Commit commit -> {
+        addVersions(commit.adds(), position, false);
+        addVersions(commit.retractions(), position, true);
+      }
+      case LogRecord.Intern(TermBatch terms) -> internTerms(terms);
+      case LogRecord.InternStaged intern -> internStagedTerms(intern, position);
+      case LogRecord.Publish publish -> publishLoad(publish, position);
+      case LogRecord.AbortLoad _ -> discardEndedLoads(position);
+      case LogRecord.ReplaceRanges _ -> changeStoredSpans(getAssignedSpans(), position);
+      case LogRecord.SetWatermark _ -> updateWatermark();
+      // A new cluster has no data, so its founder has nothing to copy.
+      case LogRecord.Checkpoint _ when isFirstRecord ->
+          publish(cluster, Coverage.of(getAssignedSpans(), List.of()));
+      default -> {}
+    }
+  }
+
+  private void addVersions(long[] quads, long timestamp, boolean isRetraction) {
+    if (quads.length == 0) {
+      return;
+    }
+    SpanSet stored = state.coverage().stored();
+    for (IndexOrder order : ORDERS) {
+      long[] keys = new long[quads.length];
+      int length = 0;
+      for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+        if (stored.containsQuad(order, quads, offset)) {
+          for (int column = 0; column < IndexOrder.COLUMN_COUNT; column++) {
+            keys[length++] = quads[offset + order.getQuadColumn(column)];
+          }
+        }
+      }
+      if (length > 0) {
+        long[] storedKeys = length == keys.length ? keys : Arrays.copyOf(keys, length);
+        store.addVersions(order, storedKeys, timestamp, isRetraction);
+      }
+    }
+  }
+
+  /** Minting depends on order, so a shard with a gap must not see the batch. */
+  private void internTerms(TermBatch terms) {
+    if (recordedTerms != null) {
+      recordedTerms.add(terms);
+    }
+    SpanSet served = state.coverage().served();
+    lexicon.intern(
+        served.containsAll(Keyspace.LEXICON)
+            ? terms
+            : TermShards.filter(terms, served::containsShard));
+  }
+
+  private void internStagedTerms(LogRecord.InternStaged intern, long position) {
+    ReplicaMethods.StagedTerms staged = stagedTermsById.remove(intern.id());
+    if (staged != null) {
+      stagedTermBytes -= staged.terms().data().length;
+      internTerms(staged.terms());
+      return;
+    }
+    recordedTerms = null;
+    SpanSet served = state.coverage().served();
+    openGaps(
+        intern.spans().stream().flatMap(span -> served.intersect(span).stream()).toList(),
+        position - 1,
+        position);
+  }
+
+  private void publishLoad(LogRecord.Publish publish, long position) {
+    boolean isSealed = store.publishLoad(publish.loadId(), position);
+    SpanSet stored = state.coverage().stored();
+    List<Span> missingSpans = new ArrayList<>();
+    for (LogRecord.StagedSpan staged : publish.spans()) {
+      if (!isSealed || !staged.nodeIds().contains(nodeId)) {
+        missingSpans.addAll(stored.intersect(staged.span()));
+      }
+    }
+    openGaps(SpanSet.of(missingSpans).getSpans(), position - 1, position);
+    if (isSealed) {
+      // A segment may extend past this node's ranges, or its range may have moved away.
+      SpanSet loaded =
+          SpanSet.of(publish.spans().stream().map(LogRecord.StagedSpan::span).toList());
+      dropStatements(loaded.subtract(stored).getSpans());
+    }
+  }
+
+  private void changeStoredSpans(SpanSet newStored, long position) {
+    SpanSet oldStored = state.coverage().stored();
+    List<Span> addedSpans = newStored.subtract(oldStored).getSpans();
+    List<Span> removedSpans = oldStored.subtract(newStored).getSpans();
+    if (addedSpans.isEmpty() && removedSpans.isEmpty()) {
+      return;
+    }
+    recordedTerms = null;
+    publish(
+        state.cluster(), state.coverage().withStored(newStored).addGaps(addedSpans, 0, position));
+    dropStatements(removedSpans);
+    updateWatermark();
+  }
+
+  private void openGaps(List<Span> spans, long afterTimestamp, long throughPosition) {
+    publish(state.cluster(), state.coverage().addGaps(spans, afterTimestamp, throughPosition));
+  }
+
+  private void dropStatements(List<Span> spans) {
+    for (Span span : spans) {
+      if (!span.isLexicon()) {
+        store.dropInterval(span.keyspace().getOrder(), span.interval());
+      }
+    }
+  }
+
+  private void updateWatermark() {
+    long watermark = state.cluster().getWatermark();
+    // Collecting a retraction during a copy would resurrect the older add when it arrives.
+    if (!state.coverage().hasStatementGap()) {
+      store.setWatermark(watermark);
+    }
+    stagedTermsById.values().removeIf(staged -> staged.basePosition() < watermark);
+    stagedTermBytes =
+        stagedTermsById.values().stream().mapToLong(staged -> staged.terms().data().length).sum();
+  }
+
+  private SpanSet getAssignedSpans() {
+    return state.cluster().getRangeMap().getStoredSpans(nodeId);
+  }
+
+  private void publish(ClusterState cluster, Coverage coverage) {
+    state = new AppliedState(state.position(), state.hash(), cluster, coverage);
+  }
+}

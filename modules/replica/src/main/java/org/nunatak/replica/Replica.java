@@ -1,0 +1,156 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.ProgressReport;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.Key;
+import org.nunatak.storage.KeyInterval;
+
+/**
+ * The storage role of one node: it follows the log, copies what the log does not deliver, reports
+ * its progress and serves reads. Thread-safe.
+ */
+public final class Replica {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  private final ReplicaContext context;
+  private final LogFollower follower;
+  private final GapFiller filler;
+  private final ReadSampler sampler = new ReadSampler();
+  private final long bootId;
+  private long reportCount;
+  private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
+
+  /** Starts the role. Staged terms beyond {@code stagedTermByteLimit} are refused. */
+  public Replica(
+      Environment environment,
+      Transport transport,
+      LeaderTracker leaderTracker,
+      Peer self,
+      ReplicaStorage storage,
+      long stagedTermByteLimit) {
+    EventLoop loop = environment.createEventLoop("apply");
+    ReplicaWriter writer = new ReplicaWriter(environment, loop, storage);
+    context =
+        new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
+    filler = new GapFiller(context);
+    follower = new LogFollower(context, filler::isImporting);
+    bootId = environment.getRandom().nextLong();
+    writer.setProgressListener(this::sendProgress);
+    new CopyServer(context).registerHandlers();
+    new StagingServer(context, stagedTermByteLimit).registerHandlers();
+    new StatisticsReporter(context, sampler).scheduleReport();
+    loop.execute(this::tick);
+  }
+
+  /** Answers a heartbeat with this node's progress and the oldest snapshot that it uses. */
+  public void reportProgress(long oldestPin) {
+    oldestPinnedSnapshot = oldestPin;
+    sendProgress();
+  }
+
+  public long getAppliedPosition() {
+    return context.getState().position();
+  }
+
+  /** Returns the cluster state at the applied position or later. */
+  public ClusterState getClusterState() {
+    return context.getState().cluster();
+  }
+
+  /** Returns the keys that are served now. The same object is returned until they change. */
+  public SpanSet getServedSpans() {
+    return context.getState().coverage().served();
+  }
+
+  public Lexicon getLexicon() {
+    return context.storage().lexicon;
+  }
+
+  /** Completes, possibly on the apply loop, once {@code position} is applied. */
+  public CompletableFuture<Void> waitForApplied(long position) {
+    return context.writer().waitForApplied(position);
+  }
+
+  /**
+   * Opens a read at {@code timestamp}, which serves no span unless that position is applied.
+   *
+   * @throws StoreException if the timestamp is below the watermark
+   */
+  public LocalRead openRead(long timestamp) {
+    ReplicaContext.ConsistentView opened = context.openView();
+    try {
+      getClusterState().checkReadable(timestamp);
+    } catch (StoreException failure) {
+      opened.view().close();
+      throw failure;
+    }
+    return createRead(opened, timestamp);
+  }
+
+  /** Opens a read at the applied position. */
+  public LocalRead openLatestRead() {
+    ReplicaContext.ConsistentView opened = context.openView();
+    return createRead(opened, opened.state().position());
+  }
+
+  /** See {@link StatementStore#findCollision}. Blocking. */
+  public @Nullable Key findCollision(
+      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+    return context
+        .storage()
+        .store
+        .findCollision(loadId, interval, afterTimestamp, throughTimestamp);
+  }
+
+  /** Completes when everything applied so far is in a checkpoint. */
+  public CompletableFuture<Void> checkpoint() {
+    return CompletableFuture.supplyAsync(context.writer()::requestCheckpoint, context.loop())
+        .thenCompose(future -> future);
+  }
+
+  private LocalRead createRead(ReplicaContext.ConsistentView opened, long timestamp) {
+    AppliedState state = opened.state();
+    SpanSet served = timestamp <= state.position() ? state.coverage().served() : SpanSet.EMPTY;
+    return new ViewRead(timestamp, served, opened.view(), getLexicon(), sampler);
+  }
+
+  private void tick() {
+    context.loop().schedule(TICK_INTERVAL, this::tick);
+    context.writer().tick();
+    follower.tick();
+    filler.startCopy();
+  }
+
+  private void sendProgress() {
+    Peer leader = context.leaderTracker().getLeader();
+    if (leader != null) {
+      context.transport().send(leader, LeaderMethods.REPORT_PROGRESS, createReport());
+    }
+  }
+
+  private synchronized ProgressReport createReport() {
+    ReplicaWriter.Progress progress = context.writer().getProgress();
+    return new ProgressReport(
+        context.self().nodeId(),
+        bootId,
+        ++reportCount,
+        progress.applied().position(),
+        progress.applied().hash(),
+        progress.durablePosition(),
+        progress.resumePosition(),
+        progress.gaps(),
+        oldestPinnedSnapshot);
+  }
+}

@@ -1,0 +1,54 @@
+package org.nunatak.replica;
+
+import org.nunatak.cluster.Gap;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.StoreView;
+import org.nunatak.term.TermBatch;
+
+/** The messages that a storage node handles, apart from routed reads. */
+public final class ReplicaMethods {
+  /** A segment of a load. */
+  public record Segment(long loadId, long segmentId, IndexOrder order, byte[] data) {}
+
+  /** The segments of a load that the receiver acknowledged. */
+  public record Seal(long loadId, long[] segmentIds) {}
+
+  /**
+   * Terms that a later {@link LogRecord.InternStaged} refers to.
+   *
+   * @param basePosition the terms may be discarded once the watermark passes this position
+   */
+  public record StagedTerms(TransactionId id, long basePosition, TermBatch terms) {}
+
+  /** The versions that fill the start of a gap, which are exact from {@code watermark} on. */
+  record CopiedVersions(StoreView.VersionChunk chunk, long watermark) {}
+
+  /** Asks for the terms of each shard of {@code span} from its element of {@code firstIndexes}. */
+  record TermCopy(Span span, long[] firstIndexes, long minimumPosition) {}
+
+  /** Terms in mint order, and whether they include everything up to the minimum position. */
+  record CopiedTerms(TermBatch terms, boolean isComplete) {}
+
+  public static final RpcMethod<Segment, Empty> STAGE_SEGMENT =
+      RpcMethod.ofBulk("replica.stageSegment", Segment.class, Empty.class);
+
+  /** Returns true once the load is sealed, or false if the caller should ask again. */
+  public static final RpcMethod<Seal, Boolean> SEAL_LOAD =
+      RpcMethod.of("replica.sealLoad", Seal.class, Boolean.class);
+
+  /** Returns once the terms are fsynced. */
+  public static final RpcMethod<StagedTerms, Empty> STAGE_TERMS =
+      RpcMethod.ofBulk("replica.stageTerms", StagedTerms.class, Empty.class);
+
+  static final RpcMethod<Gap, CopiedVersions> COPY_VERSIONS =
+      RpcMethod.ofBulk("replica.copyVersions", Gap.class, CopiedVersions.class);
+
+  static final RpcMethod<TermCopy, CopiedTerms> COPY_TERMS =
+      RpcMethod.ofBulk("replica.copyTerms", TermCopy.class, CopiedTerms.class);
+
+  private ReplicaMethods() {}
+}

@@ -1,0 +1,215 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Gap;
+import org.nunatak.cluster.LogFetch;
+import org.nunatak.cluster.PositionWaiters;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.term.TermIds;
+
+/**
+ * Makes delivered records durable: it writes them to the write-ahead log while it applies them,
+ * takes checkpoints, and tracks the durable position. Confined to the apply loop, apart from {@link
+ * #getProgress}.
+ */
+final class ReplicaWriter {
+  private static final long WAL_CHECKPOINT_BYTES = 256L << 20;
+  private static final long UNSYNCED_BYTE_LIMIT = 32L << 20;
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
+
+  /** How often a node that receives no records saves its position, so that the log can be cut. */
+  private static final Duration POSITION_SAVE_INTERVAL = Duration.ofMillis(500);
+
+  /** The fields of a {@link ProgressReport} that the writer determines. */
+  record Progress(
+      AppliedState applied, long durablePosition, long resumePosition, List<Gap> gaps) {}
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final ReplicaStorage storage;
+  private final RecordApplier applier;
+  private final PositionWaiters appliedWaiters = new PositionWaiters();
+
+  /** For each delivery that is not yet fsynced, the position that precedes it. */
+  private final Deque<Long> unsyncedAfterPositions = new ArrayDeque<>();
+
+  /** Copied gaps that a crash would reopen, because no completed checkpoint includes them. */
+  private final List<Gap> unsavedGaps = new ArrayList<>();
+
+  private final List<CompletableFuture<Void>> checkpointRequests = new ArrayList<>();
+  private Runnable progressListener = () -> {};
+  private volatile Progress progress;
+  private long loggedPosition;
+  private long resumePosition;
+  private long lastWriteNanos;
+  private long lastCheckpointNanos;
+  private boolean isCheckpointRunning;
+
+  ReplicaWriter(Environment environment, EventLoop loop, ReplicaStorage storage) {
+    this.environment = environment;
+    this.loop = loop;
+    this.storage = storage;
+    applier = storage.applier;
+    AppliedState state = applier.getState();
+    loggedPosition = state.position();
+    resumePosition = state.position();
+    lastWriteNanos = loop.getNanoTime();
+    lastCheckpointNanos = lastWriteNanos;
+    progress = new Progress(state, resumePosition, resumePosition, state.coverage().gaps());
+    appliedWaiters.advanceTo(state.position());
+  }
+
+  /** Sets the callback for a change of the durable position or of the durable gaps. */
+  void setProgressListener(Runnable listener) {
+    progressListener = listener;
+  }
+
+  Progress getProgress() {
+    return progress;
+  }
+
+  /** Thread-safe. The future completes on the apply loop. */
+  CompletableFuture<Void> waitForApplied(long position) {
+    return appliedWaiters.waitFor(position);
+  }
+
+  /** Returns whether more records must wait for the disk. */
+  boolean isFull() {
+    return storage.store.isFull()
+        || storage.lexicon.isFull()
+        || storage.wal.getUnsyncedBytes() > UNSYNCED_BYTE_LIMIT;
+  }
+
+  void apply(LogFetch.Advance advance) {
+    if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
+      unsyncedAfterPositions.add(applier.getState().position());
+      writeDelivery(advance, unsyncedAfterPositions::removeFirst);
+    }
+    applier.apply(advance);
+    appliedWaiters.advanceTo(advance.position());
+    publishProgress();
+    startCheckpointIfNeeded();
+  }
+
+  CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms) {
+    applier.stageTerms(terms);
+    return storage.wal.append(new WalRecord.Staging(terms));
+  }
+
+  /** Keeps reporting {@code gap}, which has just been copied, until a checkpoint saves the copy. */
+  void addUnsavedGap(Gap gap) {
+    unsavedGaps.add(gap);
+    startCheckpointIfNeeded();
+  }
+
+  /** Completes when a checkpoint includes everything applied so far. */
+  CompletableFuture<Void> requestCheckpoint() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    checkpointRequests.add(future);
+    startCheckpointIfNeeded();
+    return future;
+  }
+
+  void tick() {
+    AppliedState state = applier.getState();
+    if (state.position() > loggedPosition
+        && loop.getNanoTime() - lastWriteNanos > POSITION_SAVE_INTERVAL.toNanos()) {
+      writeDelivery(new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
+    }
+    startCheckpointIfNeeded();
+  }
+
+  void publishProgress() {
+    AppliedState state = applier.getState();
+    long durablePosition =
+        unsyncedAfterPositions.isEmpty() ? state.position() : unsyncedAfterPositions.getFirst();
+    List<Gap> gaps = state.coverage().gaps();
+    if (!unsavedGaps.isEmpty()) {
+      gaps = Stream.concat(gaps.stream(), unsavedGaps.stream()).toList();
+    }
+    Progress previous = progress;
+    progress = new Progress(state, durablePosition, resumePosition, gaps);
+    if (durablePosition != previous.durablePosition() || !gaps.equals(previous.gaps())) {
+      progressListener.run();
+    }
+  }
+
+  private void writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
+    CompletableFuture<Void> synced =
+        storage.wal.append(new WalRecord.Delivery(loggedPosition, advance));
+    loggedPosition = advance.position();
+    lastWriteNanos = loop.getNanoTime();
+    Futures.onCompletion(
+        synced,
+        loop,
+        _ -> {
+          // Records are synced in order, so every completion proves the oldest one durable.
+          onSynced.run();
+          resumePosition = Math.max(resumePosition, advance.position());
+          publishProgress();
+        },
+        environment::halt);
+  }
+
+  private void startCheckpointIfNeeded() {
+    long walBytes = storage.wal.getBytesSinceRoll();
+    boolean isOld = loop.getNanoTime() - lastCheckpointNanos > CHECKPOINT_INTERVAL.toNanos();
+    if (!isCheckpointRunning
+        && (walBytes > WAL_CHECKPOINT_BYTES
+            || (walBytes > 0 && isOld)
+            || !unsavedGaps.isEmpty()
+            || !checkpointRequests.isEmpty()
+            || storage.store.needsCheckpoint()
+            || storage.lexicon.needsCheckpoint())) {
+      startCheckpoint();
+    }
+  }
+
+  private void startCheckpoint() {
+    isCheckpointRunning = true;
+    int savedGapCount = unsavedGaps.size();
+    List<CompletableFuture<Void>> requests = List.copyOf(checkpointRequests);
+    checkpointRequests.clear();
+    SpanSet savedSpans = applier.getState().coverage().stored();
+    ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
+    Futures.onCompletion(
+        storage.store.checkpoint(
+            ReplicaCheckpoint.CODEC.encode(checkpoint), storage.lexicon.checkpoint()),
+        loop,
+        _ -> {
+          isCheckpointRunning = false;
+          lastCheckpointNanos = loop.getNanoTime();
+          resumePosition = Math.max(resumePosition, checkpoint.position());
+          unsavedGaps.subList(0, savedGapCount).clear();
+          dropUnusedShards(savedSpans);
+          environment
+              .getBackgroundExecutor()
+              .execute(() -> storage.wal.deleteFilesBefore(checkpoint.walFileNumber()));
+          publishProgress();
+          requests.forEach(request -> request.complete(null));
+          startCheckpointIfNeeded();
+        },
+        environment::halt);
+  }
+
+  /** A replay from the checkpoint mints into the shards that it stores, so those must stay. */
+  private void dropUnusedShards(SpanSet savedSpans) {
+    SpanSet stored = applier.getState().coverage().stored();
+    for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
+      if (!savedSpans.containsShard(shard)
+          && !stored.containsShard(shard)
+          && storage.lexicon.getTermCount(shard) > 0) {
+        storage.lexicon.dropShard(shard);
+      }
+    }
+  }
+}

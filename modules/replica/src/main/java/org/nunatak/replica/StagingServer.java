@@ -1,0 +1,61 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.Futures;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/** Receives the segments and terms that loaders stage on this node. */
+final class StagingServer {
+  /** A seal can take minutes; the caller polls so that it notices a failure of this node. */
+  private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final ReplicaContext context;
+  private final long stagedTermByteLimit;
+
+  StagingServer(ReplicaContext context, long stagedTermByteLimit) {
+    this.context = context;
+    this.stagedTermByteLimit = stagedTermByteLimit;
+  }
+
+  void registerHandlers() {
+    Transport transport = context.transport();
+    transport.register(ReplicaMethods.STAGE_SEGMENT, Runnable::run, this::stageSegment);
+    transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
+    transport.register(ReplicaMethods.STAGE_TERMS, context.loop(), this::stageTerms);
+  }
+
+  private CompletableFuture<Empty> stageSegment(ReplicaMethods.Segment segment) {
+    AppliedState state = context.getState();
+    if (segment.loadId() <= state.position() && !state.cluster().isLoadOpen(segment.loadId())) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "load %d is not open".formatted(segment.loadId()));
+    }
+    return context
+        .storage()
+        .store
+        .stageSegment(segment.loadId(), segment.segmentId(), segment.order(), segment.data())
+        .thenApply(_ -> Empty.INSTANCE);
+  }
+
+  private CompletableFuture<Boolean> sealLoad(ReplicaMethods.Seal seal) {
+    CompletableFuture<Void> sealed =
+        context.storage().store.sealLoad(seal.loadId(), seal.segmentIds());
+    return Futures.waitAtMost(context.loop(), sealed, SEAL_POLL_INTERVAL)
+        .thenCompose(_ ->
+            sealed.isDone()
+                ? sealed.thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Empty> stageTerms(ReplicaMethods.StagedTerms staged) {
+    if (context.storage().applier.getStagedTermBytes() > stagedTermByteLimit) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "more than %d bytes of terms are staged".formatted(stagedTermByteLimit));
+    }
+    return context.writer().stageTerms(staged).thenApply(_ -> Empty.INSTANCE);
+  }
+}

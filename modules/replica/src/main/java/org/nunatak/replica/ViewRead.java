@@ -1,0 +1,46 @@
+package org.nunatak.replica;
+
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.StatementCursor;
+import org.nunatak.storage.StoreView;
+
+/** A {@link LocalRead} on one view of the store. */
+record ViewRead(
+    long timestamp, SpanSet served, StoreView view, Lexicon lexicon, ReadSampler sampler)
+    implements LocalRead {
+
+  @Override
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  @Override
+  public SpanSet getServedSpans() {
+    return served;
+  }
+
+  @Override
+  public StatementCursor openCursor(IndexOrder order) {
+    StatementCursor cursor = view.openCursor(order, timestamp);
+    // Placement cannot improve on a node that stores everything, so its reads are not sampled.
+    return served.isComplete() ? cursor : sampler.wrapCursor(cursor, Keyspace.of(order));
+  }
+
+  @Override
+  public StoreView getView() {
+    return view;
+  }
+
+  @Override
+  public Lexicon getLexicon() {
+    return lexicon;
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+}

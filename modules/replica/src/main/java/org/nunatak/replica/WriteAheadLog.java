@@ -1,0 +1,151 @@
+package org.nunatak.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.RecordFile;
+
+/**
+ * The node's write-ahead log, in numbered files. Callers are on one thread and never block; one I/O
+ * task at a time writes and fsyncs everything that has been queued.
+ */
+final class WriteAheadLog implements AutoCloseable {
+  private static final FileFormat FORMAT = new FileFormat("replica-wal", 1);
+
+  private record Write(long fileNumber, byte[] payload, CompletableFuture<Void> future) {}
+
+  private final Disk directory;
+  private final Executor ioExecutor;
+  private final AtomicLong unsyncedBytes = new AtomicLong();
+
+  // Guarded by this.
+  private List<Write> queue = new ArrayList<>();
+  private boolean isWriting;
+
+  // Used by the caller's thread.
+  private long fileNumber;
+  private long bytesSinceRoll;
+
+  // Used by the I/O task.
+  private @Nullable RecordFile openFile;
+  private long openFileNumber;
+
+  /** Opens the log and passes the records of the files from {@code firstFileNumber} on. */
+  WriteAheadLog(
+      Disk directory, Executor ioExecutor, long firstFileNumber, Consumer<WalRecord> replay) {
+    this.directory = directory;
+    this.ioExecutor = ioExecutor;
+    deleteFilesBefore(firstFileNumber);
+    fileNumber = firstFileNumber;
+    for (long number : listFileNumbers()) {
+      RecordFile.open(
+              directory,
+              getFileName(number),
+              FORMAT,
+              (_, payload) -> {
+                bytesSinceRoll += payload.length;
+                replay.accept(WalRecord.CODEC.decode(payload));
+              })
+          .close();
+      fileNumber = number + 1;
+    }
+  }
+
+  /** Returns a future that completes, on an I/O thread and in order, once the record is fsynced. */
+  CompletableFuture<Void> append(WalRecord record) {
+    Write write = new Write(fileNumber, WalRecord.CODEC.encode(record), new CompletableFuture<>());
+    bytesSinceRoll += write.payload().length;
+    unsyncedBytes.addAndGet(write.payload().length);
+    synchronized (this) {
+      queue.add(write);
+      if (!isWriting) {
+        isWriting = true;
+        ioExecutor.execute(this::writeQueue);
+      }
+    }
+    return write.future();
+  }
+
+  /** Directs later records to a new file, and returns its number. */
+  long roll() {
+    bytesSinceRoll = 0;
+    return ++fileNumber;
+  }
+
+  long getBytesSinceRoll() {
+    return bytesSinceRoll;
+  }
+
+  long getUnsyncedBytes() {
+    return unsyncedBytes.get();
+  }
+
+  /** Blocking and thread-safe. */
+  void deleteFilesBefore(long firstFileNumber) {
+    for (long number : listFileNumbers()) {
+      if (number < firstFileNumber) {
+        directory.delete(getFileName(number));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (openFile != null) {
+      openFile.close();
+    }
+  }
+
+  private void writeQueue() {
+    List<Write> writes;
+    synchronized (this) {
+      writes = queue;
+      queue = new ArrayList<>();
+    }
+    writes.forEach(write -> getFile(write.fileNumber()).append(write.payload()));
+    requireNonNull(openFile).sync();
+    for (Write write : writes) {
+      unsyncedBytes.addAndGet(-write.payload().length);
+      write.future().complete(null);
+    }
+    synchronized (this) {
+      isWriting = !queue.isEmpty();
+      if (isWriting) {
+        ioExecutor.execute(this::writeQueue);
+      }
+    }
+  }
+
+  private RecordFile getFile(long number) {
+    if (openFile != null && openFileNumber != number) {
+      openFile.sync();
+      openFile.close();
+      openFile = null;
+    }
+    if (openFile == null) {
+      openFile = RecordFile.open(directory, getFileName(number), FORMAT, (_, _) -> {});
+      openFileNumber = number;
+    }
+    return openFile;
+  }
+
+  private List<Long> listFileNumbers() {
+    return directory.listNames().stream()
+        .filter(name -> name.endsWith(".wal"))
+        .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+        .toList();
+  }
+
+  private static String getFileName(long number) {
+    return String.format(Locale.ROOT, "%012d.wal", number);
+  }
+}
