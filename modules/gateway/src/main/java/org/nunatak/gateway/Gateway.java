@@ -1,6 +1,7 @@
 package org.nunatak.gateway;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.rpc.Transport;
@@ -22,6 +23,12 @@ public interface Gateway {
    * outcome is unknown; after any other failure nothing was applied.
    */
   CompletableFuture<Long> commit(Transaction transaction, Duration timeout);
+
+  /**
+   * Returns the timestamp of the commit with {@code idempotencyKey}, if there is one. Fails with
+   * {@code CONFLICT} if the key's outcome is an abort.
+   */
+  CompletableFuture<OptionalLong> findOutcome(String idempotencyKey, Duration timeout);
 
   /** Returns the blocking dictionary. */
   TermDictionary getDictionary();

@@ -3,7 +3,8 @@ package org.nunatak.gateway;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of one update request, as quads of term IDs. No quad may be in both arrays.
+ * The changes of one update request, as quads of term IDs. A quad in both arrays is checked for a
+ * collision like any retraction, and then added.
  *
  * @param idempotencyKey the client's key, under which the first outcome is returned again
  * @param baseSnapshot the snapshot since which the retracted statements must be unchanged; unused

@@ -1,0 +1,128 @@
+package org.nunatak.gateway;
+
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.riot.out.NodeFmtLib;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+import org.nunatak.term.TermBatch;
+
+/** Submits a record until it commits or aborts, validating it whenever the sequencer asks. */
+final class Committer {
+  private static final int TERM_LENGTH_IN_MESSAGE = 500;
+
+  /** Looks for a retracted statement with a version in an interval of timestamps. */
+  interface Validator {
+    /** Returns a colliding SPO key, or an empty list. */
+    CompletableFuture<List<Key>> findCollisions(long afterTimestamp, long throughTimestamp);
+  }
+
+  /**
+   * A record and its condition.
+   *
+   * @param scope what a load retracts; null for a commit that lists its retractions
+   */
+  record Request(
+      LogRecord.Outcome record,
+      long baseSnapshot,
+      @Nullable ChangeScope scope,
+      Validator validator) {}
+
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
+
+  private final GatewayContext context;
+  private final TermResolver resolver;
+
+  Committer(GatewayContext context, TermResolver resolver) {
+    this.context = context;
+    this.resolver = resolver;
+  }
+
+  /** Returns the commit timestamp. */
+  CompletableFuture<Long> commit(Request request, Duration timeout) {
+    return submit(request, request.baseSnapshot(), FIRST_PAUSE, timeout);
+  }
+
+  CompletableFuture<OptionalLong> findOutcome(TransactionId id, Duration timeout) {
+    return context
+        .leader()
+        .call(LeaderMethods.FIND_OUTCOME, id, timeout)
+        .thenApply(result ->
+            result instanceof Submission.Absent
+                ? OptionalLong.empty()
+                : OptionalLong.of(getTimestamp(result)));
+  }
+
+  private CompletableFuture<Long> submit(
+      Request request, long validatedPosition, Duration pause, Duration timeout) {
+    long startNanos = context.loop().getNanoTime();
+    ChangeScope scope = request.scope();
+    Submission.Fence fence = scope == null ? null : new Submission.Fence(scope, pause.toMillis());
+    return context
+        .leader()
+        .submit(request.record(), validatedPosition, fence, timeout)
+        .thenCompose(result -> {
+          if (!(result instanceof Submission.ValidationRequired(long position))) {
+            return CompletableFuture.completedFuture(getTimestamp(result));
+          }
+          return request
+              .validator()
+              .findCollisions(validatedPosition, position)
+              .thenCompose(collisions -> {
+                Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
+                return collisions.isEmpty()
+                    ? submit(
+                        request,
+                        position,
+                        FIRST_PAUSE.plus(elapsed.multipliedBy(2)),
+                        timeout.minus(elapsed))
+                    : abort(request, collisions.getFirst(), timeout.minus(elapsed));
+              });
+        });
+  }
+
+  private CompletableFuture<Long> abort(Request request, Key statement, Duration timeout) {
+    long[] ids = {statement.first(), statement.second(), statement.third(), statement.fourth()};
+    TransactionId id = request.record().id();
+    return resolver
+        .getTerms(ids, statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4)
+        .thenCompose(terms -> {
+          String message =
+              "the retracted statement %s was changed after snapshot %d"
+                  .formatted(formatStatement(terms), request.baseSnapshot());
+          return id.isClientKey()
+              ? context.leader().submit(new LogRecord.Abort(id, message), 0, null, timeout)
+              : CompletableFuture.<Submission.Result>completedFuture(
+                  new Submission.Aborted(message));
+        })
+        .thenApply(this::getTimestamp);
+  }
+
+  private long getTimestamp(Submission.Result result) {
+    if (result instanceof Submission.Aborted(String message)) {
+      throw new StoreException(StoreException.Code.CONFLICT, message);
+    }
+    long timestamp = ((Submission.Committed) result).timestamp();
+    context.leaderTracker().observeSnapshot(timestamp);
+    return timestamp;
+  }
+
+  private static String formatStatement(TermBatch terms) {
+    return IntStream.range(0, terms.getCount())
+        .mapToObj(index -> NodeFmtLib.strNT(terms.getNode(index)))
+        .map(term -> Ascii.truncate(term, TERM_LENGTH_IN_MESSAGE, "..."))
+        .collect(Collectors.joining(" "));
+  }
+}

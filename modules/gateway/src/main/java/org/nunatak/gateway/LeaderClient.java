@@ -1,0 +1,230 @@
+package org.nunatak.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Submission;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+
+/** Sends requests to the current leader, and again after a change of leader. Thread-safe. */
+public final class LeaderClient {
+  private static final Duration SCAN_INTERVAL = Duration.ofMillis(10);
+
+  /** Longer than an election, so that only a side without a majority refuses requests. */
+  private static final Duration LEADERLESS_TIMEOUT = Duration.ofSeconds(3);
+
+  /** How long a request that may have been ordered waits for a leader that can say so. */
+  private static final Duration UNCERTAIN_LEADERLESS_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a request that the leader refuses is repeated. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
+
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final LeaderTracker leaderTracker;
+
+  // Guarded by this, like the fields of each call.
+  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+  private boolean isScanScheduled;
+
+  public LeaderClient(EventLoop loop, Transport transport, LeaderTracker leaderTracker) {
+    this.loop = loop;
+    this.transport = transport;
+    this.leaderTracker = leaderTracker;
+    leaderTracker.addListener(_ -> scanCalls());
+  }
+
+  /** Sends a request that is harmless to repeat. */
+  public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return call(method, request, timeout, ATTEMPT_TIMEOUT);
+  }
+
+  /** Like the other form, for a request that the leader may hold for {@code attemptTimeout}. */
+  <Q, R> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration timeout, Duration attemptTimeout) {
+    return start(new Call<>(method, _ -> request, false, timeout, attemptTimeout));
+  }
+
+  /** Submits a record. Fails with {@code UNAVAILABLE} only if it certainly was not ordered. */
+  CompletableFuture<Submission.Result> submit(
+      LogRecord.Outcome record,
+      long validatedPosition,
+      Submission.@Nullable Fence fence,
+      Duration timeout) {
+    return start(
+        new Call<>(
+            LeaderMethods.SUBMIT,
+            firstPosition -> new Submission(record, firstPosition, validatedPosition, fence),
+            true,
+            timeout,
+            ATTEMPT_TIMEOUT));
+  }
+
+  private <R> CompletableFuture<R> start(Call<?, R> call) {
+    synchronized (this) {
+      calls.add(call);
+      scheduleScan();
+    }
+    call.advance();
+    return call.future;
+  }
+
+  private synchronized void scheduleScan() {
+    if (!isScanScheduled && !calls.isEmpty()) {
+      isScanScheduled = true;
+      loop.schedule(
+          SCAN_INTERVAL,
+          () -> {
+            synchronized (this) {
+              isScanScheduled = false;
+            }
+            scanCalls();
+            scheduleScan();
+          });
+    }
+  }
+
+  private void scanCalls() {
+    List<Call<?, ?>> current;
+    synchronized (this) {
+      current = List.copyOf(calls);
+    }
+    current.forEach(Call::advance);
+  }
+
+  private final class Call<Q, R> {
+    final CompletableFuture<R> future = new CompletableFuture<>();
+    private final RpcMethod<Q, R> method;
+    private final LongFunction<Q> createRequest;
+    private final boolean isSubmission;
+    private final Duration timeout;
+    private final Duration attemptTimeout;
+    private final long startNanos = loop.getNanoTime();
+
+    /** The attempts that are in flight or whose outcome is unknown. */
+    private int uncertainAttemptCount;
+
+    private int attemptNumber;
+    private long firstAttemptPosition;
+    private @Nullable Peer awaitedLeader;
+    private String lastProblem = "no leader is reachable";
+
+    Call(
+        RpcMethod<Q, R> method,
+        LongFunction<Q> createRequest,
+        boolean isSubmission,
+        Duration timeout,
+        Duration attemptTimeout) {
+      this.method = method;
+      this.createRequest = createRequest;
+      this.isSubmission = isSubmission;
+      this.timeout = timeout;
+      this.attemptTimeout = attemptTimeout;
+    }
+
+    /** Gives up, starts an attempt, or keeps waiting for the current one. */
+    void advance() {
+      Peer leader = leaderTracker.getLeader();
+      StoreException failure;
+      int number;
+      long position;
+      synchronized (LeaderClient.this) {
+        failure = findReasonToStop();
+        if (!calls.contains(this)
+            || (failure == null && (leader == null || leader.equals(awaitedLeader)))) {
+          return;
+        }
+        if (failure != null) {
+          calls.remove(this);
+        }
+        if (uncertainAttemptCount++ == 0) {
+          firstAttemptPosition = leaderTracker.getCommittedPosition();
+        }
+        awaitedLeader = leader;
+        number = ++attemptNumber;
+        position = firstAttemptPosition;
+      }
+      if (failure != null) {
+        future.completeExceptionally(failure);
+      } else {
+        transport
+            .call(requireNonNull(leader), method, createRequest.apply(position), attemptTimeout)
+            .whenComplete((response, error) -> handleResponse(number, response, error));
+      }
+    }
+
+    private @Nullable StoreException findReasonToStop() {
+      boolean mayBeOrdered = isSubmission && uncertainAttemptCount > 0;
+      Duration leaderlessTimeout = mayBeOrdered ? UNCERTAIN_LEADERLESS_TIMEOUT : LEADERLESS_TIMEOUT;
+      boolean isLeaderless = leaderTracker.getSilenceNanos() > leaderlessTimeout.toNanos();
+      if (!isLeaderless && !hasElapsed(timeout)) {
+        return null;
+      }
+      if (mayBeOrdered) {
+        return new StoreException(
+            StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + lastProblem);
+      }
+      return isLeaderless
+          ? new StoreException(
+              StoreException.Code.UNAVAILABLE, "this node cannot reach a majority of the cluster")
+          : new StoreException(StoreException.Code.TIMEOUT, "the deadline passed: " + lastProblem);
+    }
+
+    private void handleResponse(int number, R response, @Nullable Throwable error) {
+      if (error == null) {
+        synchronized (LeaderClient.this) {
+          calls.remove(this);
+        }
+        future.complete(response);
+        return;
+      }
+      StoreException failure = StoreException.from(error);
+      boolean isFinal;
+      synchronized (LeaderClient.this) {
+        lastProblem = String.valueOf(failure.getMessage());
+        if (number == attemptNumber) {
+          awaitedLeader = null;
+        }
+        isFinal =
+            switch (failure.getCode()) {
+              case TIMEOUT -> false;
+              case WRONG_NODE -> {
+                uncertainAttemptCount--;
+                yield false;
+              }
+              case UNAVAILABLE -> {
+                uncertainAttemptCount--;
+                yield hasElapsed(REFUSAL_TIMEOUT) && (!isSubmission || uncertainAttemptCount == 0);
+              }
+              default -> true;
+            };
+        if (isFinal) {
+
+          calls.remove(this);
+        }
+      }
+      if (isFinal) {
+        future.completeExceptionally(failure);
+      }
+    }
+
+    private boolean hasElapsed(Duration duration) {
+      return Duration.ofNanos(loop.getNanoTime() - startNanos).compareTo(duration) > 0;
+    }
+  }
+}

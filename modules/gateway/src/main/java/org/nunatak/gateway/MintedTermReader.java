@@ -1,0 +1,199 @@
+package org.nunatak.gateway;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.cluster.TermShards;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.replica.Replica;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/**
+ * Maps minted terms to IDs and back: from the local lexicon, else from a cache, else from the
+ * shard's replicas. A mapping never changes, so caches need no invalidation; absence is not cached.
+ */
+final class MintedTermReader {
+  private static final int CACHE_ENTRY_OVERHEAD_BYTES = 150;
+
+  /** Larger lookups come from loads, which would only displace what queries use. */
+  private static final int CACHED_LOOKUP_SIZE = 1_000;
+
+  private final GatewayContext context;
+  private final Lexicon lexicon;
+  private final Cache<ByteBuffer, Long> idsByTerm;
+  private final Cache<Long, byte[]> termsById;
+  private final ShardedRead<TermBatch, long[]> idRead;
+  private final ShardedRead<long[], TermBatch> termRead;
+
+  MintedTermReader(GatewayContext context, RangeReader reader, long cacheBytes) {
+    this.context = context;
+    lexicon = context.replica().getLexicon();
+    idsByTerm =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(cacheBytes / 4)
+            .<ByteBuffer, Long>weigher((term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES)
+            .build();
+    termsById =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(cacheBytes - cacheBytes / 4)
+            .<Long, byte[]>weigher((_, term) -> term.length + CACHE_ENTRY_OVERHEAD_BYTES)
+            .build();
+    idRead =
+        new ShardedRead<>(
+            context,
+            reader,
+            RpcMethod.of("lexicon.findIds", TermBatch.class, long[].class),
+            (read, _, terms) -> read.getLexicon().findIds(terms));
+    termRead =
+        new ShardedRead<>(
+            context,
+            reader,
+            RpcMethod.of("lexicon.getTerms", long[].class, TermBatch.class),
+            (read, _, ids) -> readKnownTerms(read.getLexicon(), ids));
+  }
+
+  /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
+  CompletableFuture<long[]> findIds(TermBatch terms, long position) {
+    Replica replica = context.replica();
+    boolean isCurrent = replica.getAppliedPosition() >= position;
+    SpanSet served = replica.getServedSpans();
+    // Even a shard that is not served holds only true mappings, so a hit needs no check.
+    long[] ids = lexicon.findIds(terms);
+    SpanSet authoritative =
+        isCurrent && served == replica.getServedSpans() ? served : SpanSet.EMPTY;
+    if (authoritative.containsAll(Keyspace.LEXICON)) {
+      return CompletableFuture.completedFuture(ids);
+    }
+    boolean isCached = ids.length <= CACHED_LOOKUP_SIZE;
+    IntArrayList indexes = new IntArrayList();
+    IntArrayList shards = new IntArrayList();
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == TermIds.UNBOUND) {
+        int shard = TermShards.getShard(terms, index);
+        if (authoritative.containsShard(shard)) {
+          continue;
+        }
+        Long cachedId =
+            isCached || shard == 0 ? idsByTerm.getIfPresent(wrapTerm(terms, index)) : null;
+        if (cachedId != null) {
+          ids[index] = cachedId;
+        } else {
+          indexes.add(index);
+          shards.add(shard);
+        }
+      }
+    }
+    if (indexes.isEmpty()) {
+      return CompletableFuture.completedFuture(ids);
+    }
+    return idRead
+        .read(
+            indexes.toIntArray(),
+            shards.toIntArray(),
+            position,
+            selected -> TermShards.select(terms, selected),
+            (selected, foundIds) -> {
+              for (int element = 0; element < selected.length; element++) {
+                long id = foundIds[element];
+                ids[selected[element]] = id;
+                if (id != TermIds.UNBOUND && (isCached || TermIds.getShard(id) == 0)) {
+                  idsByTerm.put(ByteBuffer.wrap(terms.copyTerm(selected[element])), id);
+                }
+              }
+            })
+        .thenApply(_ -> ids);
+  }
+
+  /** Returns the terms of the first {@code count} minted IDs. */
+  CompletableFuture<TermBatch> getTerms(long[] ids, int count) {
+    TermBatch localTerms = lexicon.getTerms(ids, count);
+    int firstMissing = 0;
+    while (firstMissing < count && !localTerms.isUnbound(firstMissing)) {
+      firstMissing++;
+    }
+    if (firstMissing == count) {
+      return CompletableFuture.completedFuture(localTerms);
+    }
+    byte[][] otherTerms = new byte[count][];
+    LongOpenHashSet remoteIdSet = new LongOpenHashSet();
+    for (int index = firstMissing; index < count; index++) {
+      if (localTerms.isUnbound(index)) {
+        byte[] cached = termsById.getIfPresent(ids[index]);
+        if (cached != null) {
+          otherTerms[index] = cached;
+        } else {
+          remoteIdSet.add(ids[index]);
+        }
+      }
+    }
+    return fetchTerms(remoteIdSet.toLongArray())
+        .thenApply(remoteTerms -> {
+          TermBatchBuilder builder = new TermBatchBuilder(count, 64 * count);
+          for (int index = 0; index < count; index++) {
+            if (localTerms.isUnbound(index)) {
+              byte[] term =
+                  otherTerms[index] != null ? otherTerms[index] : remoteTerms.get(ids[index]);
+              builder.addTerm(term, 0, term.length);
+            } else {
+              builder.addTerm(localTerms, index);
+            }
+          }
+          return builder.buildView();
+        });
+  }
+
+  private CompletableFuture<Long2ObjectMap<byte[]>> fetchTerms(long[] ids) {
+    Long2ObjectMap<byte[]> fetched = new Long2ObjectOpenHashMap<>(ids.length);
+    if (ids.length == 0) {
+      return CompletableFuture.completedFuture(fetched);
+    }
+    return termRead
+        .read(
+            IntStream.range(0, ids.length).toArray(),
+            Arrays.stream(ids).mapToInt(TermIds::getShard).toArray(),
+            RangeReader.ANY_SNAPSHOT,
+            selected -> Arrays.stream(selected).mapToLong(index -> ids[index]).toArray(),
+            (selected, terms) -> {
+              for (int element = 0; element < selected.length; element++) {
+                byte[] term = terms.copyTerm(element);
+                fetched.put(ids[selected[element]], term);
+                if (ids.length <= CACHED_LOOKUP_SIZE) {
+                  termsById.put(ids[selected[element]], term);
+                }
+              }
+            })
+        .thenApply(_ -> fetched);
+  }
+
+  /** A replica that lacks an ID is behind the one that revealed it. */
+  private static TermBatch readKnownTerms(Lexicon lexicon, long[] ids) {
+    TermBatch terms = lexicon.getTerms(ids, ids.length);
+    for (int index = 0; index < ids.length; index++) {
+      if (terms.isUnbound(index)) {
+        throw new StoreException(
+            StoreException.Code.WRONG_NODE, "the node has no term with ID " + ids[index]);
+      }
+    }
+    return terms;
+  }
+
+  private static ByteBuffer wrapTerm(TermBatch terms, int index) {
+    return ByteBuffer.wrap(
+        terms.data(), terms.getStart(index), terms.getEnd(index) - terms.getStart(index));
+  }
+}

@@ -1,0 +1,108 @@
+package org.nunatak.gateway;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.replica.Replica;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.term.TermDictionary;
+
+/** The {@link Gateway} of a node. */
+public final class NodeGateway implements Gateway {
+  private final GatewayContext context;
+  private final SnapshotService snapshots;
+  private final RangeReader reader;
+  private final TermResolver resolver;
+  private final TermDictionary dictionary;
+  private final Committer committer;
+  private final TransactionService transactions;
+  private final BulkCommits bulkCommits;
+
+  /** Creates the gateway and registers its messages. {@code loop} runs its timers. */
+  public NodeGateway(
+      Environment environment,
+      EventLoop loop,
+      Transport transport,
+      Peer self,
+      LeaderTracker leaderTracker,
+      Replica replica,
+      Duration maximumQueryAge,
+      long termCacheBytes) {
+    LeaderClient leader = new LeaderClient(loop, transport, leaderTracker);
+    context =
+        new GatewayContext(environment, loop, transport, self, leaderTracker, leader, replica);
+    snapshots = new SnapshotService(context, maximumQueryAge);
+    reader = new RoutingRangeReader(context);
+    resolver = new ClusterTermResolver(context, reader, termCacheBytes);
+    dictionary = new BlockingDictionary(resolver);
+    committer = new Committer(context, resolver);
+    transactions = new TransactionService(context, reader, committer);
+    bulkCommits = new BulkCommitService(context, reader, committer);
+    leaderTracker.addListener(_ -> replica.reportProgress(snapshots.findOldestPin()));
+  }
+
+  public LeaderClient getLeaderClient() {
+    return context.leader();
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> openSnapshot(Duration timeout) {
+    return snapshots.openSnapshot(timeout);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout) {
+    return snapshots.openSnapshotAt(timestamp, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
+    return transactions.commit(transaction, timeout);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findOutcome(String idempotencyKey, Duration timeout) {
+    return committer.findOutcome(TransactionId.ofIdempotencyKey(idempotencyKey), timeout);
+  }
+
+  @Override
+  public TermDictionary getDictionary() {
+    return dictionary;
+  }
+
+  @Override
+  public TermResolver getTermResolver() {
+    return resolver;
+  }
+
+  @Override
+  public RangeReader getRangeReader() {
+    return reader;
+  }
+
+  @Override
+  public BulkCommits getBulkCommits() {
+    return bulkCommits;
+  }
+
+  @Override
+  public ClusterState getClusterState() {
+    return context.getState();
+  }
+
+  @Override
+  public long getNodeId() {
+    return context.self().nodeId();
+  }
+
+  @Override
+  public Transport getTransport() {
+    return context.transport();
+  }
+}
