@@ -1,0 +1,142 @@
+package org.nunatak.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.UnsupportedFormatException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a node: it recovers its identity and files, or else creates or joins a cluster. */
+public final class NodeFactory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeFactory.class);
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
+  private static final int DISCOVERY_ATTEMPTS_PER_WARNING = 100;
+
+  private final Environment environment;
+  private final Transport transport;
+  private final NodeSettings settings;
+  private final EventLoop loop;
+  private final Disk disk;
+  private final CompletableFuture<Node> future = new CompletableFuture<>();
+  private final boolean hasData;
+  private final Discovery discovery;
+
+  private NodeFactory(Environment environment, Transport transport, NodeSettings settings) {
+    this.environment = environment;
+    this.transport = transport;
+    this.settings = settings;
+    loop = environment.createEventLoop("control");
+    disk = environment.getDisk();
+    hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
+    discovery = new Discovery(transport, new Discovery.Answer(0, hasData, null));
+  }
+
+  /** Returns the node once it has a cluster ID. It serves clients once {@link Node#isReady}. */
+  public static CompletableFuture<Node> start(
+      Environment environment, Transport transport, NodeSettings settings) {
+    NodeFactory factory = new NodeFactory(environment, transport, settings);
+    factory.loop.execute(() -> factory.runStep(factory::recoverIdentity));
+    return factory.future;
+  }
+
+  /** Fails the start, rather than halting, for a problem that the operator must resolve. */
+  private void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (CorruptDataException | UnsupportedFormatException failure) {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  private void recoverIdentity() {
+    NodeIdentity identity = null;
+    try {
+      identity = NodeIdentity.read(disk);
+      if (identity != null) {
+        openNode(identity);
+        return;
+      }
+      if (hasData) {
+        throw new CorruptDataException("the data directory has a store but no identity file");
+      }
+    } catch (CorruptDataException failure) {
+      replaceIdentity(identity, failure);
+      return;
+    }
+    discoverCluster(0);
+  }
+
+  /** Treats damaged files as a lost disk, provided that there are other nodes to copy from. */
+  private void replaceIdentity(@Nullable NodeIdentity damaged, CorruptDataException failure) {
+    boolean hasPeers = damaged != null && !damaged.knownPeers().isEmpty();
+    if (!hasPeers && getOtherSeeds().isEmpty()) {
+      throw failure;
+    }
+    LOGGER.error("the data directory is damaged; rejoining as a new node", failure);
+    if (damaged == null) {
+      discoverCluster(0);
+    } else {
+      createNode(damaged.clusterId(), false, damaged.knownPeers());
+    }
+  }
+
+  private void discoverCluster(int attemptCount) {
+    List<Peer> otherSeeds = getOtherSeeds();
+    if (attemptCount % DISCOVERY_ATTEMPTS_PER_WARNING == DISCOVERY_ATTEMPTS_PER_WARNING - 1) {
+      LOGGER.warn("waiting for a member of the cluster at one of {}", otherSeeds);
+    }
+    Futures.onCompletion(
+        discovery.askPeers(otherSeeds),
+        loop,
+        answers -> runStep(() -> handleAnswers(answers, otherSeeds.size(), attemptCount)),
+        environment::halt);
+  }
+
+  private void handleAnswers(List<Discovery.Answer> answers, int askedCount, int attemptCount) {
+    for (Discovery.Answer answer : answers) {
+      if (answer.clusterId() != 0) {
+        createNode(answer.clusterId(), false, List.of());
+        return;
+      }
+    }
+    boolean isFirstSeed = settings.seeds().isEmpty() || isSelf(settings.seeds().getFirst());
+    if (isFirstSeed
+        && !hasData
+        && answers.size() == askedCount
+        && answers.stream().noneMatch(Discovery.Answer::hasData)) {
+      LOGGER.info("creating a new cluster");
+      createNode(NodeIdentity.createId(environment.getRandom()), true, List.of());
+    } else {
+      loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(attemptCount + 1));
+    }
+  }
+
+  private void createNode(long clusterId, boolean isFounding, List<Peer> knownPeers) {
+    NodeIdentity identity =
+        new NodeIdentity(
+            clusterId, NodeIdentity.createId(environment.getRandom()), isFounding, knownPeers);
+    identity.write(disk);
+    openNode(identity);
+  }
+
+  private void openNode(NodeIdentity identity) {
+    future.complete(new ClusterNode(environment, loop, transport, settings, identity, discovery));
+  }
+
+  private List<Peer> getOtherSeeds() {
+    return settings.seeds().stream().filter(seed -> !isSelf(seed)).toList();
+  }
+
+  private boolean isSelf(Peer seed) {
+    return seed.host().equals(settings.host()) && seed.port() == settings.port();
+  }
+}

@@ -1,0 +1,51 @@
+package org.nunatak.node;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileFormat;
+
+/**
+ * Binds a data directory to a cluster and a node ID. The node's files are in a subdirectory that is
+ * named after the ID, so a new identity starts empty without destroying the old files.
+ *
+ * @param isFounding whether the node has yet to create the log of a new cluster
+ * @param knownPeers some members, through which the node can rejoin
+ */
+record NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> knownPeers) {
+  private static final String FILE_NAME = "identity";
+  private static final String DIRECTORY_PREFIX = "store-";
+  private static final FileFormat FORMAT = new FileFormat("node-identity", 1);
+  private static final Codec<NodeIdentity> CODEC = Codecs.of(NodeIdentity.class);
+
+  /** IDs stay below 2^53, so that JSON clients read them exactly. */
+  static long createId(RandomGenerator random) {
+    return random.nextLong(1, 1L << 53);
+  }
+
+  static @Nullable NodeIdentity read(Disk disk) {
+    byte[] bytes = FORMAT.readFile(disk, FILE_NAME);
+    return bytes == null ? null : CODEC.decode(bytes);
+  }
+
+  /** Returns the names of the subdirectories of all identities that {@code disk} has had. */
+  static List<String> listStoreDirectories(Disk disk) {
+    return disk.listNames().stream().filter(name -> name.startsWith(DIRECTORY_PREFIX)).toList();
+  }
+
+  void write(Disk disk) {
+    FORMAT.writeFile(disk, FILE_NAME, CODEC.encode(this));
+  }
+
+  String getStoreDirectoryName() {
+    return DIRECTORY_PREFIX + nodeId;
+  }
+
+  NodeIdentity withKnownPeers(List<Peer> peers) {
+    return new NodeIdentity(clusterId, nodeId, false, peers);
+  }
+}
