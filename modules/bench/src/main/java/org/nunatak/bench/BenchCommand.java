@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.driver.LoadSettings;
 import org.nunatak.bench.driver.Report;
@@ -180,7 +181,7 @@ public final class BenchCommand implements Callable<Integer> {
     CommandSpec command = requireNonNull(specification);
     Report report;
     try {
-      report = WorkloadDriver.runWorkload(createWorkload());
+      report = WorkloadDriver.runWorkload(createWorkload(), new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }

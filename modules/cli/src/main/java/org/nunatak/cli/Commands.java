@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.nunatak.bench.BenchCommand;
 import org.nunatak.bench.GenerateCommand;
+import org.nunatak.verification.VerifyCommand;
 import picocli.CommandLine;
 
 /** The picocli commands of the program, in the order of its help text. */
@@ -32,6 +33,7 @@ final class Commands {
     commands.put("bench", BenchCommand.class);
 
     // Verification
+    commands.put("verify", VerifyCommand.class);
 
     commands.put("help", CommandLine.HelpCommand.class);
     return commands;

@@ -1,13 +1,23 @@
 package org.nunatak.bench.driver;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** The times of one run, as values of {@link System#nanoTime}. Measurement follows the warm-up. */
-record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
+record Schedule(long startNanos, long measurementStartNanos, AtomicLong end) {
   static Schedule startNow(Duration warmup, Duration duration) {
     long now = System.nanoTime();
-    return new Schedule(now, now + warmup.toNanos(), now + warmup.plus(duration).toNanos());
+    return new Schedule(
+        now, now + warmup.toNanos(), new AtomicLong(now + warmup.plus(duration).toNanos()));
+  }
+
+  long endNanos() {
+    return end.get();
+  }
+
+  void finishEarly() {
+    end.accumulateAndGet(System.nanoTime(), Math::min);
   }
 
   static void sleepUntil(long deadlineNanos) {
@@ -19,10 +29,10 @@ record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
   }
 
   boolean isRunning() {
-    return System.nanoTime() < endNanos;
+    return System.nanoTime() < endNanos();
   }
 
   double getMeasuredSeconds() {
-    return (endNanos - measurementStartNanos) / 1e9;
+    return (endNanos() - measurementStartNanos) / 1e9;
   }
 }

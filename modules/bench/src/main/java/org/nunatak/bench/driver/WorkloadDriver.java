@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,9 +25,15 @@ public final class WorkloadDriver {
 
   private WorkloadDriver() {}
 
-  /** Runs all streams of {@code workload} at once, checks the answers, and returns the figures. */
-  public static Report runWorkload(Workload workload) throws IOException, InterruptedException {
+  /**
+   * Runs all streams of {@code workload} at once, checks the answers, and returns the figures.
+   *
+   * @param stopSignal ends the run before its duration has passed
+   */
+  public static Report runWorkload(Workload workload, CompletableFuture<?> stopSignal)
+      throws IOException, InterruptedException {
     RunContext context = createContext(workload);
+    stopSignal.thenRun(context.schedule()::finishEarly);
     Map<String, RequestStream> streams = new LinkedHashMap<>();
     if (workload.interactive() != null) {
       streams.put("interactive", new InteractiveStream(context, workload.interactive()));

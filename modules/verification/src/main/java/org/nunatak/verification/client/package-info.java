@@ -1,0 +1,2 @@
+/** The HTTP clients that produce a history. */
+package org.nunatak.verification.client;

@@ -1,0 +1,211 @@
+package org.nunatak.verification.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.bench.http.ConnectionSettings;
+import org.nunatak.bench.http.HttpConnection;
+import org.nunatak.bench.http.HttpResponse;
+
+/** Server processes that this process starts and owns. Node i listens on 127.0.0.(10 + i). */
+public final class ProcessCluster implements AutoCloseable {
+  private static final ConnectionSettings PROBE_SETTINGS =
+      new ConnectionSettings(Duration.ofSeconds(5), null, null);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final Path launcher;
+  private final Path directory;
+  private final int nodeCount;
+  private final int port;
+  private final List<String> serverOptions;
+  private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+
+  /** Creates a cluster with no running node. {@code launcher} is the {@code nunatak} executable. */
+  public ProcessCluster(
+      Path launcher, Path directory, int nodeCount, int port, List<String> serverOptions) {
+    this.launcher = launcher;
+    this.directory = directory;
+    this.nodeCount = nodeCount;
+    this.port = port;
+    this.serverOptions = serverOptions;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  public List<URI> getUrls() {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(node -> URI.create("http://" + getAddress(node)))
+        .toList();
+  }
+
+  int getNodeCount() {
+    return nodeCount;
+  }
+
+  static String getHost(int node) {
+    return "127.0.0." + (10 + node);
+  }
+
+  /** Starts each node that is not running. */
+  public void startNodes() throws IOException {
+    for (int node = 0; node < nodeCount; node++) {
+      if (!processes.containsKey(node)) {
+        List<String> command =
+            new ArrayList<>(
+                List.of(
+                    launcher.toString(),
+                    "server",
+                    "--data-dir",
+                    getDataDirectory(node).toString(),
+                    "--host",
+                    getHost(node),
+                    "--port",
+                    Integer.toString(port),
+                    "--join",
+                    IntStream.range(0, nodeCount)
+                        .mapToObj(this::getAddress)
+                        .collect(Collectors.joining(","))));
+        command.addAll(serverOptions);
+        processes.put(
+            node,
+            new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(getLogFile(node).toFile()))
+                .start());
+      }
+    }
+  }
+
+  void killNodes(Collection<Integer> nodes) throws InterruptedException {
+    List<Process> victims =
+        nodes.stream().map(node -> requireNonNull(processes.remove(node))).toList();
+    victims.forEach(Process::destroyForcibly);
+    for (Process victim : victims) {
+      victim.waitFor();
+    }
+  }
+
+  /** Sends {@code signal}, such as STOP or CONT, to running nodes. */
+  void signalNodes(String signal, Collection<Integer> nodes)
+      throws IOException, InterruptedException {
+    String pids =
+        nodes.stream()
+            .map(node -> Long.toString(requireNonNull(processes.get(node)).pid()))
+            .collect(Collectors.joining(" "));
+    SystemCommands.runCommand("", "sh", "-c", "kill -" + signal + " " + pids);
+  }
+
+  void wipeDisk(int node) throws IOException {
+    MoreFiles.deleteRecursively(getDataDirectory(node), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Copies the data directory of a paused node. */
+  void saveDiskImage(int node) throws IOException, InterruptedException {
+    SystemCommands.runCommand(
+        "", "cp", "-a", getDataDirectory(node).toString(), directory.resolve("image").toString());
+  }
+
+  void restoreDiskImage(int node) throws IOException {
+    wipeDisk(node);
+    Files.move(directory.resolve("image"), getDataDirectory(node));
+  }
+
+  /**
+   * Waits until every node serves and, if {@code untilSettled}, all data is fully replicated.
+   *
+   * @throws IOException if a node has exited by itself, or after {@code timeout}
+   */
+  public void awaitHealth(boolean untilSettled, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (int node = 0; node < nodeCount; node++) {
+      for (String problem = probeHealth(node, untilSettled);
+          problem != null;
+          problem = probeHealth(node, untilSettled)) {
+        checkProcesses();
+        if (System.nanoTime() > deadline) {
+          throw new IOException(
+              "node %d did not recover within %d s: %s; see %s"
+                  .formatted(node, timeout.toSeconds(), problem, getLogFile(node)));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** Returns the node that leads the log, or node 0 during an election. */
+  int findLeader() throws IOException {
+    String address =
+        new ObjectMapper().readTree(sendGet(0, "/status").body()).path("leader").asText();
+    return IntStream.range(0, nodeCount)
+        .filter(node -> getAddress(node).equals(address))
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Runs {@code nunatak check}, and throws if it finds an inconsistency. */
+  public void checkConsistency() throws IOException, InterruptedException {
+    SystemCommands.runCommand(
+        "", launcher.toString(), "check", "--endpoint", getUrls().getFirst().toString());
+  }
+
+  private void checkProcesses() throws IOException {
+    for (Map.Entry<Integer, Process> entry : processes.entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        throw new IOException(
+            "node %d exited with status %d; see %s"
+                .formatted(
+                    entry.getKey(), entry.getValue().exitValue(), getLogFile(entry.getKey())));
+      }
+    }
+  }
+
+  private @Nullable String probeHealth(int node, boolean untilSettled) {
+    try {
+      HttpResponse response = sendGet(node, untilSettled ? "/health?settled=true" : "/health");
+      return response.isSuccessful() ? null : response.describe();
+    } catch (IOException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private HttpResponse sendGet(int node, String target) throws IOException {
+    try (HttpConnection connection =
+        new HttpConnection(List.of(getUrls().get(node).resolve(target)), 0, PROBE_SETTINGS)) {
+      return connection.sendGet();
+    }
+  }
+
+  private String getAddress(int node) {
+    return getHost(node) + ":" + port;
+  }
+
+  private Path getDataDirectory(int node) {
+    return directory.resolve("node-" + node);
+  }
+
+  private Path getLogFile(int node) {
+    return directory.resolve("node-" + node + ".log");
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(Process::destroyForcibly);
+    processes.values().forEach(process -> process.onExit().join());
+  }
+}

@@ -1,0 +1,2 @@
+/** The record of client operations, and one checker for each guarantee. */
+package org.nunatak.verification.history;
