@@ -37,23 +37,16 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   public void channelActive(ChannelHandlerContext context) {
     SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
     if (tlsHandler == null) {
-      writer.attachChannel(context.channel());
+      writer.attachChannel(context.channel(), true);
       return;
     }
     tlsHandler
         .handshakeFuture()
         .addListener(handshake -> {
           if (handshake.isSuccess()) {
-            writer.attachChannel(context.channel());
+            writer.attachChannel(context.channel(), false);
           }
         });
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (context.channel().isWritable()) {
-      writer.scheduleWrite();
-    }
   }
 
   @Override

@@ -13,21 +13,28 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outbound queue of a connection. Frames that accumulate while the event loop wakes up share
- * one buffer and one system call. Frames leave the heap only while the socket accepts bytes.
+ * The outbound queue of a connection. Thread-safe.
+ *
+ * <p>One thread at a time owns the socket. A sender that finds it free writes on its own thread,
+ * which saves waking a network thread (journal/transport.md). Frames that arrive meanwhile share
+ * the next system call. Large backlogs pass to the network thread, and leave the heap one chunk at
+ * a time, as the socket accepts them.
  */
 final class FrameWriter {
   private static final int CHUNK_BYTES = 1 << 16;
-  private static final int CHUNKS_PER_TASK = 8;
+  private static final int CHUNKS_PER_TURN = 4;
 
   private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
-  private final Runnable writeTask = this::writeFrames;
+  private final AtomicBoolean isOwned = new AtomicBoolean();
   private final QueueBudget budget;
   private final Predicate<Frame> transmissionFilter;
   private volatile @Nullable Channel channel;
+  private volatile boolean isPlaintext;
   private volatile boolean isClosed;
+  private final AtomicLong fullChunkCount = new AtomicLong();
+
+  // Only the owner accesses these.
   private @Nullable Frame partialFrame;
   private int writtenPayloadBytes;
 
@@ -45,60 +52,95 @@ final class FrameWriter {
     return isClosed;
   }
 
-  /** Queues {@code frame}, or drops it if the writer is closed. Thread-safe. */
+  /** Returns the number of full-size chunks so far, whose growth shows that a transfer proceeds. */
+  long getFullChunkCount() {
+    return fullChunkCount.get();
+  }
+
+  /** Queues {@code frame}, or drops it if the writer is closed. */
   void addFrame(Frame frame) {
     addQueuedBytes(frame.getSize());
     frames.add(frame);
-    if (isClosed) {
-      discardFrames();
-    } else {
-      scheduleWrite();
-    }
+    startWriting();
   }
 
-  /** Starts writing to {@code readyChannel}. */
-  void attachChannel(Channel readyChannel) {
+  /** Starts writing to {@code readyChannel}, past its pipeline if {@code isPlaintext}. */
+  void attachChannel(Channel readyChannel, boolean isPlaintext) {
+    this.isPlaintext = isPlaintext;
     channel = readyChannel;
-    scheduleWrite();
+    startWriting();
   }
 
-  /** Drops all frames. Runs on the channel's event loop if a channel is attached. */
+  /** Drops all frames, now and later. */
   void close() {
     isClosed = true;
-    if (partialFrame != null) {
-      addQueuedBytes(-partialFrame.getSize());
-      partialFrame = null;
-    }
-    discardFrames();
+    startWriting();
   }
 
-  void scheduleWrite() {
-    Channel target = channel;
-    if (target != null && isWriteScheduled.compareAndSet(false, true)) {
-      try {
-        target.eventLoop().execute(writeTask);
-      } catch (RejectedExecutionException transportClosed) {
+  private void startWriting() {
+    if ((channel != null || isClosed) && isOwned.compareAndSet(false, true)) {
+      writeFrames();
+    }
+  }
+
+  /** Runs as the owner, until the queue is empty or the network thread becomes the owner. */
+  private void writeFrames() {
+    int chunkCount = 0;
+    do {
+      if (isClosed) {
         discardFrames();
       }
-    }
+      while (!isClosed && (partialFrame != null || !frames.isEmpty())) {
+        Channel target = requireNonNull(channel);
+        boolean isBacklogged = queuedBytes.get() > CHUNK_BYTES && !target.eventLoop().inEventLoop();
+        if (isBacklogged || chunkCount++ == CHUNKS_PER_TURN) {
+          continueOnEventLoop(target);
+          return;
+        }
+        if (!writeChunk(target)) {
+          return;
+        }
+      }
+      if (partialFrame != null) {
+        discardFrames();
+      }
+      isOwned.set(false);
+    } while (!frames.isEmpty() && isOwned.compareAndSet(false, true));
   }
 
-  private void writeFrames() {
-    isWriteScheduled.set(false);
-    Channel target = requireNonNull(channel);
-    for (int chunkCount = 0;
-        target.isWritable() && (partialFrame != null || !frames.isEmpty());
-        chunkCount++) {
-      if (chunkCount == CHUNKS_PER_TASK) {
-        scheduleWrite();
-        return;
-      }
-      ByteBuf chunk =
-          target
-              .alloc()
-              .directBuffer(Math.clamp(queuedBytes.get(), Frame.HEADER_BYTES, CHUNK_BYTES));
-      fillChunk(chunk);
-      target.writeAndFlush(chunk, target.voidPromise());
+  /** Returns false if the network thread writes the rest of the chunk and then continues. */
+  private boolean writeChunk(Channel target) {
+    ByteBuf chunk =
+        target.alloc().directBuffer(Math.clamp(queuedBytes.get(), Frame.HEADER_BYTES, CHUNK_BYTES));
+    fillChunk(chunk);
+    if (chunk.readableBytes() == CHUNK_BYTES) {
+      fullChunkCount.incrementAndGet();
+    }
+    if (isPlaintext) {
+      ((DirectSocketChannel) target).writeDirectly(chunk);
+    }
+    if (!chunk.isReadable()) {
+      chunk.release();
+      return true;
+    }
+    target
+        .writeAndFlush(chunk)
+        .addListener(write -> {
+          if (!write.isSuccess()) {
+            isClosed = true;
+            target.close();
+          }
+          continueOnEventLoop(target);
+        });
+    return false;
+  }
+
+  private void continueOnEventLoop(Channel target) {
+    try {
+      target.eventLoop().execute(this::writeFrames);
+    } catch (RejectedExecutionException transportClosed) {
+      isClosed = true;
+      writeFrames();
     }
   }
 
@@ -130,6 +172,10 @@ final class FrameWriter {
   }
 
   private void discardFrames() {
+    if (partialFrame != null) {
+      addQueuedBytes(-partialFrame.getSize());
+      partialFrame = null;
+    }
     for (Frame frame = frames.poll(); frame != null; frame = frames.poll()) {
       addQueuedBytes(-frame.getSize());
     }

@@ -114,7 +114,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
         method.name(),
         payload.length);
     getConnection(peer, method)
-        .sendRequest(new Frame(Frame.Kind.ONE_WAY, 0, createHeader(peer, method), payload));
+        .sendRequest(
+            new Frame(
+                Frame.Kind.ONE_WAY,
+                OutboundConnection.NO_CALL_ID,
+                createHeader(peer, method),
+                payload));
   }
 
   /** Closes all connections and fails all pending calls. Must not run on a network thread. */

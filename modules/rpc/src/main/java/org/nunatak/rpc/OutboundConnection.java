@@ -1,21 +1,42 @@
 package org.nunatak.rpc;
 
 import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** A connection that this node opened. It queues requests until it is established. */
 final class OutboundConnection extends Connection {
+  /** The call ID of a request that no pending call belongs to. */
+  static final long NO_CALL_ID = 0;
+
   /** How long requests fail at once after a close, which bounds the rate of connection attempts. */
   private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final int PROBE_INTERVAL_MILLIS = 1000;
+
+  /**
+   * The probe intervals without an answer after which the connection closes. Otherwise exponential
+   * retransmission backoff keeps it silent long after a partition has healed.
+   */
+  private static final int MAX_SILENT_INTERVALS = 4;
+
+  /** A call that every node answers, with a refusal. */
+  private static final Frame PROBE =
+      new Frame(Frame.Kind.CALL, NO_CALL_ID, new RequestHeader(0, Peer.ANY_NODE, 0), new byte[0]);
+
   private final PendingCalls pendingCalls;
-  private volatile String failureReason = "";
+  private volatile boolean isAwaitingAnswer;
+  private int silentIntervalCount;
+  private long lastFullChunkCount;
+  private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
 
   OutboundConnection(PendingCalls pendingCalls, QueueBudget budget) {
     super(
         budget,
-        frame -> frame.kind() != Frame.Kind.CALL || pendingCalls.markTransmitted(frame.callId()));
+        frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
     this.pendingCalls = pendingCalls;
   }
 
@@ -31,6 +52,7 @@ final class OutboundConnection extends Connection {
       pendingCalls.abortCall(frame.callId(), "the outbound queue is full");
       return;
     }
+    isAwaitingAnswer = true;
     writer.addFrame(frame);
     if (writer.isClosed()) {
       pendingCalls.abortCall(frame.callId(), failureReason);
@@ -46,7 +68,39 @@ final class OutboundConnection extends Connection {
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    super.channelActive(context);
+    Future<?> probes =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                () -> checkLiveness(context),
+                PROBE_INTERVAL_MILLIS,
+                PROBE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    context.channel().closeFuture().addListener(closed -> probes.cancel(false));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    isAwaitingAnswer = false;
+    silentIntervalCount = 0;
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     pendingCalls.completeCall(frame);
+  }
+
+  private void checkLiveness(ChannelHandlerContext context) {
+    long fullChunkCount = writer.getFullChunkCount();
+    boolean isSilent = isAwaitingAnswer && fullChunkCount == lastFullChunkCount;
+    lastFullChunkCount = fullChunkCount;
+    silentIntervalCount = isSilent ? silentIntervalCount + 1 : 0;
+    if (silentIntervalCount == 2) {
+      writer.addFrame(PROBE);
+    } else if (silentIntervalCount > MAX_SILENT_INTERVALS) {
+      exceptionCaught(context, new IOException("the peer does not answer"));
+    }
   }
 }

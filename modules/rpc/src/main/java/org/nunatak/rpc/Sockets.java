@@ -3,20 +3,14 @@ package org.nunatak.rpc;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,15 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Sockets implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-  /**
-   * Closes a connection whose data stays unacknowledged. Without it, exponential retransmission
-   * backoff keeps a connection silent long after a partition has healed.
-   */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
-
-  private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
-  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 15, 1 << 16);
 
   private final EventLoopGroup eventLoops;
   private final ExecutorService resolver =
@@ -58,9 +44,7 @@ final class Sockets implements AutoCloseable {
     int threadCount = Math.clamp((Runtime.getRuntime().availableProcessors() + 2) / 4, 1, 4);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("rpc", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
   }
 
   ScheduledExecutorService getTimer() {
@@ -72,8 +56,7 @@ final class Sockets implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerChannel>) DirectSocketChannel.Acceptor::new)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 createInitializer(channel ->
@@ -102,7 +85,7 @@ final class Sockets implements AutoCloseable {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoops)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channelFactory((ChannelFactory<Channel>) DirectSocketChannel::new)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 createInitializer(channel ->
@@ -145,17 +128,8 @@ final class Sockets implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        if (Epoll.isAvailable()) {
-          channel
-              .config()
-              .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-          // Lets connections to different peers share a source port, although they bind an address.
-          channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
-          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-        }
         pipelineBuilder.accept(channel);
       }
     };

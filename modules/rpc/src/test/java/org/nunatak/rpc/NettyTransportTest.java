@@ -143,6 +143,19 @@ class NettyTransportTest {
   }
 
   @Test
+  void failsCallsToAPeerThatNeverAnswersButNotThoseToASlowHandler() throws IOException {
+    registerSilentHandler(server);
+    CompletableFuture<Empty> slowCall = client.call(serverPeer, NOTIFY, "", Duration.ofDays(1));
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Peer silentPeer = new Peer(9, HOST, silent.getLocalPort());
+      assertThat(awaitFailure(client.call(silentPeer, ECHO, new byte[1], Duration.ofDays(1))))
+          .hasMessageContaining("does not answer");
+    }
+    assertFailure(client.call(serverPeer, NOTIFY, "", Duration.ofMillis(300)), Code.TIMEOUT);
+    assertThat(slowCall).isNotDone();
+  }
+
+  @Test
   void closesAConnectionThatSpeaksAnotherProtocol() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.setSoTimeout(30_000);
