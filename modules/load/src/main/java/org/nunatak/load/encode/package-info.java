@@ -1,0 +1,2 @@
+/** Converts parsed terms to IDs. */
+package org.nunatak.load.encode;

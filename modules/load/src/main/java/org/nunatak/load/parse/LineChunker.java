@@ -1,0 +1,91 @@
+package org.nunatak.load.parse;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/** Cuts a stream into chunks of whole lines. Equal streams give equal chunks. */
+public final class LineChunker {
+  /** The bytes after a chunk that a parser may read or overwrite. */
+  static final int PADDING = 16;
+
+  private static final int INITIAL_BYTE_COUNT = 16 << 10;
+
+  /** The lines in {@code data[0, length)}. Only the last line of a stream may lack a line end. */
+  public record Chunk(byte[] data, int length) {
+    public int countLines() {
+      return TextScanner.countLines(data, length);
+    }
+  }
+
+  private final RdfSource source;
+
+  private final InputStream input;
+  private final int targetLength;
+  private byte[] remainder = new byte[0];
+  private boolean isAtEnd;
+
+  public LineChunker(InputStream input, RdfSource source, int targetLength) {
+    this.input = input;
+    this.source = source;
+    this.targetLength = targetLength;
+  }
+
+  /**
+   * Returns the next chunk, or null at the end.
+   *
+   * @param spareBuffer the data of an earlier chunk, to be overwritten
+   * @param lineNumber the number of the chunk's first line, for errors
+   */
+  public @Nullable Chunk readChunk(byte @Nullable [] spareBuffer, long lineNumber)
+      throws IOException {
+    int length = remainder.length;
+    byte[] data =
+        spareBuffer != null && spareBuffer.length >= length + PADDING
+            ? spareBuffer
+            : new byte[length + INITIAL_BYTE_COUNT];
+    System.arraycopy(remainder, 0, data, 0, length);
+    int limit = length + targetLength;
+    while (!isAtEnd) {
+      if (length == data.length - PADDING) {
+        data =
+            Arrays.copyOf(
+                data, (int) Math.min(16L * length, limit + (long) INITIAL_BYTE_COUNT) + PADDING);
+      }
+      int requestedCount = Math.min(limit, data.length - PADDING) - length;
+      int readCount = input.readNBytes(data, length, requestedCount);
+      length += readCount;
+      isAtEnd = readCount < requestedCount;
+      if (length == limit) {
+        int end = findLastLineEnd(data, length);
+        if (end > 0) {
+          remainder = Arrays.copyOfRange(data, end, length);
+          return new Chunk(data, end);
+        }
+        if (length > ParseLimits.MAX_STATEMENT_BYTES) {
+          throw new StoreException(
+              StoreException.Code.LIMIT_EXCEEDED,
+              source.describeError(
+                  lineNumber,
+                  0,
+                  "the line exceeds the limit of %d bytes"
+                      .formatted(ParseLimits.MAX_STATEMENT_BYTES)));
+        }
+        limit = Math.min(2 * limit, ParseLimits.MAX_STATEMENT_BYTES + 2);
+      }
+    }
+    remainder = new byte[0];
+    return length == 0 ? null : new Chunk(data, length);
+  }
+
+  /** Returns the end of the last complete line. A final CR may be the first half of a CRLF. */
+  private static int findLastLineEnd(byte[] data, int length) {
+    int end = data[length - 1] == '\r' ? length - 1 : length;
+    while (end > 0 && !TextScanner.isLineEnd(data[end - 1])) {
+      end--;
+    }
+    return end;
+  }
+}

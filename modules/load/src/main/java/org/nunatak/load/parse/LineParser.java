@@ -1,0 +1,138 @@
+package org.nunatak.load.parse;
+
+import static java.util.Objects.requireNonNull;
+import static org.nunatak.load.parse.LineTermScanner.createMismatch;
+import static org.nunatak.load.parse.LineTermScanner.skipSpaces;
+import static org.nunatak.load.parse.TextScanner.isLineEnd;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatchBuilder;
+
+/** Parses N-Triples and N-Quads. */
+final class LineParser {
+  private static final int CHUNK_BYTES = 128 << 10;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private final RdfSource source;
+  private final QuadBatcher batcher;
+  private final TermBatchBuilder terms;
+  private final LineTermScanner scanner;
+  private final byte[] defaultGraph;
+  private final @Nullable InvalidLineHandler invalidLineHandler;
+  private long lineNumber;
+
+  LineParser(
+      RdfSource source, QuadBatcher batcher, @Nullable InvalidLineHandler invalidLineHandler) {
+    this.source = source;
+    this.batcher = batcher;
+    this.invalidLineHandler = invalidLineHandler;
+    terms = batcher.getTerms();
+    scanner = new LineTermScanner(terms, source.blankNodeScope());
+    defaultGraph = source.getGraphTerm();
+    lineNumber = source.firstLineNumber();
+  }
+
+  void parseLines(InputStream input) throws IOException {
+    LineChunker chunker = new LineChunker(input, source, CHUNK_BYTES);
+    for (LineChunker.Chunk chunk = chunker.readChunk(null, lineNumber);
+        chunk != null;
+        chunk = chunker.readChunk(chunk.data(), lineNumber)) {
+      parseChunk(chunk.data(), chunk.length());
+      batcher.flushIfFull();
+    }
+  }
+
+  private void parseChunk(byte[] data, int length) {
+    data[length] = '\n';
+    for (int start = 0; start < length; lineNumber++) {
+      int termCount = terms.getCount();
+      // Concatenated files have a byte order mark at the start of any line.
+      int textStart =
+          data[start] < 0 && Arrays.equals(data, start, start + 3, BYTE_ORDER_MARK, 0, 3)
+              ? start + 3
+              : start;
+      int end;
+      try {
+        end = parseLine(data, textStart);
+      } catch (LineSyntaxException error) {
+        terms.truncate(termCount);
+        end = findLineEnd(data, textStart);
+        rejectLine(data, textStart, end, error);
+      }
+      start = end + (data[end] == '\r' && data[end + 1] == '\n' ? 2 : 1);
+    }
+  }
+
+  /** Returns the index of the line end. */
+  private int parseLine(byte[] data, int start) throws LineSyntaxException {
+    int index = skipSpaces(data, start);
+    if (!isLineEnd(data[index]) && data[index] != '#') {
+      index = skipSpaces(data, parseStatement(data, index));
+    }
+    if (data[index] == '#') {
+      return findLineEnd(data, index);
+    }
+    if (!isLineEnd(data[index])) {
+      throw createMismatch(data, index, "the end of the line after '.'");
+    }
+    return index;
+  }
+
+  private int parseStatement(byte[] data, int start) throws LineSyntaxException {
+    int index =
+        skipSpaces(data, readResource(data, start, "an IRI or a blank node as the subject"));
+    if (data[index] != '<') {
+      throw createMismatch(data, index, "an IRI as the predicate");
+    }
+    index = skipSpaces(data, scanner.readIri(data, index));
+    index =
+        data[index] == '"'
+            ? scanner.readLiteral(data, index)
+            : readResource(data, index, "an IRI, a blank node or a literal as the object");
+    index = skipSpaces(data, index);
+    if (data[index] != '.' && source.format() == RdfFormat.NQUADS) {
+      index = skipSpaces(data, readResource(data, index, "'.' or a graph name"));
+    } else {
+      terms.addTerm(defaultGraph, 0, defaultGraph.length);
+    }
+    if (data[index] != '.') {
+      boolean mayBeQuad = data[index] == '<' && source.format() == RdfFormat.NTRIPLES;
+      throw createMismatch(
+          data, index, mayBeQuad ? "'.' (a graph name needs the format N-Quads)" : "'.'");
+    }
+    return index + 1;
+  }
+
+  private int readResource(byte[] data, int index, String expected) throws LineSyntaxException {
+    return switch (data[index]) {
+      case '<' -> scanner.readIri(data, index);
+      case '_' -> scanner.readBlankNode(data, index);
+      default -> throw createMismatch(data, index, expected);
+    };
+  }
+
+  private static int findLineEnd(byte[] data, int start) {
+    int index = start;
+    while (!isLineEnd(data[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  private void rejectLine(byte[] data, int start, int end, LineSyntaxException error) {
+    int columnNumber = 1;
+    for (int index = start; index < error.getOffset(); index++) {
+      columnNumber += (data[index] & 0xC0) == 0x80 ? 0 : 1;
+    }
+    String message =
+        source.describeError(lineNumber, columnNumber, requireNonNull(error.getMessage()));
+    if (invalidLineHandler == null) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, message);
+    }
+    invalidLineHandler.handleLine(message, data, start, end);
+  }
+}

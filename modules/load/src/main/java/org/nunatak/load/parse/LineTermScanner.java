@@ -1,0 +1,270 @@
+package org.nunatak.load.parse;
+
+import static org.nunatak.load.parse.TextScanner.HIGH_BITS;
+import static org.nunatak.load.parse.TextScanner.LOW_BITS;
+import static org.nunatak.load.parse.TextScanner.isDigit;
+import static org.nunatak.load.parse.TextScanner.isLetter;
+import static org.nunatak.load.parse.TextScanner.isLineEnd;
+import static org.nunatak.load.parse.TextScanner.matchBelow;
+import static org.nunatak.load.parse.TextScanner.matchEqual;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import org.apache.jena.riot.system.RiotChars;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
+
+/**
+ * Converts the terms of N-Triples to {@link TermBytes}, with no object per term. Each method takes
+ * the index of a term's first byte and returns the index after it. The line must have a line end,
+ * followed by {@link LineChunker#PADDING} readable bytes.
+ */
+final class LineTermScanner {
+  private static final String ESCAPE_LETTERS = "tbnrf\"'\\";
+  private static final String ESCAPE_VALUES = "\t\b\n\r\f\"'\\";
+
+  private final TermBatchBuilder terms;
+  private final TermBatchBuilder datatype = new TermBatchBuilder();
+  private final byte[] blankNodePrefix;
+
+  LineTermScanner(TermBatchBuilder terms, String blankNodeScope) {
+    this.terms = terms;
+    blankNodePrefix = blankNodeScope.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static int skipSpaces(byte[] data, int start) {
+    int index = start;
+    while (data[index] == ' ' || data[index] == '\t') {
+      index++;
+    }
+    return index;
+  }
+
+  static LineSyntaxException createMismatch(byte[] data, int index, String expected) {
+    byte value = data[index];
+    String actual =
+        isLineEnd(value)
+            ? "the end of the line"
+            : value >= ' ' && value < 0x7f
+                ? "'" + (char) value + "'"
+                : "byte 0x%02X".formatted(value);
+    return new LineSyntaxException(index, "expected %s, found %s".formatted(expected, actual));
+  }
+
+  int readIri(byte[] data, int start) throws LineSyntaxException {
+    return readIri(data, start, terms);
+  }
+
+  private static int readIri(byte[] data, int start, TermBatchBuilder target)
+      throws LineSyntaxException {
+    target.appendByte(TermBytes.IRI);
+    int copyStart = start + 1;
+    int index = findIriStop(data, copyStart);
+    while (data[index] != '>') {
+      if (data[index] < 0) {
+        index = skipSequence(data, index);
+      } else if (data[index] == '\\') {
+        target.appendBytes(data, copyStart, index);
+        index = readUnicodeEscape(data, index, target);
+        copyStart = index;
+      } else {
+        throw createMismatch(data, index, "'>' at the end of the IRI");
+      }
+      index = findIriStop(data, index);
+    }
+    int termIndex = target.appendBytes(data, copyStart, index).finishTerm();
+    if (!IriSyntax.hasScheme(
+        target.getData(), target.getStart(termIndex) + 1, target.getEnd(termIndex))) {
+      throw new LineSyntaxException(start, "expected an absolute IRI, found a relative one");
+    }
+    checkSize(target, termIndex, start);
+    return index + 1;
+  }
+
+  /** Returns the index of the next delimiter, backslash or non-ASCII byte. */
+  private static int findIriStop(byte[] data, int start) {
+    for (int index = start; ; index += Long.BYTES) {
+      long word = TextScanner.readWord(data, index);
+      // '<' and '>' differ only in bit 1.
+      long mask =
+          (word & HIGH_BITS)
+              | matchBelow(word, ' ' + 1)
+              | matchEqual(word | (2 * LOW_BITS), '>')
+              | matchEqual(word, '\\');
+      if (mask != 0) {
+        return index + TextScanner.getFirstMatch(mask);
+      }
+    }
+  }
+
+  int readLiteral(byte[] data, int start) throws LineSyntaxException {
+    terms.appendByte(TermBytes.STRING);
+    int copyStart = start + 1;
+    int index = findStringStop(data, copyStart);
+    while (data[index] != '"') {
+      if (data[index] < 0) {
+        index = skipSequence(data, index);
+      } else if (data[index] == '\\') {
+        terms.appendBytes(data, copyStart, index);
+        index = readStringEscape(data, index);
+        copyStart = index;
+      } else if (isLineEnd(data[index])) {
+        throw createMismatch(data, index, "'\"' at the end of the literal");
+      } else {
+        index++;
+      }
+      index = findStringStop(data, index);
+    }
+    terms.appendBytes(data, copyStart, index);
+    int end = readLiteralSuffix(data, skipSpaces(data, index + 1));
+    checkSize(terms, terms.getCount() - 1, start);
+    return end;
+  }
+
+  /** Returns the index of the next quote, backslash, byte up to CR or non-ASCII byte. */
+  private static int findStringStop(byte[] data, int start) {
+    for (int index = start; ; index += Long.BYTES) {
+      long word = TextScanner.readWord(data, index);
+      long mask =
+          (word & HIGH_BITS)
+              | matchBelow(word, '\r' + 1)
+              | matchEqual(word, '"')
+              | matchEqual(word, '\\');
+      if (mask != 0) {
+        return index + TextScanner.getFirstMatch(mask);
+      }
+    }
+  }
+
+  private int readLiteralSuffix(byte[] data, int start) throws LineSyntaxException {
+    if (data[start] == '@') {
+      int end = skipLanguageTag(data, start);
+      terms.finishLanguageString(data, start + 1, end);
+      return end;
+    }
+    if (data[start] != '^') {
+      terms.finishTerm();
+      return start;
+    }
+    if (data[start + 1] != '^') {
+      throw createMismatch(data, start + 1, "'^^' before the datatype");
+    }
+    int iriStart = skipSpaces(data, start + 2);
+    if (data[iriStart] != '<') {
+      throw createMismatch(data, iriStart, "a datatype IRI in angle brackets");
+    }
+    datatype.clear();
+    int end = readIri(data, iriStart, datatype);
+    terms.finishTypedLiteral(datatype.getData(), 1, datatype.getSizeInBytes());
+    return end;
+  }
+
+  private static int skipLanguageTag(byte[] data, int atSignIndex) throws LineSyntaxException {
+    int index = atSignIndex;
+    do {
+      int subtagStart = ++index;
+      while (isLetter(data[index]) || (subtagStart > atSignIndex + 1 && isDigit(data[index]))) {
+        index++;
+      }
+      if (index == subtagStart) {
+        throw createMismatch(data, index, "a letter in the language tag");
+      }
+    } while (data[index] == '-');
+    return index;
+  }
+
+  int readBlankNode(byte[] data, int start) throws LineSyntaxException {
+    if (data[start + 1] != ':') {
+      throw createMismatch(data, start + 1, "':' after '_'");
+    }
+    int labelStart = start + 2;
+    int end = labelStart;
+    for (int index = labelStart; ; ) {
+      int next = data[index] < 0 ? skipSequence(data, index) : index + 1;
+      int character =
+          data[index] < 0
+              ? new String(data, index, next - index, StandardCharsets.UTF_8).codePointAt(0)
+              : data[index];
+      if (index == labelStart
+          ? RiotChars.isPNChars_U_N(character)
+          : RiotChars.isPNChars(character)) {
+        end = next;
+      } else if (index == labelStart) {
+        throw createMismatch(data, index, "a blank node label");
+      } else if (character != '.') {
+        break;
+      }
+      index = next;
+    }
+    terms.appendByte(TermBytes.BLANK).appendBytes(blankNodePrefix, 0, blankNodePrefix.length);
+    checkSize(terms, terms.appendBytes(data, labelStart, end).finishTerm(), start);
+    return end;
+  }
+
+  private int readStringEscape(byte[] data, int start) throws LineSyntaxException {
+    int letterIndex = ESCAPE_LETTERS.indexOf(data[start + 1]);
+    if (letterIndex < 0) {
+      return readUnicodeEscape(data, start, terms);
+    }
+    terms.appendByte(ESCAPE_VALUES.charAt(letterIndex));
+    return start + 2;
+  }
+
+  /** Reads one escape, or two that are a surrogate pair. */
+  private static int readUnicodeEscape(byte[] data, int start, TermBatchBuilder target)
+      throws LineSyntaxException {
+    int end = getEscapeEnd(data, start);
+    int codePoint = parseHexadecimal(data, start + 2, end);
+    if (codePoint >>> 10 == Character.MIN_HIGH_SURROGATE >>> 10 && data[end] == '\\') {
+      int pairEnd = getEscapeEnd(data, end);
+      int low = parseHexadecimal(data, end + 2, pairEnd);
+      if (low >>> 10 == Character.MIN_LOW_SURROGATE >>> 10) {
+        codePoint = Character.toCodePoint((char) codePoint, (char) low);
+        end = pairEnd;
+      }
+    }
+    if (!Character.isValidCodePoint(codePoint)
+        || Character.getType(codePoint) == Character.SURROGATE) {
+      throw new LineSyntaxException(
+          start, "U+%04X is an unpaired surrogate or not a character".formatted(codePoint));
+    }
+    byte[] bytes = Character.toString(codePoint).getBytes(StandardCharsets.UTF_8);
+    target.appendBytes(bytes, 0, bytes.length);
+    return end;
+  }
+
+  private static int getEscapeEnd(byte[] data, int start) throws LineSyntaxException {
+    return switch (data[start + 1]) {
+      case 'u' -> start + 6;
+      case 'U' -> start + 10;
+      default -> throw createMismatch(data, start + 1, "an escape sequence after the backslash");
+    };
+  }
+
+  private static int parseHexadecimal(byte[] data, int start, int end) throws LineSyntaxException {
+    int value = 0;
+    for (int index = start; index < end; index++) {
+      if (!HexFormat.isHexDigit(data[index])) {
+        throw createMismatch(data, index, "a hexadecimal digit");
+      }
+      value = value << 4 | HexFormat.fromHexDigit(data[index]);
+    }
+    return value;
+  }
+
+  private static int skipSequence(byte[] data, int index) throws LineSyntaxException {
+    int length = TextScanner.getSequenceLength(data, index, data.length);
+    if (length == 0) {
+      throw createMismatch(data, index, "UTF-8 text");
+    }
+    return index + length;
+  }
+
+  private static void checkSize(TermBatchBuilder builder, int termIndex, int offset)
+      throws LineSyntaxException {
+    int byteCount = builder.getEnd(termIndex) - builder.getStart(termIndex);
+    if (byteCount > ParseLimits.MAX_TERM_BYTES) {
+      throw new LineSyntaxException(offset, ParseLimits.describeLargeTerm(byteCount));
+    }
+  }
+}

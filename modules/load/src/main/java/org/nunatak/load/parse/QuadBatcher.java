@@ -1,0 +1,34 @@
+package org.nunatak.load.parse;
+
+import java.util.function.Consumer;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+
+/** Collects the terms of parsed quads and passes them on in batches of bounded size. */
+final class QuadBatcher {
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private final TermBatchBuilder terms = new TermBatchBuilder(1024, 32 << 10);
+  private final Consumer<TermBatch> consumer;
+
+  QuadBatcher(Consumer<TermBatch> consumer) {
+    this.consumer = consumer;
+  }
+
+  TermBatchBuilder getTerms() {
+    return terms;
+  }
+
+  void flushIfFull() {
+    if (terms.getSizeInBytes() >= BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (terms.getCount() > 0) {
+      consumer.accept(terms.buildView());
+      terms.clear();
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package org.nunatak.load.parse;
+
+import com.google.common.collect.ImmutableList;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The RDF syntaxes that can be loaded. */
+public enum RdfFormat {
+  NTRIPLES("application/n-triples", "ntriples", "nt"),
+  NQUADS("application/n-quads", "nquads", "nq"),
+  TURTLE("text/turtle", "turtle", "ttl", "n3"),
+  TRIG("application/trig", "trig"),
+  RDF_XML("application/rdf+xml", "rdfxml", "rdf", "owl", "rdfs", "xml"),
+  JSON_LD("application/ld+json", "jsonld", "json");
+
+  private final String mediaType;
+  private final ImmutableList<String> names;
+
+  RdfFormat(String mediaType, String... names) {
+    this.mediaType = mediaType;
+    this.names = ImmutableList.copyOf(names);
+  }
+
+  /** Takes a media type without parameters. */
+  public static @Nullable RdfFormat findByMediaType(String mediaType) {
+    return find(format -> format.mediaType.equalsIgnoreCase(mediaType));
+  }
+
+  /** Takes a name such as {@code N-Triples} or an extension such as {@code nt}, in any case. */
+  public static @Nullable RdfFormat findByName(String name) {
+    String normalizedName = name.toLowerCase(Locale.ROOT).replaceAll("[-_/]", "");
+    return find(format -> format.names.contains(normalizedName));
+  }
+
+  /** Uses the extension before any extension of a compression format. */
+  public static @Nullable RdfFormat findByFileName(String fileName) {
+    String stem = fileName.replaceFirst("(?i)\\.(gz|bz2|zst|xz)$", "");
+    int dotIndex = stem.lastIndexOf('.');
+    return dotIndex < 0 ? null : findByName(stem.substring(dotIndex + 1));
+  }
+
+  private static @Nullable RdfFormat find(Predicate<RdfFormat> condition) {
+    return Arrays.stream(values()).filter(condition).findFirst().orElse(null);
+  }
+
+  public String getMediaType() {
+    return mediaType;
+  }
+
+  public String getName() {
+    return names.getFirst();
+  }
+
+  /** Returns whether every line is independent, so that a document can be cut between lines. */
+  public boolean isLineBased() {
+    return this == NTRIPLES || this == NQUADS;
+  }
+}

@@ -1,0 +1,70 @@
+package org.nunatak.load.parse;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.apache.jena.graph.NodeFactory;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermNodes;
+
+/**
+ * How to read one document, or one part of a line-based document.
+ *
+ * @param name names the document in error messages
+ * @param baseIri resolves relative IRIs, which are errors without one
+ * @param graphIri the graph of the statements that name none; null for the default graph
+ * @param blankNodeScope prefixes blank node labels; the same for all parts of a document
+ * @param firstLineNumber the number of the first line of this part in its document
+ */
+public record RdfSource(
+    String name,
+    RdfFormat format,
+    @Nullable String baseIri,
+    @Nullable String graphIri,
+    String blankNodeScope,
+    long firstLineNumber) {
+  private static final int SCOPE_BYTES = 12;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public RdfSource {
+    checkAbsolute("base", baseIri);
+    checkAbsolute("graph", graphIri);
+  }
+
+  /** Describes a whole document, whose blank nodes differ from all others. */
+  public static RdfSource of(
+      String name, RdfFormat format, @Nullable String baseIri, @Nullable String graphIri) {
+    byte[] scope = new byte[SCOPE_BYTES];
+    RANDOM.nextBytes(scope);
+    return new RdfSource(name, format, baseIri, graphIri, HexFormat.of().formatHex(scope), 1);
+  }
+
+  public RdfSource withFirstLineNumber(long lineNumber) {
+    return new RdfSource(name, format, baseIri, graphIri, blankNodeScope, lineNumber);
+  }
+
+  /** Throws {@code INVALID_INPUT} unless {@code iri} is null or absolute. */
+  public static void checkAbsolute(String role, @Nullable String iri) {
+    if (iri != null
+        && !(IriSyntax.hasScheme(iri) && iri.chars().noneMatch(IriSyntax::isDelimiter))) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the %s IRI is '%s', expected an absolute IRI".formatted(role, iri));
+    }
+  }
+
+  /** Returns the message with its position. A number below 1 is unknown. */
+  String describeError(long lineNumber, long columnNumber, String message) {
+    if (lineNumber < 1) {
+      return name + ": " + message;
+    }
+    return columnNumber < 1
+        ? "%s, line %d: %s".formatted(name, lineNumber, message)
+        : "%s, line %d, column %d: %s".formatted(name, lineNumber, columnNumber, message);
+  }
+
+  /** Returns the term of {@link #graphIri}, which is empty for the default graph. */
+  byte[] getGraphTerm() {
+    return graphIri == null ? new byte[0] : TermNodes.toBytes(NodeFactory.createURI(graphIri));
+  }
+}

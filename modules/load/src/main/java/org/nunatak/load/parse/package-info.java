@@ -1,0 +1,2 @@
+/** Parses RDF documents into batches of terms. */
+package org.nunatak.load.parse;

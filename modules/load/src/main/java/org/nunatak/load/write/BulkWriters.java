@@ -1,0 +1,112 @@
+package org.nunatak.load.write;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.SegmentEncoder;
+
+/** Creates the {@link BulkWriter}s of one node, which share its threads, memory and throttle. */
+public final class BulkWriters implements AutoCloseable {
+  private static final int MIN_RUN_QUAD_COUNT = 4096;
+  private static final int QUAD_BYTES = IndexOrder.COLUMN_COUNT * Long.BYTES;
+
+  /** The unsorted quads of all writers together fill at most this many runs. */
+  private static final int PENDING_RUN_COUNT = 2;
+
+  private final Gateway gateway;
+  private final Disk directory;
+  private final long memoryByteLimit;
+  private final int sorterCount;
+  private final int runQuadCount;
+  private final ExecutorService sortExecutor;
+  private final ExecutorService mergeExecutor;
+  private final Semaphore sortPermits;
+  private final ThreadLocal<QuadSorter> sorters = ThreadLocal.withInitial(QuadSorter::new);
+  private final LoadThrottle throttle = new LoadThrottle();
+  private final AtomicLong nextFileNumber = new AtomicLong();
+  private final AtomicInteger openWriterCount = new AtomicInteger();
+
+  /**
+   * Empties {@code scratchDirectory}, which it uses exclusively. Sorting takes two thirds of {@code
+   * memoryPool}; the rest is for parsers.
+   */
+  public BulkWriters(Gateway gateway, Disk scratchDirectory, MemoryPool memoryPool) {
+    this.gateway = gateway;
+    directory = scratchDirectory;
+    directory.listNames().forEach(directory::delete);
+    memoryByteLimit = memoryPool.getLimitBytes();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
+    long bytesPerQuad =
+        (long) sorterCount * (QuadSorter.BYTES_PER_QUAD + QUAD_BYTES)
+            + PENDING_RUN_COUNT * QUAD_BYTES;
+    runQuadCount =
+        Math.clamp(
+            memoryByteLimit * 2 / 3 / bytesPerQuad,
+            MIN_RUN_QUAD_COUNT,
+            SegmentEncoder.TARGET_ROW_COUNT);
+    sortPermits = new Semaphore(sorterCount, true);
+    sortExecutor = LoadThreads.createPool("load-sort-", sorterCount);
+    mergeExecutor = LoadThreads.createPool("load-merge-", getMergerCount());
+  }
+
+  public BulkWriter createWriter() {
+    RunFile file = new RunFile(directory, nextFileNumber.getAndIncrement() + ".runs");
+    openWriterCount.incrementAndGet();
+    return new BulkWriter(this, file);
+  }
+
+  public LoadThrottle getThrottle() {
+    return throttle;
+  }
+
+  public Gateway getGateway() {
+    return gateway;
+  }
+
+  /** Returns the memory that parsers may use. */
+  public long getParserByteLimit() {
+    return memoryByteLimit / 3;
+  }
+
+  /** Returns the number of unsorted quads at which a writer must sort them. */
+  int getPendingQuadLimit() {
+    return Math.clamp(
+        PENDING_RUN_COUNT * runQuadCount / Math.max(1, openWriterCount.get()),
+        MIN_RUN_QUAD_COUNT,
+        runQuadCount);
+  }
+
+  /** Waits for an idle sorter and then runs {@code task} with it in the background. */
+  CompletableFuture<Void> startSort(Consumer<QuadSorter> task) {
+    sortPermits.acquireUninterruptibly();
+    return CompletableFuture.runAsync(() -> task.accept(sorters.get()), sortExecutor)
+        .whenComplete((_, _) -> sortPermits.release());
+  }
+
+  int getMergerCount() {
+    return Math.clamp(memoryByteLimit >> 24, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  Executor getMergeExecutor() {
+    return mergeExecutor;
+  }
+
+  void releaseWriter() {
+    openWriterCount.decrementAndGet();
+  }
+
+  @Override
+  public void close() {
+    sortExecutor.shutdown();
+    mergeExecutor.shutdown();
+  }
+}

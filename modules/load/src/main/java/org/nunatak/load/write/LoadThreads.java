@@ -1,0 +1,27 @@
+package org.nunatak.load.write;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Creates the thread pools of loads. */
+public final class LoadThreads {
+  private static final long IDLE_TIMEOUT_SECONDS = 10;
+
+  private LoadThreads() {}
+
+  /** Returns a pool whose threads end when idle, which frees their thread-local buffers. */
+  public static ExecutorService createPool(String namePrefix, int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

@@ -1,0 +1,66 @@
+package org.nunatak.load.write;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.nunatak.runtime.StoreException;
+
+/** Blocks on cluster operations and repeats idempotent ones across failovers. */
+public final class Retries {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private Retries() {}
+
+  /** Returns the result of {@code future}, or throws its failure as a {@link StoreException}. */
+  public static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      throw StoreException.from(Objects.requireNonNullElse(failure.getCause(), failure));
+    }
+  }
+
+  /** Returns whether another attempt, on this node or another, may succeed. */
+  public static boolean isTransient(StoreException failure) {
+    return switch (failure.getCode()) {
+      case UNAVAILABLE, TIMEOUT, WRONG_NODE -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Repeats {@code operation} for a minute after its first transient failure. If an attempt timed
+   * out, so does the result, since that attempt may have taken effect.
+   */
+  public static <T> T retry(Supplier<T> operation) {
+    long deadlineNanos = 0;
+    StoreException reportedFailure = null;
+    while (true) {
+      try {
+        return operation.get();
+      } catch (StoreException failure) {
+        if (!isTransient(failure)) {
+          throw failure;
+        }
+        if (reportedFailure == null) {
+          deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        }
+        if (reportedFailure == null || reportedFailure.getCode() != StoreException.Code.TIMEOUT) {
+          reportedFailure = failure;
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw reportedFailure;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+
+  public static <T> T awaitWithRetries(Supplier<CompletableFuture<T>> operation) {
+    return retry(() -> await(operation.get()));
+  }
+}
