@@ -2,6 +2,7 @@ package org.nunatak.log;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** One leadership: appends entries, replicates them, and decides when they are committed. */
 final class Leader {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+  private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(1);
   private static final long EPOCHS_PER_REPLICATOR = 1L << 32;
 
   private final LogStore store;
@@ -28,6 +31,8 @@ final class Leader {
   private final Map<Long, Replicator> replicators = new LinkedHashMap<>();
   private final Confirmations confirmations = new Confirmations();
   private @Nullable Voters targetVoters;
+  private @Nullable Cancellable roundTimer;
+  private long roundStartNanos;
   private long replicatorCount;
   private long previousTickCommitPosition;
   private boolean isSendScheduled;
@@ -44,6 +49,7 @@ final class Leader {
   /** Appends the first entry of this term, whose commit also commits those of earlier terms. */
   void start() {
     appendEntry(Entry.NO_PAYLOAD, null);
+    startRound();
     updateReplicators();
     sendHeartbeats();
   }
@@ -55,7 +61,8 @@ final class Leader {
   long appendEntry(byte[] payload, @Nullable Voters voters) {
     LogOutline outline = store.getOutline();
     long position = outline.getLastPosition() + 1;
-    store.addEntry(Entry.create(position, store.getTerm(), outline.getLastHash(), payload, voters));
+    store.stageEntry(
+        Entry.create(position, store.getTerm(), outline.getLastHash(), payload, voters));
     scheduleSend();
     return position;
   }
@@ -96,7 +103,7 @@ final class Leader {
     // A majority for an entry of an earlier term does not stop a later leader from replacing it.
     if (position >= firstPosition && position > store.getCommitPosition()) {
       store.advanceCommitPosition(position);
-      replicators.values().forEach(Replicator::sendUpdates);
+      sendEntries();
     }
   }
 
@@ -115,6 +122,7 @@ final class Leader {
 
   /** Returns a voter that could win an election now, preferably a target voter, or null. */
   @Nullable Peer findSuccessor() {
+    startRound();
     replicators.values().forEach(Replicator::sendUpdates);
     Voters preferred = targetVoters == null ? getVoters() : targetVoters;
     return replicators.values().stream()
@@ -131,6 +139,7 @@ final class Leader {
   /** Ends the leadership and fails the pending confirmations with {@code failure}. */
   void stop(StoreException failure) {
     isStopped = true;
+    store.writeStagedEntries();
     replicators.values().forEach(Replicator::stop);
     confirmations.failAll(failure);
   }
@@ -177,7 +186,38 @@ final class Leader {
     if (confirmations.isRoundDue()) {
       sendHeartbeats();
     }
+    sendEntries();
+  }
+
+  /**
+   * Entries wait while the previous round is uncommitted, up to {@link #MAX_ROUND_DELAY}. A single
+   * client never waits, and the append that follows a commit also announces it.
+   */
+  private void sendEntries() {
+    if (store.hasStagedEntries()) {
+      long waitNanos = roundStartNanos + MAX_ROUND_DELAY.toNanos() - loop.getNanoTime();
+      if (waitNanos <= 0 || store.getCommitPosition() >= store.getWrittenPosition()) {
+        startRound();
+      } else if (roundTimer == null) {
+        roundTimer =
+            loop.schedule(
+                Duration.ofNanos(waitNanos),
+                () -> {
+                  roundTimer = null;
+                  sendUpdates();
+                });
+      }
+    }
     replicators.values().forEach(Replicator::sendUpdates);
+  }
+
+  private void startRound() {
+    roundStartNanos = loop.getNanoTime();
+    store.writeStagedEntries();
+    if (roundTimer != null) {
+      roundTimer.cancel();
+      roundTimer = null;
+    }
   }
 
   private void sendHeartbeats() {
@@ -246,6 +286,6 @@ final class Leader {
 
   private Replicator createReplicator(Peer peer) {
     long firstEpoch = ++replicatorCount * EPOCHS_PER_REPLICATOR;
-    return new Replicator(store, messenger, peer, firstEpoch, store.getOutline().getLastPosition());
+    return new Replicator(store, messenger, peer, firstEpoch, store.getWrittenPosition());
   }
 }

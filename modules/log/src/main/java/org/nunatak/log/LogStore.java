@@ -2,6 +2,7 @@ package org.nunatak.log;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ final class LogStore {
   private final LogWriter writer;
   private final LogOutline outline = new LogOutline();
   private final EntryCache cache = new EntryCache();
+  private final List<Entry> stagedEntries = new ArrayList<>();
   private volatile DurableState state;
   private volatile long commitPosition;
 
@@ -79,6 +81,12 @@ final class LogStore {
 
   /** Adds {@code entry} in place of any entries at or after its position. */
   void addEntry(Entry entry) {
+    stageEntry(entry);
+    writeStagedEntries();
+  }
+
+  /** Like {@link #addEntry}, but the write waits for {@link #writeStagedEntries}. */
+  void stageEntry(Entry entry) {
     checkState(
         entry.position() > commitPosition,
         "log mismatch: entry %s of term %s conflicts with the log committed through %s",
@@ -87,17 +95,31 @@ final class LogStore {
         commitPosition);
     outline.addEntry(entry);
     cache.addEntry(entry);
-    writer.writeEntry(entry);
+    stagedEntries.add(entry);
+  }
+
+  void writeStagedEntries() {
+    stagedEntries.forEach(writer::writeEntry);
+    stagedEntries.clear();
+  }
+
+  boolean hasStagedEntries() {
+    return !stagedEntries.isEmpty();
+  }
+
+  /** Returns the last position that is not staged. */
+  long getWrittenPosition() {
+    return outline.getLastPosition() - stagedEntries.size();
   }
 
   /** Drops all entries, so that the log ends at {@code base}. */
   void resetEntries(LogBase base) {
-    commitPosition = Math.min(commitPosition, base.lastId().position());
     state = state.withBase(base);
+    writer.writeEmptyLog(state);
+    commitPosition = Math.min(commitPosition, base.lastId().position());
     outline.reset(base);
     cache.reset(outline.getLastPosition() + 1);
     commitPosition = outline.getLastPosition();
-    writer.writeEmptyLog(state);
   }
 
   /** Releases the entries through {@code position}, if they are retained and committed. */
@@ -126,6 +148,13 @@ final class LogStore {
   /** Runs {@code callback} once all changes so far are durable. */
   void runAfterSync(Runnable callback) {
     writer.runAfterSync(callback);
+  }
+
+  /** Returns the position through which entries are committed and locally durable. Thread-safe. */
+  long getSettledPosition() {
+    // In this order, a replaced entry's sync cannot be paired with its replacement's commit.
+    long committedPosition = commitPosition;
+    return Math.min(committedPosition, writer.getSyncedPosition());
   }
 
   long getPendingBytes() {
@@ -162,10 +191,6 @@ final class LogStore {
 
   void close() {
     writer.close();
-  }
-
-  private long getSettledPosition() {
-    return Math.min(commitPosition, writer.getSyncedPosition());
   }
 
   private void saveState(DurableState newState) {

@@ -26,7 +26,7 @@ final class LogWriter {
   private boolean isClosed;
   private long queuedPosition;
   private long writingPosition;
-  private long syncedPosition;
+  private volatile long syncedPosition;
 
   /** Creates a writer that calls {@code syncListener} on the loop after each group of writes. */
   LogWriter(

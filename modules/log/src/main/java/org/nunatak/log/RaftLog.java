@@ -109,6 +109,21 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getSyncedPosition() {
+    return Math.min(delivery.getDeliveredPosition(), store.getSettledPosition());
+  }
+
+  @Override
+  public long getTerm() {
+    return member.isAdmitted() ? store.getTerm() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public List<Peer> getLatestVoters() {
+    return store.getOutline().getVoters().peers();
+  }
+
+  @Override
   public long getFirstPosition() {
     return store.getState().base().lastId().position() + 1;
   }
@@ -196,6 +211,9 @@ public final class RaftLog implements ReplicatedLog {
 
   private void handleSync() {
     runEvent(member::handleSync);
+    if (!isClosed) {
+      listener.onSynced();
+    }
   }
 
   private void handleTick() {

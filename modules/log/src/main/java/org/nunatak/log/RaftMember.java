@@ -55,6 +55,11 @@ final class RaftMember implements Election.Listener {
     }
   }
 
+  /** Returns whether a rollback of the term has been ruled out. Thread-safe. */
+  boolean isAdmitted() {
+    return guard.isAdmitted();
+  }
+
   /** Returns the leader role, if this member has it. */
   @Nullable Leader getLeaderRole() {
     return leader;

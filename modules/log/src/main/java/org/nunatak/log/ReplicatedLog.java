@@ -24,8 +24,14 @@ public interface ReplicatedLog extends AutoCloseable {
     /** This node now leads, and every entry of earlier leaders has been delivered or is lost. */
     void onLeadershipGained();
 
-    /** This node no longer leads. Its undelivered appends may or may not be committed. */
+    /**
+     * This node no longer leads. Precedes the delivery of any entry of a later leader. Its
+     * undelivered appends may or may not be committed.
+     */
     void onLeadershipLost();
+
+    /** {@link #getSyncedPosition} may have advanced without a delivery. */
+    default void onSynced() {}
   }
 
   /**
@@ -45,6 +51,21 @@ public interface ReplicatedLog extends AutoCloseable {
    * locally durable. The caller of {@link #append} bounds it.
    */
   long getPendingBytes();
+
+  /**
+   * Returns the position through which this node has both delivered the entries and synced them to
+   * its own log, or 0 if it holds none. Thread-safe.
+   */
+  long getSyncedPosition();
+
+  /**
+   * Returns a term that is at least every term in which this node has voted, which is {@code
+   * Long.MAX_VALUE} until a restarted node has ruled out a rollback. Thread-safe.
+   */
+  long getTerm();
+
+  /** Returns the voters that are in effect, which may come from an uncommitted change. */
+  List<Peer> getLatestVoters();
 
   /** Returns the first retained position. Thread-safe. */
   long getFirstPosition();

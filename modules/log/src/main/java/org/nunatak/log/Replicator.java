@@ -73,9 +73,9 @@ final class Replicator {
   /** Sends the entries that the window allows, and the commit position if it has advanced. */
   void sendUpdates() {
     LogOutline outline = store.getOutline();
-    while (canSendAppend() && nextPosition <= outline.getLastPosition()) {
+    while (canSendAppend() && nextPosition <= getLastPosition()) {
       nextPosition = Math.max(nextPosition, outline.getBasePosition() + 1);
-      List<Entry> entries = store.readCachedBatch(nextPosition, outline.getLastPosition());
+      List<Entry> entries = store.readCachedBatch(nextPosition, getLastPosition());
       if (entries == null) {
         loadAndSendBatch();
       } else {
@@ -162,7 +162,7 @@ final class Replicator {
   }
 
   private long getLastPosition() {
-    return store.getOutline().getLastPosition();
+    return store.getWrittenPosition();
   }
 
   private boolean canSendAppend() {

@@ -25,7 +25,7 @@ final class RollbackGuard {
   private Voters voters;
   private EntryId votersLastId;
   private long tickCount;
-  private boolean isAdmitted;
+  private volatile boolean isAdmitted;
   private boolean isCaughtUp;
 
   RollbackGuard(LogStore store, Messenger messenger, long incarnation) {
@@ -100,13 +100,14 @@ final class RollbackGuard {
         && voters.hasMajority(hasReported)
         && (tickCount >= Timing.STATUS_GRACE_TICKS
             || voters.peers().stream().allMatch(peer -> hasReported.test(peer.nodeId())))) {
-      isAdmitted = true;
+
       long term = findHighestTerm();
       if (term > store.getTerm()
           || (term == store.getTerm() && store.getState().votedNodeId() == DurableState.NO_VOTE)) {
         // A vote for itself, which it never counts, stands for the one it may have forgotten.
         store.setVote(term, selfNodeId);
       }
+      isAdmitted = true;
     }
     isCaughtUp =
         isAdmitted
