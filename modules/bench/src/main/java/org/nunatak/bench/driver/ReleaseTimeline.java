@@ -16,7 +16,7 @@ import org.nunatak.bench.workload.Rows;
  * with. A query may see any state from the confirmed one at its start to the last possible one at
  * its end.
  */
-final class ReleaseTimeline {
+public final class ReleaseTimeline {
   private static final String DESCRIPTION_QUERY =
       "PREFIX ls: <"
           + Vocabulary.SCHEMA
@@ -40,7 +40,7 @@ final class ReleaseTimeline {
   }
 
   /** Reconstructs the generated graph from the release descriptions that a store holds. */
-  static LifeScienceGraph fetchGraph(HttpConnection connection) throws IOException {
+  public static LifeScienceGraph fetchGraph(HttpConnection connection) throws IOException {
     LifeScienceGraph graph = null;
     for (List<@Nullable Object> row :
         SelectResult.fetch(connection, DESCRIPTION_QUERY).rows().getRows()) {

@@ -1,0 +1,75 @@
+#!/usr/bin/env bash
+# Compares stores on the generated graph, alternately and on the same cores.
+#
+#   compare.sh PEER_SCRIPTS WORK_DIRECTORY TRIPLES 'STORE...' 'SCENARIO...'
+#
+# PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
+# interactive, analytic, commits, mixed (the working day without a load) and working-day.
+# WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
+set -euo pipefail
+(($# == 5)) || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
+readonly peer_scripts=$1 triple_count=$3 stores=$4 scenarios=$5
+readonly RUN_COUNT=${RUN_COUNT:-3} WARMUP_SECONDS=${WARMUP_SECONDS:-20} DURATION_SECONDS=${DURATION_SECONDS:-15}
+work_directory=$(realpath -m "$2")
+mkdir -p "$work_directory/reports"
+# shellcheck source=benchmarks/stores.sh
+source "$(dirname "$0")/stores.sh"
+failure_count=0
+
+# Prints one line per stream. Only the first measurement after a start has the full warm-up.
+run_driver() {
+  local name=$1 report
+  shift
+  report=$work_directory/reports/$running_store-$name-$(date +%s)
+  run_on_client "$nunatak" bench --query-url "$query_urls" --update-url "$update_urls" \
+    --warmup "$warmup_seconds" --duration "$DURATION_SECONDS" --json "$report.json" "$@" \
+    >"$report.txt" || failure_count=$((failure_count + 1))
+  warmup_seconds=$((WARMUP_SECONDS / 4))
+  awk -v prefix="$running_store $name" '
+    NF == 5 && /^(interactive|analytic|commits) / { latency[$1 ":"] = "p50 " $3 " p99 " $4 }
+    /requests\/s/ { print prefix, $1, $2 "/s", latency[$1], "worst-window", $8, "geomean", $13 }
+    /^load:/ { print prefix, $1, $2 "/s" }
+    /wrong answers/ && ($1 > 0 || $4 > 0) { print prefix, $0 }' "$report.txt"
+}
+
+run_scenario() {
+  case $1 in
+    interactive)
+      run_driver 32-clients --streams interactive --query-rate 0 --query-clients 32
+      run_driver 400-clients --streams interactive --query-rate 0 --query-clients 400
+      ;;
+    analytic) run_driver 1-client --streams analytic --analytic-clients 1 ;;
+    commits)
+      run_driver peak --streams commits --commit-rate 0
+      run_driver 2000-per-second --streams commits
+      run_driver 1-client --streams commits --commit-rate 0 --commit-clients 1
+      ;;
+    mixed) run_driver mixed ;;
+    working-day)
+      [[ -n $load_urls ]] || { echo "working-day needs an atomic online load, which $running_store lacks" >&2; exit 2; }
+      rm "$(get_store_directory "$running_store")/loaded"
+      run_driver working-day --load-url "$load_urls"
+      ;;
+    *) echo "unknown scenario $1" >&2; exit 2 ;;
+  esac
+}
+
+if [[ ! -d $work_directory/data ]]; then
+  # shellcheck disable=SC2086 # GENERATE_OPTIONS is a list of words, such as --opaque-iris.
+  "$nunatak" generate --triples "$triple_count" --output-directory "$work_directory/data" --files 16 ${GENERATE_OPTIONS:-}
+  sync
+fi
+for ((run = 0; run < RUN_COUNT; run++)); do
+  for store in $stores; do
+    if [[ " $scenarios " == *' load '* ]] || ! is_loaded "$store"; then
+      load_store "$store" "$work_directory"/data/*.nt
+    fi
+    warmup_seconds=$WARMUP_SECONDS
+    for scenario in ${scenarios/load/}; do
+      [[ -n $running_store ]] || start_store "$store"
+      run_scenario "$scenario"
+    done
+    stop_store
+  done
+done
+((failure_count == 0))

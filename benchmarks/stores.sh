@@ -1,0 +1,85 @@
+# shellcheck shell=bash
+# Loads, starts and stops the compared stores on SERVER_CPUS. Sourced by the comparison scripts,
+# which set peer_scripts and work_directory. A store is nunatak-N (N nodes), virtuoso,
+# virtuoso-parallel (intra-query parallelism on) or fuseki.
+
+readonly SERVER_CPUS=${SERVER_CPUS:-0-15}
+readonly CLIENT_CPUS=${CLIENT_CPUS:-16-31}
+readonly PORT=${PORT:-7070}
+readonly CLUSTER_MEMORY_GIB=${CLUSTER_MEMORY_GIB:-36}
+root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+# shellcheck source=bin/find-jdk.sh
+source "$root/bin/find-jdk.sh"
+"$root/bin/build"
+readonly nunatak=$root/dist/bin/nunatak
+running_store=
+
+run_on_server() { taskset -c "$SERVER_CPUS" "$@"; }
+run_on_client() { taskset -c "$CLIENT_CPUS" "$@"; }
+get_store_directory() { echo "$work_directory/${1%-parallel}"; }
+
+run_peer_script() {
+  local store=$1 subcommand=$2 thread_count=1
+  [[ $store != *-parallel ]] || thread_count=$(run_on_server nproc)
+  VIRTUOSO_THREADS_PER_QUERY=$thread_count VIRTUOSO_LOAD_SQL_PORT=$((PORT + 1)) run_on_server \
+    bash "$peer_scripts/${store%-parallel}.sh" "$subcommand" "$(get_store_directory "$store")" "${@:3}"
+}
+
+# Sets query_urls, update_urls and, for Nunatak, load_urls to comma-separated lists.
+start_store() {
+  local store=$1 node_count=${1#nunatak-} urls
+  running_store=$store
+  if [[ $store == nunatak-* ]]; then
+    run_on_server "$nunatak" cluster start --nodes "$node_count" --base-port "$PORT" \
+      --data-dir "$(get_store_directory "$store")" --memory "$((CLUSTER_MEMORY_GIB / node_count))g" \
+      >>"$work_directory/stores.log"
+    query_urls=$(seq -s, -f 'http://127.0.0.1:%g/sparql' "$PORT" $((PORT + node_count - 1)))
+    update_urls=$query_urls
+    load_urls=${query_urls//sparql/data?default}
+  else
+    urls=$(run_peer_script "$store" start "$PORT")
+    query_urls=$(sed -n 's/^query_url=//p' <<<"$urls")
+    update_urls=$(sed -n 's/^update_url=//p' <<<"$urls")
+    load_urls=
+  fi
+}
+
+stop_store() {
+  case $running_store in
+    '') ;;
+    nunatak-*) "$nunatak" cluster stop --data-dir "$(get_store_directory "$running_store")" >>"$work_directory/stores.log" ;;
+    *) run_peer_script "$running_store" stop ;;
+  esac
+  running_store=
+}
+trap stop_store EXIT
+
+# Replaces the contents of a stopped store with the files, and prints the time and the disk use.
+load_store() {
+  local store=$1 directory start_millis elapsed_millis
+  shift
+  directory=$(get_store_directory "$store")
+  if [[ $store == nunatak-* ]]; then
+    rm -rf "$directory"
+    start_store "$store"
+    start_millis=$(date +%s%3N)
+    run_on_server "$nunatak" load --endpoint "http://127.0.0.1:$PORT" "$@" >>"$work_directory/stores.log"
+    elapsed_millis=$(($(date +%s%3N) - start_millis))
+    wait_until_settled
+    stop_store
+    printf '%s load: seconds=%d.%03d bytes=%d\n' "$store" $((elapsed_millis / 1000)) \
+      $((elapsed_millis % 1000)) "$(du -sB1 "$directory" | cut -f1)"
+  else
+    [[ -d $directory ]] || run_peer_script "$store" install >>"$work_directory/stores.log"
+    rm -rf "$directory/database"
+    printf '%s load: ' "$store"
+    run_peer_script "$store" load "$@"
+  fi
+  touch "$directory/loaded"
+}
+
+is_loaded() { [[ -e $(get_store_directory "$1")/loaded ]]; }
+
+wait_until_settled() {
+  curl -sf -o /dev/null --retry 120 --retry-delay 1 "http://127.0.0.1:$PORT/health?settled=true"
+}
