@@ -10,10 +10,6 @@ public final class LeaderMethods {
   /** The arguments of {@link #PREPARE_LOAD}. */
   public record LoadSamples(long loadId, List<KeySample> samples) {}
 
-  /** Returns the current snapshot, confirmed by a quorum. */
-  public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
-      RpcMethod.of("leader.snapshot", Empty.class, Long.class);
-
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
       RpcMethod.of("leader.submit", Submission.class, Submission.Result.class);
 

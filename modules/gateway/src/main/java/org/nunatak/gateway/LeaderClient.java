@@ -75,6 +75,16 @@ public final class LeaderClient {
             ATTEMPT_TIMEOUT));
   }
 
+  /** Returns whether this node has had no leader for longer than an election takes. */
+  boolean isCutOff() {
+    return leaderTracker.getSilenceNanos() > LEADERLESS_TIMEOUT.toNanos();
+  }
+
+  static StoreException createCutOffException() {
+    return new StoreException(
+        StoreException.Code.UNAVAILABLE, "this node cannot reach a majority of the cluster");
+  }
+
   private <R> CompletableFuture<R> start(Call<?, R> call) {
     synchronized (this) {
       calls.add(call);
@@ -180,8 +190,7 @@ public final class LeaderClient {
             StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + lastProblem);
       }
       return isLeaderless
-          ? new StoreException(
-              StoreException.Code.UNAVAILABLE, "this node cannot reach a majority of the cluster")
+          ? createCutOffException()
           : new StoreException(StoreException.Code.TIMEOUT, "the deadline passed: " + lastProblem);
     }
 

@@ -6,18 +6,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
-import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.replica.LocalRead;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /** Obtains snapshots from the leader, one request for all waiting readers, and pins them. */
 final class SnapshotService {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final GatewayContext context;
   private final Duration maximumQueryAge;
   private final Set<PinnedSnapshot> pins = ConcurrentHashMap.newKeySet();
+  private volatile SnapshotRequest.Result lastResult = SnapshotRequest.Result.NONE;
 
   // Guarded by this.
   private boolean isRequestInFlight;
@@ -70,7 +68,7 @@ final class SnapshotService {
       timestamp = nextTimestamp;
     }
     sendNextRequest();
-    if (timeout.compareTo(REQUEST_TIMEOUT) >= 0) {
+    if (timeout.compareTo(SnapshotRequest.TIMEOUT) >= 0) {
       return timestamp;
     }
     return Futures.waitAtMost(context.loop(), timestamp, timeout)
@@ -93,18 +91,19 @@ final class SnapshotService {
       timestamp = nextTimestamp;
       nextTimestamp = null;
     }
-    CompletableFuture<Long> response =
-        context.leader().call(LeaderMethods.GET_SNAPSHOT, Empty.INSTANCE, REQUEST_TIMEOUT);
     Futures.forward(
-        response.whenComplete((issued, failure) -> {
-          if (failure == null) {
-            context.leaderTracker().observeSnapshot(issued);
-          }
-          synchronized (this) {
-            isRequestInFlight = false;
-          }
-          sendNextRequest();
-        }),
+        SnapshotRequest.start(context, lastResult)
+            .whenComplete((result, failure) -> {
+              if (failure == null) {
+                lastResult = result;
+                context.leaderTracker().observeSnapshot(result.snapshot());
+              }
+              synchronized (this) {
+                isRequestInFlight = false;
+              }
+              sendNextRequest();
+            })
+            .thenApply(SnapshotRequest.Result::snapshot),
         timestamp);
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderMethods;
@@ -9,6 +10,7 @@ import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.NodeGateway;
+import org.nunatak.placement.Placement;
 import org.nunatak.replica.Replica;
 import org.nunatak.replica.ReplicaStorage;
 import org.nunatak.rpc.Peer;
@@ -41,7 +43,8 @@ final class ClusterNode implements Node {
       Transport transport,
       NodeSettings settings,
       NodeIdentity identity,
-      Discovery discovery) {
+      Discovery discovery,
+      Supplier<Placement> placementFactory) {
     this.loop = loop;
     Peer peer = new Peer(identity.nodeId(), settings.host(), settings.port());
     NodeInfo self = new NodeInfo(peer, settings.zone(), settings.httpUrl(), NodeInfo.State.ACTIVE);
@@ -64,6 +67,7 @@ final class ClusterNode implements Node {
               transport,
               self,
               settings.cluster(),
+              placementFactory,
               identity.isFounding());
     } catch (RuntimeException failure) {
       storage.close();
@@ -72,7 +76,16 @@ final class ClusterNode implements Node {
     LeaderTracker tracker = new LeaderTracker(loop, transport);
     leaderTracker = tracker;
     tracker.addListener(sequencer::onHeartbeat);
-    replica = new Replica(environment, transport, tracker, peer, storage, settings.lexiconBytes());
+    replica =
+        new Replica(
+            environment,
+            transport,
+            tracker,
+            peer,
+            storage,
+            sequencer::getSyncedPosition,
+            settings.lexiconBytes());
+    sequencer.setSyncListener(replica::reportNewProgress);
     gateway =
         new NodeGateway(
             environment,

@@ -3,8 +3,11 @@ package org.nunatak.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.placement.Balancer;
+import org.nunatak.placement.Placement;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CorruptDataException;
@@ -24,13 +27,19 @@ public final class NodeFactory {
   private final Environment environment;
   private final Transport transport;
   private final NodeSettings settings;
+  private final Supplier<Placement> placementFactory;
   private final EventLoop loop;
   private final Disk disk;
   private final CompletableFuture<Node> future = new CompletableFuture<>();
   private final boolean hasData;
   private final Discovery discovery;
 
-  private NodeFactory(Environment environment, Transport transport, NodeSettings settings) {
+  private NodeFactory(
+      Environment environment,
+      Transport transport,
+      NodeSettings settings,
+      Supplier<Placement> placementFactory) {
+    this.placementFactory = placementFactory;
     this.environment = environment;
     this.transport = transport;
     this.settings = settings;
@@ -43,7 +52,18 @@ public final class NodeFactory {
   /** Returns the node once it has a cluster ID. It serves clients once {@link Node#isReady}. */
   public static CompletableFuture<Node> start(
       Environment environment, Transport transport, NodeSettings settings) {
-    NodeFactory factory = new NodeFactory(environment, transport, settings);
+    return start(environment, transport, settings, () -> new Balancer(settings.cluster()));
+  }
+
+  /**
+   * Starts a node that creates its placement policy with {@code placementFactory} when it leads.
+   */
+  public static CompletableFuture<Node> start(
+      Environment environment,
+      Transport transport,
+      NodeSettings settings,
+      Supplier<Placement> placementFactory) {
+    NodeFactory factory = new NodeFactory(environment, transport, settings, placementFactory);
     factory.loop.execute(() -> factory.runStep(factory::recoverIdentity));
     return factory.future;
   }
@@ -129,7 +149,9 @@ public final class NodeFactory {
   }
 
   private void openNode(NodeIdentity identity) {
-    future.complete(new ClusterNode(environment, loop, transport, settings, identity, discovery));
+    future.complete(
+        new ClusterNode(
+            environment, loop, transport, settings, identity, discovery, placementFactory));
   }
 
   private List<Peer> getOtherSeeds() {

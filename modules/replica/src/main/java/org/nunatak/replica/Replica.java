@@ -2,6 +2,7 @@ package org.nunatak.replica;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LeaderMethods;
@@ -29,25 +30,33 @@ public final class Replica {
   private final GapFiller filler;
   private final ReadSampler sampler = new ReadSampler();
   private final long bootId;
-  private long reportCount;
+  private final LongSupplier logSyncedPosition;
+  private @Nullable ProgressReport lastReport;
   private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
 
-  /** Starts the role. Staged terms beyond {@code stagedTermByteLimit} are refused. */
+  /**
+   * Starts the role.
+   *
+   * @param logSyncedPosition how far this node has fsynced the committed log as a voter, or 0
+   * @param stagedTermByteLimit the size beyond which staged terms are refused
+   */
   public Replica(
       Environment environment,
       Transport transport,
       LeaderTracker leaderTracker,
       Peer self,
       ReplicaStorage storage,
+      LongSupplier logSyncedPosition,
       long stagedTermByteLimit) {
+    this.logSyncedPosition = logSyncedPosition;
     EventLoop loop = environment.createEventLoop("apply");
-    ReplicaWriter writer = new ReplicaWriter(environment, loop, storage);
+    ReplicaWriter writer = new ReplicaWriter(environment, loop, storage, logSyncedPosition);
     context =
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     filler = new GapFiller(context);
     follower = new LogFollower(context, filler::isImporting);
     bootId = environment.getRandom().nextLong();
-    writer.setProgressListener(this::sendProgress);
+    writer.setProgressListener(this::reportNewProgress);
     new CopyServer(context).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
@@ -57,7 +66,12 @@ public final class Replica {
   /** Answers a heartbeat with this node's progress and the oldest snapshot that it uses. */
   public void reportProgress(long oldestPin) {
     oldestPinnedSnapshot = oldestPin;
-    sendProgress();
+    sendProgress(true);
+  }
+
+  /** Tells the leader if more has become durable since the last report. */
+  public void reportNewProgress() {
+    sendProgress(false);
   }
 
   public long getAppliedPosition() {
@@ -133,24 +147,37 @@ public final class Replica {
     filler.startCopy();
   }
 
-  private void sendProgress() {
+  private void sendProgress(boolean isForced) {
     Peer leader = context.leaderTracker().getLeader();
-    if (leader != null) {
-      context.transport().send(leader, LeaderMethods.REPORT_PROGRESS, createReport());
+    ProgressReport report = leader == null ? null : createReport(isForced);
+    if (leader != null && report != null) {
+      context.transport().send(leader, LeaderMethods.REPORT_PROGRESS, report);
     }
   }
 
-  private synchronized ProgressReport createReport() {
+  private synchronized @Nullable ProgressReport createReport(boolean isForced) {
     ReplicaWriter.Progress progress = context.writer().getProgress();
-    return new ProgressReport(
-        context.self().nodeId(),
-        bootId,
-        ++reportCount,
-        progress.applied().position(),
-        progress.applied().hash(),
-        progress.durablePosition(),
-        progress.resumePosition(),
-        progress.gaps(),
-        oldestPinnedSnapshot);
+    long durablePosition =
+        Math.max(
+            progress.durablePosition(),
+            Math.min(progress.applied().position(), logSyncedPosition.getAsLong()));
+    if (!isForced
+        && lastReport != null
+        && lastReport.durablePosition() == durablePosition
+        && lastReport.gaps().equals(progress.gaps())) {
+      return null;
+    }
+    lastReport =
+        new ProgressReport(
+            context.self().nodeId(),
+            bootId,
+            lastReport == null ? 1 : lastReport.sequenceNumber() + 1,
+            progress.applied().position(),
+            progress.applied().hash(),
+            durablePosition,
+            progress.resumePosition(),
+            progress.gaps(),
+            oldestPinnedSnapshot);
+    return lastReport;
   }
 }

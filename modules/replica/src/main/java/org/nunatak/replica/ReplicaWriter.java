@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Gap;
@@ -29,6 +30,15 @@ final class ReplicaWriter {
   /** How often a node that receives no records saves its position, so that the log can be cut. */
   private static final Duration POSITION_SAVE_INTERVAL = Duration.ofMillis(500);
 
+  /**
+   * A log voter has fsynced each record in its copy of the log, from which it can replay it, so it
+   * syncs its write-ahead log only this often.
+   */
+  private static final Duration VOTER_FLUSH_INTERVAL = Duration.ofMillis(100);
+
+  /** A local log that is further behind is not about to sync a record. */
+  private static final long VOTER_LAG_LIMIT = 1_000;
+
   /** The fields of a {@link ProgressReport} that the writer determines. */
   record Progress(
       AppliedState applied, long durablePosition, long resumePosition, List<Gap> gaps) {}
@@ -37,6 +47,7 @@ final class ReplicaWriter {
   private final EventLoop loop;
   private final ReplicaStorage storage;
   private final RecordApplier applier;
+  private final LongSupplier logSyncedPosition;
   private final PositionWaiters appliedWaiters = new PositionWaiters();
 
   /** For each delivery that is not yet fsynced, the position that precedes it. */
@@ -51,10 +62,16 @@ final class ReplicaWriter {
   private long loggedPosition;
   private long resumePosition;
   private long lastWriteNanos;
+  private long lastFlushNanos;
   private long lastCheckpointNanos;
   private boolean isCheckpointRunning;
 
-  ReplicaWriter(Environment environment, EventLoop loop, ReplicaStorage storage) {
+  ReplicaWriter(
+      Environment environment,
+      EventLoop loop,
+      ReplicaStorage storage,
+      LongSupplier logSyncedPosition) {
+    this.logSyncedPosition = logSyncedPosition;
     this.environment = environment;
     this.loop = loop;
     this.storage = storage;
@@ -64,11 +81,12 @@ final class ReplicaWriter {
     resumePosition = state.position();
     lastWriteNanos = loop.getNanoTime();
     lastCheckpointNanos = lastWriteNanos;
+    lastFlushNanos = lastWriteNanos;
     progress = new Progress(state, resumePosition, resumePosition, state.coverage().gaps());
     appliedWaiters.advanceTo(state.position());
   }
 
-  /** Sets the callback for a change of the durable position or of the durable gaps. */
+  /** Sets the callback for a possible change of the progress. */
   void setProgressListener(Runnable listener) {
     progressListener = listener;
   }
@@ -93,6 +111,10 @@ final class ReplicaWriter {
     if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
       unsyncedAfterPositions.add(applier.getState().position());
       writeDelivery(advance, unsyncedAfterPositions::removeFirst);
+      long syncedPosition = logSyncedPosition.getAsLong();
+      if (syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT) {
+        storage.wal.flush();
+      }
     }
     applier.apply(advance);
     appliedWaiters.advanceTo(advance.position());
@@ -102,7 +124,9 @@ final class ReplicaWriter {
 
   CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms) {
     applier.stageTerms(terms);
-    return storage.wal.append(new WalRecord.Staging(terms));
+    CompletableFuture<Void> synced = storage.wal.append(new WalRecord.Staging(terms));
+    storage.wal.flush();
+    return synced;
   }
 
   /** Keeps reporting {@code gap}, which has just been copied, until a checkpoint saves the copy. */
@@ -125,6 +149,10 @@ final class ReplicaWriter {
         && loop.getNanoTime() - lastWriteNanos > POSITION_SAVE_INTERVAL.toNanos()) {
       writeDelivery(new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
     }
+    if (loop.getNanoTime() - lastFlushNanos >= VOTER_FLUSH_INTERVAL.toNanos() || isFull()) {
+      lastFlushNanos = loop.getNanoTime();
+      storage.wal.flush();
+    }
     startCheckpointIfNeeded();
   }
 
@@ -136,11 +164,9 @@ final class ReplicaWriter {
     if (!unsavedGaps.isEmpty()) {
       gaps = Stream.concat(gaps.stream(), unsavedGaps.stream()).toList();
     }
-    Progress previous = progress;
+
     progress = new Progress(state, durablePosition, resumePosition, gaps);
-    if (durablePosition != previous.durablePosition() || !gaps.equals(previous.gaps())) {
-      progressListener.run();
-    }
+    progressListener.run();
   }
 
   private void writeDelivery(LogFetch.Advance advance, Runnable onSynced) {

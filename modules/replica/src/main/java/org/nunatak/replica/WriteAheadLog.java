@@ -30,6 +30,7 @@ final class WriteAheadLog implements AutoCloseable {
   // Guarded by this.
   private List<Write> queue = new ArrayList<>();
   private boolean isWriting;
+  private boolean isFlushRequested;
 
   // Used by the caller's thread.
   private long fileNumber;
@@ -60,23 +61,31 @@ final class WriteAheadLog implements AutoCloseable {
     }
   }
 
-  /** Returns a future that completes, on an I/O thread and in order, once the record is fsynced. */
+  /**
+   * Queues a record. The future completes, on an I/O thread, once a {@link #flush} has fsynced it.
+   */
   CompletableFuture<Void> append(WalRecord record) {
     Write write = new Write(fileNumber, WalRecord.CODEC.encode(record), new CompletableFuture<>());
     bytesSinceRoll += write.payload().length;
     unsyncedBytes.addAndGet(write.payload().length);
     synchronized (this) {
       queue.add(write);
-      if (!isWriting) {
-        isWriting = true;
-        ioExecutor.execute(this::writeQueue);
-      }
     }
     return write.future();
   }
 
+  /** Starts to write and fsync the queued records. */
+  synchronized void flush() {
+    isFlushRequested = !queue.isEmpty();
+    if (isFlushRequested && !isWriting) {
+      isWriting = true;
+      ioExecutor.execute(this::writeQueue);
+    }
+  }
+
   /** Directs later records to a new file, and returns its number. */
   long roll() {
+    flush();
     bytesSinceRoll = 0;
     return ++fileNumber;
   }
@@ -109,6 +118,7 @@ final class WriteAheadLog implements AutoCloseable {
     List<Write> writes;
     synchronized (this) {
       writes = queue;
+      isFlushRequested = false;
       queue = new ArrayList<>();
     }
     writes.forEach(write -> getFile(write.fileNumber()).append(write.payload()));
@@ -118,7 +128,7 @@ final class WriteAheadLog implements AutoCloseable {
       write.future().complete(null);
     }
     synchronized (this) {
-      isWriting = !queue.isEmpty();
+      isWriting = isFlushRequested;
       if (isWriting) {
         ioExecutor.execute(this::writeQueue);
       }

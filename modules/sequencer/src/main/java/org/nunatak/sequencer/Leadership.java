@@ -99,16 +99,8 @@ final class Leadership {
     }
   }
 
-  CompletableFuture<Long> getSnapshot() {
-    return context
-        .log()
-        .confirmLeadership()
-        .handle((_, failure) -> {
-          if (failure != null) {
-            throw Sequencer.createNotLeaderException();
-          }
-          return acknowledgements.getSnapshot();
-        });
+  long getSnapshot() {
+    return acknowledgements.getSnapshot();
   }
 
   CompletableFuture<ClusterStatus> getStatus() {

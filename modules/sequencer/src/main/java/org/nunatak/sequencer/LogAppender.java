@@ -75,7 +75,7 @@ final class LogAppender {
   }
 
   boolean isOverloaded() {
-    return uncommittedBytes > UNCOMMITTED_BYTE_LIMIT;
+    return Math.max(uncommittedBytes, log.getPendingBytes()) > UNCOMMITTED_BYTE_LIMIT;
   }
 
   void onCommitted(long position) {

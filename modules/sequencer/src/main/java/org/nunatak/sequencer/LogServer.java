@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executor;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
@@ -17,12 +17,18 @@ import org.nunatak.log.ReplicatedLog;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.EventLoop;
 
-/** Answers {@link LogFetch} requests from the committed log, on an event loop of its own. */
+/**
+ * Answers {@link LogFetch} requests from the committed log. Thread-safe. Recent entries are
+ * answered on the calling thread, because a hand-off costs more than filtering them.
+ */
 final class LogServer {
   private static final int BATCH_BYTE_LIMIT = 1 << 20;
 
   /** A held request is answered within twice this time, so that its sender can detect a failure. */
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(30);
+
+  /** A node that is further behind may need entries from the disk. */
+  private static final long RECENT_ENTRY_COUNT = 256;
 
   private record Filter(long version, SpanSet spans) {}
 
@@ -33,31 +39,32 @@ final class LogServer {
       CompletableFuture<LogFetch.Response> future) {}
 
   private final EventLoop loop;
+  private final Executor ioExecutor;
   private final ReplicatedLog log;
   private final CommittedLog committedLog;
   private final Map<Long, Filter> filtersByNode = new HashMap<>();
   private final List<HeldFetch> heldFetches = new ArrayList<>();
-  private final AtomicBoolean isAnswerScheduled = new AtomicBoolean();
   private boolean isTimerScheduled;
 
-  LogServer(EventLoop loop, Transport transport, ReplicatedLog log, CommittedLog committedLog) {
+  LogServer(
+      EventLoop loop,
+      Executor ioExecutor,
+      Transport transport,
+      ReplicatedLog log,
+      CommittedLog committedLog) {
     this.loop = loop;
+    this.ioExecutor = ioExecutor;
     this.log = log;
     this.committedLog = committedLog;
-    transport.register(LogFetch.METHOD, loop, this::handleFetch);
+    transport.register(LogFetch.METHOD, Runnable::run, this::handleFetch);
   }
 
-  /** Signals that the committed log has grown. Thread-safe. */
-  void onCommitted() {
-    if (!isAnswerScheduled.getAndSet(true)) {
-      loop.execute(() -> {
-        isAnswerScheduled.set(false);
-        heldFetches.removeIf(this::tryAnswer);
-      });
-    }
+  /** Answers the held requests after the committed log has grown. */
+  synchronized void onCommitted() {
+    heldFetches.removeIf(this::tryAnswer);
   }
 
-  private CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+  private synchronized CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
     List<Span> spans = request.filter();
     if (spans != null) {
       ClusterState state = committedLog.getHead().state();
@@ -82,16 +89,16 @@ final class LogServer {
       return;
     }
     isTimerScheduled = true;
-    loop.schedule(
-        IDLE_INTERVAL,
-        () -> {
-          isTimerScheduled = false;
-          long nowNanos = loop.getNanoTime();
-          heldFetches.removeIf(fetch ->
-              nowNanos - fetch.startNanos() >= IDLE_INTERVAL.toNanos()
-                  && fetch.future().complete(new LogFetch.Idle()));
-          scheduleIdleAnswers();
-        });
+    loop.schedule(IDLE_INTERVAL, this::answerIdleFetches);
+  }
+
+  private synchronized void answerIdleFetches() {
+    isTimerScheduled = false;
+    long nowNanos = loop.getNanoTime();
+    heldFetches.removeIf(fetch ->
+        nowNanos - fetch.startNanos() >= IDLE_INTERVAL.toNanos()
+            && fetch.future().complete(new LogFetch.Idle()));
+    scheduleIdleAnswers();
   }
 
   private boolean tryAnswer(HeldFetch fetch) {
@@ -100,12 +107,15 @@ final class LogServer {
     if (head.position() <= request.afterPosition() || head.state().getNodes().isEmpty()) {
       return false;
     }
-    fetch
-        .future()
-        .complete(
-            needsReset(request, head)
-                ? new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash())
-                : readBatch(request, fetch.spans()));
+    if (needsReset(request, head)) {
+      fetch
+          .future()
+          .complete(new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash()));
+    } else if (head.position() - request.afterPosition() <= RECENT_ENTRY_COUNT) {
+      fetch.future().complete(readBatch(request, fetch.spans()));
+    } else {
+      ioExecutor.execute(() -> fetch.future().complete(readBatch(request, fetch.spans())));
+    }
     return true;
   }
 

@@ -4,16 +4,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.TermProbe;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
-import org.nunatak.placement.Balancer;
+import org.nunatak.placement.Placement;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Disk;
@@ -31,11 +33,16 @@ public final class Sequencer implements AutoCloseable {
   private final Transport transport;
   private final NodeInfo self;
   private final ClusterSettings settings;
+  private final Supplier<Placement> placementFactory;
   private final CommittedLog committedLog = new CommittedLog();
   private final SnapshotHistory history;
   private final ReplicatedLog log;
   private final LogServer logServer;
-  private @Nullable Leadership leadership;
+
+  /** Used on the event loop; other threads only test it for null. */
+  private volatile @Nullable Leadership leadership;
+
+  private Runnable syncListener = () -> {};
 
   /**
    * Opens the log. Must be called on {@code loop}.
@@ -49,7 +56,9 @@ public final class Sequencer implements AutoCloseable {
       Transport transport,
       NodeInfo self,
       ClusterSettings settings,
+      Supplier<Placement> placementFactory,
       boolean isFounder) {
+    this.placementFactory = placementFactory;
     this.loop = loop;
     this.transport = transport;
     this.self = self;
@@ -59,14 +68,23 @@ public final class Sequencer implements AutoCloseable {
     log =
         RaftLog.open(
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
-    logServer =
-        new LogServer(environment.createEventLoop("delivery"), transport, log, committedLog);
+    logServer = new LogServer(loop, environment.getIoExecutor(), transport, log, committedLog);
     registerHandlers();
   }
 
   /** Records the leader's current snapshot. Must be called on the event loop. */
   public void onHeartbeat(Heartbeat heartbeat) {
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
+  }
+
+  /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */
+  public long getSyncedPosition() {
+    return log.getSyncedPosition();
+  }
+
+  /** Sets the callback, which runs on the event loop, for an fsync of the local log. */
+  public void setSyncListener(Runnable listener) {
+    syncListener = listener;
   }
 
   /** Hands over the leadership, if this node has it. Thread-safe. */
@@ -80,12 +98,22 @@ public final class Sequencer implements AutoCloseable {
     log.close();
   }
 
-  static StoreException createNotLeaderException() {
-    return new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
+  private TermProbe createProbe() {
+    return new TermProbe(
+        log.getTerm(),
+        leadership == null || !leadership.isActive()
+            ? null
+            : new TermProbe.Leadership(leadership.getSnapshot(), log.getLatestVoters()));
   }
 
   private void registerHandlers() {
-    register(LeaderMethods.GET_SNAPSHOT, (leader, _) -> leader.getSnapshot());
+    transport.register(
+        TermProbe.METHOD,
+        Runnable::run,
+        _ ->
+            leadership == null
+                ? CompletableFuture.completedFuture(new TermProbe(log.getTerm(), null))
+                : CompletableFuture.supplyAsync(this::createProbe, loop));
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatus());
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
     register(LeaderMethods.FIND_OUTCOME, (leader, id) -> leader.getAdmission().findOutcome(id));
@@ -107,7 +135,7 @@ public final class Sequencer implements AutoCloseable {
         loop,
         request -> {
           if (leadership == null || !leadership.isActive()) {
-            throw createNotLeaderException();
+            throw new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
           }
           return handler.apply(leadership, request);
         });
@@ -136,6 +164,11 @@ public final class Sequencer implements AutoCloseable {
     }
 
     @Override
+    public void onSynced() {
+      syncListener.run();
+    }
+
+    @Override
     public void onLeadershipGained() {
       LogAppender appender = new LogAppender(log, committedLog.getHead());
       if (appender.getState().getNodes().isEmpty()) {
@@ -146,7 +179,7 @@ public final class Sequencer implements AutoCloseable {
       NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender);
       LeaderContext context =
           new LeaderContext(
-              loop, settings, log, committedLog, appender, nodes, new Balancer(settings));
+              loop, settings, log, committedLog, appender, nodes, placementFactory.get());
       leadership = new Leadership(self.peer(), transport, context, history);
       leadership.tick();
     }
