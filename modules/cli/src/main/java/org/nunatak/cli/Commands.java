@@ -14,6 +14,8 @@ final class Commands {
   static Map<String, Class<?>> listCommands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
     // Running a cluster
+    commands.put("demo", DemoCommand.class);
+    commands.put("server", ServerCommand.class);
     commands.put("cluster", ClusterCommand.class);
     commands.put("node", NodeCommand.class);
     commands.put("status", StatusCommand.class);

@@ -41,6 +41,7 @@ final class JvmOptions {
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
+            "-XX:+UseTransparentHugePages",
             // A write to the mapped statistics file can stall a safepoint behind a busy disk.
             "-XX:+PerfDisableSharedMem",
             "-Djdk.nio.maxCachedBufferSize=262144",

@@ -21,6 +21,7 @@ public final class Exchange {
   /** The response header with the snapshot that was read, or the commit timestamp. */
   public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
 
+  private static final int IDEMPOTENCY_KEY_LENGTH_LIMIT = 256;
   private static final int JSON_BYTES_LIMIT = 64 << 20;
   private static final List<String> CONTENT_CODINGS = List.of("gzip");
 
@@ -77,6 +78,21 @@ public final class Exchange {
       }
     }
     return parameters;
+  }
+
+  /** Returns the {@code Idempotency-Key}, qualified so that the keys of two users never collide. */
+  public @Nullable String getIdempotencyKey() {
+    String key = request.getHeader("Idempotency-Key");
+    if (key == null) {
+      return null;
+    }
+    if (key.isEmpty() || key.length() > IDEMPOTENCY_KEY_LENGTH_LIMIT) {
+      throw new HttpException(
+          400,
+          "Idempotency-Key has %d characters, expected 1 to %d"
+              .formatted(key.length(), IDEMPOTENCY_KEY_LENGTH_LIMIT));
+    }
+    return principal.name() + ':' + key;
   }
 
   public Principal getPrincipal() {
@@ -170,6 +186,10 @@ public final class Exchange {
   /** Sets the status, which is 200 by default. */
   public void setStatus(int status) {
     request.response().setStatusCode(status);
+  }
+
+  public void setSnapshot(long timestamp) {
+    setHeader(SNAPSHOT_HEADER, Long.toString(timestamp));
   }
 
   public void setHeader(String name, String value) {

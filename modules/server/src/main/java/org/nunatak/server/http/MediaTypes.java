@@ -1,6 +1,7 @@
 package org.nunatak.server.http;
 
 import com.google.common.net.MediaType;
+import java.util.List;
 
 /** Parsing of {@code Content-Type} values. */
 public final class MediaTypes {
@@ -15,8 +16,13 @@ public final class MediaTypes {
     }
   }
 
-  /** Returns the type and subtype without parameters. */
-  public static String getEssence(MediaType mediaType) {
+  /** Returns the type and subtype, or refuses the request with 415 if the charset is not UTF-8. */
+  public static String getUtf8Essence(MediaType mediaType) {
+    for (String charset : mediaType.parameters().get("charset")) {
+      if (!List.of("utf-8", "utf8", "us-ascii").contains(charset)) {
+        throw new HttpException(415, "the charset is " + charset + ", expected UTF-8");
+      }
+    }
     return mediaType.type() + '/' + mediaType.subtype();
   }
 }

@@ -35,10 +35,14 @@ public final class Parameters {
             413, "the request exceeds the limit of " + PARAMETER_COUNT_LIMIT + " parameters");
       }
       int separator = findByte(encoded, '=', start, end);
-      valuesByName
-          .computeIfAbsent(decodeComponent(encoded, start, separator), _ -> new ArrayList<>(1))
-          .add(decodeComponent(encoded, Math.min(separator + 1, end), end));
+      addValue(
+          decodeComponent(encoded, start, separator),
+          decodeComponent(encoded, Math.min(separator + 1, end), end));
     }
+  }
+
+  public void addValue(String name, String value) {
+    valuesByName.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
   }
 
   public List<String> getAll(String name) {

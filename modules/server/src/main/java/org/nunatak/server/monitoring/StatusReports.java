@@ -20,8 +20,8 @@ import org.nunatak.storage.Key;
 final class StatusReports {
   private StatusReports() {}
 
-  static String getAddress(NodeInfo node) {
-    return node.httpUrl().substring(node.httpUrl().indexOf("://") + 3);
+  static String getAddress(String url) {
+    return url.substring(url.indexOf("://") + 3);
   }
 
   static List<NodeReport> createNodeReports(ClusterStatus status) {
@@ -43,7 +43,7 @@ final class StatusReports {
     Map<Span, Long> byteCounts = new HashMap<>();
     Map<Span, Double> readWork = new HashMap<>();
     for (ClusterStatus.NodeStatus node : status.nodes()) {
-      addresses.put(node.node().getNodeId(), getAddress(node.node()));
+      addresses.put(node.node().getNodeId(), getAddress(node.node().httpUrl()));
       for (NodeStatistics.RangeStatistics replica : listReplicas(node)) {
         byteCounts.merge(replica.span(), replica.byteCount(), Math::max);
         readWork.merge(replica.span(), replica.readWorkPerSecond(), Double::sum);
@@ -73,7 +73,7 @@ final class StatusReports {
     boolean voter = status.metadata().logVoters().contains(node.getNodeId());
     return new NodeReport(
         Long.toString(node.getNodeId()),
-        getAddress(node),
+        getAddress(node.httpUrl()),
         node.httpUrl(),
         node.zone(),
         node.state().name().toLowerCase(Locale.ROOT),

@@ -58,7 +58,7 @@ public final class StatusService {
 
   public StatusService(
       Node node,
-      String address,
+      String url,
       RunningRequests requests,
       RequestMetrics metrics,
       Supplier<List<LoadReport>> loads) {
@@ -69,7 +69,10 @@ public final class StatusService {
         Thread::startVirtualThread,
         _ ->
             CompletableFuture.completedFuture(
-                new Activity(requests.listRequests(address), loads.get(), metrics.getLatencies())));
+                new Activity(
+                    requests.listRequests(StatusReports.getAddress(url)),
+                    loads.get(),
+                    metrics.getLatencies())));
     transport.register(
         CANCEL_REQUEST,
         Thread::startVirtualThread,

@@ -6,7 +6,10 @@ import com.google.common.net.HostAndPort;
 import java.net.URI;
 import java.util.List;
 
-/** The allow-list of SERVICE and LOAD. An entry without a port allows ports 80 and 443 only. */
+/**
+ * The allow-list of SERVICE and LOAD. An entry without a port allows only the default port of each
+ * scheme.
+ */
 public record RemoteHostPolicy(List<HostAndPort> allowedHosts) {
   public static RemoteHostPolicy parseEntries(List<String> entries) {
     for (String entry : entries) {

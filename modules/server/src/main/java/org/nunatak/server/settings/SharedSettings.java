@@ -13,6 +13,7 @@ import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
+import org.nunatak.server.security.RemoteHostPolicy;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Option;
 
@@ -253,6 +254,10 @@ public final class SharedSettings {
         balancingEnabled);
   }
 
+  public RemoteHostPolicy getRemoteHostPolicy() {
+    return RemoteHostPolicy.parseEntries(allowedRemoteHosts);
+  }
+
   /** Returns whether clients connect with TLS. */
   public boolean usesHttps() {
     return credentialsDirectory != null && httpsEnabled;
@@ -274,6 +279,7 @@ public final class SharedSettings {
         Role.READ.includes(anonymousRole),
         "anonymous-role is %s, expected none or read",
         anonymousRole);
+    var _ = getRemoteHostPolicy();
     for (String origin : allowedOrigins) {
       checkArgument(
           origin.matches("https?://[^/A-Z\\s]+")

@@ -1,0 +1,261 @@
+package org.nunatak.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Closer;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.node.Node;
+import org.nunatak.node.NodeFactory;
+import org.nunatak.node.NodeSettings;
+import org.nunatak.rpc.NettyTransport;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.http.AccessPolicy;
+import org.nunatak.server.http.Dispatcher;
+import org.nunatak.server.http.HttpListener;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.NodeMetrics;
+import org.nunatak.server.monitoring.RequestMetrics;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.monitoring.StatusService;
+import org.nunatak.server.security.NodeCredentials;
+import org.nunatak.server.security.PemFiles;
+import org.nunatak.server.security.UserFile;
+import org.nunatak.server.settings.NodeAddresses;
+import org.nunatak.server.settings.ServerSettings;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.server.web.WebPageRoutes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node with its HTTP interface. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
+  private static final int USER_RELOAD_INTERVAL_SECONDS = 2;
+  private static final int CORES_PER_EVENT_LOOP = 6;
+
+  private final ServerSettings settings;
+  private final MemoryBudget budget;
+  private final NodeAddresses addresses;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final CompletableFuture<@Nullable Void> decommissionFuture = new CompletableFuture<>();
+  private final Routes routes = new Routes();
+
+  /** Closes resources in the reverse order of their creation. */
+  private final Closer closer = Closer.create();
+
+  private @Nullable HttpListener listener;
+  private @Nullable Node node;
+  private boolean closed;
+
+  public Server(ServerSettings settings, MemoryBudget budget) throws IOException {
+    this.settings = settings;
+    this.budget = budget;
+    this.addresses = NodeAddresses.resolveAddresses(settings);
+  }
+
+  /**
+   * Opens the data directory, listens, and creates or joins the cluster. The caller must close the
+   * server even if this fails.
+   *
+   * @param haltHandler is called if the node must stop at once, as after a disk failure
+   * @return a future that completes when the node is a member and its routes are served
+   */
+  public synchronized CompletableFuture<Void> start(Consumer<Throwable> haltHandler)
+      throws IOException {
+    SharedSettings shared = settings.shared;
+    NodeCredentials credentials =
+        shared.credentialsDirectory == null
+            ? null
+            : NodeCredentials.findCredentials(shared.credentialsDirectory);
+    DataDirectory dataDirectory = new DataDirectory(settings.getDataDirectory());
+    closer.register(dataDirectory::close);
+    closer.register(this::closeNode);
+
+    RequestMetrics requestMetrics = new RequestMetrics(registry, shared.slowQueryThreshold);
+    Dispatcher dispatcher =
+        new Dispatcher(
+            createAccessPolicy(credentials),
+            shared.maximumRequestCount,
+            requestMetrics::recordRequest);
+    listener =
+        new HttpListener(
+            shared.host,
+            settings.port,
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
+            readHttpsKeyManagers(credentials),
+            dispatcher);
+
+    SystemEnvironment environment =
+        new SystemEnvironment(new FileDisk(settings.getDataDirectory()), haltHandler);
+    closer.register(environment::close);
+    NettyTransport transport =
+        new NettyTransport(
+            NettyTransport.Options.of(shared.host, settings.getInternalPort())
+                .withBudget(budget)
+                .withTls(credentials == null ? null : credentials.readMutualTls()));
+    closer.register(transport::close);
+    return NodeFactory.start(environment, transport, createNodeSettings())
+        .thenAcceptAsync(
+            startedNode -> {
+              try {
+                serveNode(startedNode, dataDirectory, dispatcher, requestMetrics);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            },
+            Thread::startVirtualThread);
+  }
+
+  public String getUrl() {
+    return addresses.httpUrl();
+  }
+
+  /** Completes when the node has been decommissioned and should be closed. */
+  public CompletableFuture<@Nullable Void> getDecommissionFuture() {
+    return decommissionFuture;
+  }
+
+  synchronized Node getNode() {
+    return requireNonNull(node, "the node has not started");
+  }
+
+  Routes getRoutes() {
+    return routes;
+  }
+
+  /** Finishes the requests in progress, hands over the leadership and releases everything. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      if (listener != null) {
+        listener.stop(settings.shared.shutdownTimeout);
+      }
+      if (node != null && !decommissionFuture.isDone()) {
+        node.prepareShutdown().orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+      }
+    } catch (CompletionException e) {
+      LOGGER.warn("Stopping without a handover: {}", e.getMessage());
+    } finally {
+      closer.close();
+    }
+  }
+
+  private synchronized void serveNode(
+      Node startedNode,
+      DataDirectory dataDirectory,
+      Dispatcher dispatcher,
+      RequestMetrics requestMetrics)
+      throws IOException {
+    if (closed) {
+      startedNode.close();
+      return;
+    }
+    node = startedNode;
+    RunningRequests runningRequests = new RunningRequests();
+    DataServices services =
+        new DataServices(
+            startedNode, settings.shared, budget, dataDirectory, runningRequests, routes);
+    closer.register(services::close);
+    StatusService statusService =
+        new StatusService(
+            startedNode, getUrl(), runningRequests, requestMetrics, services::listLoads);
+    closer.register(
+        new NodeMetrics(registry, startedNode, statusService, budget, dispatcher)::close);
+    new OperationRoutes(startedNode, statusService, registry).addTo(routes);
+    WebPageRoutes.addTo(routes);
+    dispatcher.setRoutes(routes);
+    startedNode
+        .getDecommissionFuture()
+        .thenRunAsync(() -> finishDecommission(dataDirectory), Thread::startVirtualThread);
+    LOGGER
+        .atInfo()
+        .addKeyValue("url", getUrl())
+        .addKeyValue("node", Long.toString(startedNode.getGateway().getNodeId()))
+        .log("Listening");
+  }
+
+  private void finishDecommission(DataDirectory dataDirectory) {
+    try {
+      dataDirectory.markDecommissioned();
+      decommissionFuture.complete(null);
+    } catch (IOException e) {
+      decommissionFuture.completeExceptionally(e);
+    }
+  }
+
+  private void closeNode() {
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  private NodeSettings createNodeSettings() {
+    long memtableBytes = budget.getPool(MemoryBudget.Share.MEMTABLES).getLimitBytes();
+    return new NodeSettings(
+        addresses.advertisedHost(),
+        settings.getInternalPort(),
+        addresses.httpUrl(),
+        settings.shared.zone,
+        addresses.seeds(),
+        memtableBytes / 2,
+        memtableBytes / 2,
+        budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() / 2,
+        settings.shared.toClusterSettings());
+  }
+
+  private AccessPolicy createAccessPolicy(@Nullable NodeCredentials credentials)
+      throws IOException {
+    Set<String> allowedHosts =
+        Stream.concat(
+                Stream.of("localhost", addresses.advertisedHost()),
+                settings.shared.allowedHosts.stream())
+            .map(host -> host.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+    Set<String> allowedOrigins = Set.copyOf(settings.shared.allowedOrigins);
+    if (credentials == null) {
+      return new AccessPolicy(null, Role.ADMIN, allowedOrigins, allowedHosts);
+    }
+    UserFile users = credentials.readUsers();
+    ScheduledExecutorService reloader =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    closer.register(reloader::shutdownNow);
+    reloader.scheduleWithFixedDelay(
+        users::reloadIfChanged, 0, USER_RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    return new AccessPolicy(users, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
+  }
+
+  private @Nullable KeyManagerFactory readHttpsKeyManagers(@Nullable NodeCredentials credentials)
+      throws IOException {
+    SharedSettings shared = settings.shared;
+    if (shared.httpsCertificateFile != null && shared.httpsKeyFile != null) {
+      return PemFiles.readKeyManagers(shared.httpsCertificateFile, shared.httpsKeyFile);
+    }
+    return credentials != null && shared.httpsEnabled ? credentials.readKeyManagers() : null;
+  }
+}
