@@ -143,12 +143,13 @@ final class LiteratureShapes {
         new Shape(
                 "disease-literature",
                 """
-                SELECT ?paper ?year ?title WHERE {
-                  ?gene ls:associatedWith $keys .
-                  ?paper ls:mentions/ls:encodedBy ?gene ; ls:year ?year ; dct:title ?title .
-                  FILTER(?year >= $number && !CONTAINS(?title, "murine"))
-                  FILTER NOT EXISTS { ?paper a ls:Review }
-                }\
+                  SELECT ?paper ?year ?title WHERE {
+                    ?gene ls:associatedWith $keys .
+                    ?target ls:encodedBy ?gene .
+                ?paper ls:mentions ?target ; ls:year ?year ; dct:title ?title .
+                    FILTER(?year >= $number && !CONTAINS(?title, "murine"))
+                    FILTER NOT EXISTS { ?paper a ls:Review }
+                  }\
                 """,
                 model -> {
                   for (long gene : model.getSources(GENE_DISEASE, model.getKey())) {
