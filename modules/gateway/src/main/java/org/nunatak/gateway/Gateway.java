@@ -44,6 +44,9 @@ public interface Gateway {
 
   long getNodeId();
 
+  /** Returns the random, non-zero ID that the cluster received when it was founded. */
+  long getClusterId();
+
   /** Returns the transport, on which other modules may register messages of their own. */
   Transport getTransport();
 }

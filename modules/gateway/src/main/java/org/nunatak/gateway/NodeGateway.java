@@ -16,6 +16,7 @@ import org.nunatak.term.TermDictionary;
 /** The {@link Gateway} of a node. */
 public final class NodeGateway implements Gateway {
   private final GatewayContext context;
+  private final long clusterId;
   private final SnapshotService snapshots;
   private final RangeReader reader;
   private final TermResolver resolver;
@@ -29,11 +30,13 @@ public final class NodeGateway implements Gateway {
       Environment environment,
       EventLoop loop,
       Transport transport,
+      long clusterId,
       Peer self,
       LeaderTracker leaderTracker,
       Replica replica,
       Duration maximumQueryAge,
       long termCacheBytes) {
+    this.clusterId = clusterId;
     LeaderClient leader = new LeaderClient(loop, transport, leaderTracker);
     context =
         new GatewayContext(environment, loop, transport, self, leaderTracker, leader, replica);
@@ -99,6 +102,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public long getNodeId() {
     return context.self().nodeId();
+  }
+
+  @Override
+  public long getClusterId() {
+    return clusterId;
   }
 
   @Override

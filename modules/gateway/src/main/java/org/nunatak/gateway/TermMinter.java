@@ -48,7 +48,10 @@ final class TermMinter {
     this.context = context;
   }
 
-  /** Returns a committed position at which the terms at {@code indexes} all have IDs. */
+  /**
+   * Returns a committed position at which the terms at {@code indexes} all have IDs. Terms of one
+   * shard that fit into one batch are minted in the given order, on which a restore relies.
+   */
   CompletableFuture<Long> mintTerms(TermBatch terms, int[] indexes) {
     // Sorted by shard, each batch involves few ranges.
     long[] shardsAndIndexes = new long[indexes.length];

@@ -91,6 +91,7 @@ final class ClusterNode implements Node {
             environment,
             loop,
             transport,
+            identity.clusterId(),
             peer,
             tracker,
             replica,

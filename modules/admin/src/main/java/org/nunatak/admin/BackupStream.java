@@ -1,0 +1,90 @@
+package org.nunatak.admin;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
+import org.nunatak.runtime.Checksums;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.FileFormat;
+
+/**
+ * The format of backups, in files and over HTTP: a {@link FileFormat} header and then frames, each
+ * as its length, its CRC-32C and its zlib-compressed encoding.
+ */
+final class BackupStream {
+  private static final FileFormat FORMAT = new FileFormat("backup-stream", 1);
+  private static final Codec<BackupFrame> CODEC = Codecs.of(BackupFrame.class);
+  private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int FRAME_BYTE_LIMIT = 256 << 20;
+
+  /** A frame and its stored form. */
+  record EncodedFrame(BackupFrame frame, byte[] bytes) {}
+
+  private BackupStream() {}
+
+  static void writeHeader(OutputStream output) throws IOException {
+    output.write(FORMAT.createHeader());
+  }
+
+  static void readHeader(InputStream input, String name) throws IOException {
+    FORMAT.checkHeader(input.readNBytes(FileFormat.HEADER_BYTES), name);
+  }
+
+  static byte[] encodeFrame(BackupFrame frame) {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    buffer.writeBytes(new byte[FRAME_HEADER_BYTES]);
+    // Segments are bit-packed already.
+    int level =
+        frame instanceof BackupFrame.Statements ? Deflater.NO_COMPRESSION : Deflater.BEST_SPEED;
+    try (Deflater deflater = new Deflater(level);
+        OutputStream output = new DeflaterOutputStream(buffer, deflater, 1 << 16)) {
+      output.write(CODEC.encode(frame));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    byte[] bytes = buffer.toByteArray();
+    int length = bytes.length - FRAME_HEADER_BYTES;
+    ByteBuffer.wrap(bytes)
+        .putInt(length)
+        .putInt(Checksums.computeChecksum(bytes, FRAME_HEADER_BYTES, length));
+    return bytes;
+  }
+
+  /** Reads the next frame, or throws {@link CorruptDataException} if it is damaged or absent. */
+  static EncodedFrame readFrame(InputStream input, String name) throws IOException {
+    ByteBuffer header = ByteBuffer.wrap(readBytes(input, FRAME_HEADER_BYTES, name));
+    int length = header.getInt(0);
+    if (length < 0 || length > FRAME_BYTE_LIMIT) {
+      throw new CorruptDataException("%s has a frame of %d bytes".formatted(name, length));
+    }
+    byte[] payload = readBytes(input, length, name);
+    if (header.getInt(Integer.BYTES) != Checksums.computeChecksum(payload, 0, length)) {
+      throw new CorruptDataException("a frame of %s fails its checksum".formatted(name));
+    }
+    try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(payload))) {
+      return new EncodedFrame(
+          CODEC.decode(inflated.readNBytes(FRAME_BYTE_LIMIT)),
+          ByteBuffer.allocate(FRAME_HEADER_BYTES + length).put(header).put(payload).array());
+    } catch (ZipException failure) {
+      throw new CorruptDataException("a frame of %s is not zlib data".formatted(name), failure);
+    }
+  }
+
+  private static byte[] readBytes(InputStream input, int length, String name) throws IOException {
+    byte[] bytes = input.readNBytes(length);
+    if (bytes.length < length) {
+      throw new CorruptDataException(name + " is truncated");
+    }
+    return bytes;
+  }
+}

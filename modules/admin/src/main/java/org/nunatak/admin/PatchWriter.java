@@ -1,0 +1,57 @@
+package org.nunatak.admin;
+
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.nunatak.term.TermDictionary;
+
+/** Writes changes as RDF Patch: per commit, a {@code timestamp} header and one transaction. */
+final class PatchWriter {
+  private static final int BATCH_SIZE = 4096;
+
+  private final QuadWriter writer;
+  private final List<ChangeFeed.Change> batch = new ArrayList<>();
+  private long openTimestamp;
+
+  PatchWriter(TermDictionary dictionary, OutputStream output) {
+    writer = new QuadWriter(dictionary, output);
+  }
+
+  /** Adds a change that is no older than the previous one. */
+  void addChange(ChangeFeed.Change change) {
+    batch.add(change);
+    if (batch.size() == BATCH_SIZE) {
+      writeBatch();
+    }
+  }
+
+  void finish() {
+    writeBatch();
+    endTransaction();
+    writer.flush();
+  }
+
+  private void writeBatch() {
+    long[] quads =
+        batch.stream().flatMapToLong(change -> Arrays.stream(change.quad().toArray())).toArray();
+    writer.writeQuads(quads, this::writePrefix);
+    batch.clear();
+  }
+
+  private void writePrefix(int index) {
+    ChangeFeed.Change change = batch.get(index);
+    if (change.timestamp() != openTimestamp) {
+      endTransaction();
+      openTimestamp = change.timestamp();
+      writer.writeAscii("H timestamp " + openTimestamp + " .\nTX .\n");
+    }
+    writer.writeAscii(change.isRetraction() ? "D " : "A ");
+  }
+
+  private void endTransaction() {
+    if (openTimestamp != 0) {
+      writer.writeAscii("TC .\n");
+    }
+  }
+}

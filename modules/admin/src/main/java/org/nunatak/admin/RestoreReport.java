@@ -1,0 +1,4 @@
+package org.nunatak.admin;
+
+/** The result of a restore, whose statements were committed at {@code timestamp}. */
+public record RestoreReport(long timestamp, long statementCount, long termCount) {}
