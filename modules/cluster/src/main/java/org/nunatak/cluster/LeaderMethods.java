@@ -11,44 +11,44 @@ public final class LeaderMethods {
   public record LoadSamples(long loadId, List<KeySample> samples) {}
 
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
-      RpcMethod.of("leader.submit", Submission.class, Submission.Result.class);
+      RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);
 
   public static final RpcMethod<TransactionId, Submission.Result> FIND_OUTCOME =
-      RpcMethod.of("leader.findOutcome", TransactionId.class, Submission.Result.class);
+      RpcMethod.ofControl("leader.findOutcome", TransactionId.class, Submission.Result.class);
 
   /** Orders a batch of terms and returns its committed position. */
   public static final RpcMethod<TermBatch, Long> INTERN =
-      RpcMethod.of("leader.intern", TermBatch.class, Long.class);
+      RpcMethod.ofControl("leader.intern", TermBatch.class, Long.class);
 
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =
-      RpcMethod.of("leader.beginLoad", Empty.class, Long.class);
+      RpcMethod.ofControl("leader.beginLoad", Empty.class, Long.class);
 
   public static final RpcMethod<Long, Empty> KEEP_LOAD_ALIVE =
-      RpcMethod.of("leader.keepLoadAlive", Long.class, Empty.class);
+      RpcMethod.ofControl("leader.keepLoadAlive", Long.class, Empty.class);
 
   /** Returns the position from which the range map is ready for the load. */
   public static final RpcMethod<LoadSamples, Long> PREPARE_LOAD =
-      RpcMethod.of("leader.prepareLoad", LoadSamples.class, Long.class);
+      RpcMethod.ofControl("leader.prepareLoad", LoadSamples.class, Long.class);
 
   public static final RpcMethod<Long, Empty> ABORT_LOAD =
-      RpcMethod.of("leader.abortLoad", Long.class, Empty.class);
+      RpcMethod.ofControl("leader.abortLoad", Long.class, Empty.class);
 
   /** Adds a member, or updates its address and zone. */
   public static final RpcMethod<NodeInfo, Empty> JOIN =
-      RpcMethod.of("leader.join", NodeInfo.class, Empty.class);
+      RpcMethod.ofControl("leader.join", NodeInfo.class, Empty.class);
 
   public static final RpcMethod<Long, Empty> DECOMMISSION =
-      RpcMethod.of("leader.decommission", Long.class, Empty.class);
+      RpcMethod.ofControl("leader.decommission", Long.class, Empty.class);
 
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
-      RpcMethod.of("leader.status", Empty.class, ClusterStatus.class);
+      RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);
 
   public static final RpcMethod<ProgressReport, Empty> REPORT_PROGRESS =
-      RpcMethod.of("leader.progress", ProgressReport.class, Empty.class);
+      RpcMethod.ofControl("leader.progress", ProgressReport.class, Empty.class);
 
   public static final RpcMethod<NodeStatistics, Empty> REPORT_STATISTICS =
-      RpcMethod.of("leader.statistics", NodeStatistics.class, Empty.class);
+      RpcMethod.ofControl("leader.statistics", NodeStatistics.class, Empty.class);
 
   private LeaderMethods() {}
 }

@@ -16,7 +16,7 @@ import org.nunatak.runtime.EventLoop;
 /** Follows the leader's heartbeats. Thread-safe. */
 public final class LeaderTracker {
   public static final RpcMethod<Heartbeat, Empty> HEARTBEAT =
-      RpcMethod.of("node.heartbeat", Heartbeat.class, Empty.class);
+      RpcMethod.ofControl("node.heartbeat", Heartbeat.class, Empty.class);
 
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 

@@ -20,7 +20,7 @@ public record LogFetch(
     @Nullable List<Span> filter) {
 
   public static final RpcMethod<LogFetch, Response> METHOD =
-      RpcMethod.of("log.fetch", LogFetch.class, Response.class);
+      RpcMethod.ofControl("log.fetch", LogFetch.class, Response.class);
 
   /** The answer to a fetch. */
   public sealed interface Response {}

@@ -12,7 +12,7 @@ import org.nunatak.runtime.EventLoop;
 /** Sends and receives the messages of one member. */
 final class Messenger {
   private static final RpcMethod<Message.Envelope, Empty> MESSAGE =
-      RpcMethod.of("log.message", Message.Envelope.class, Empty.class);
+      RpcMethod.ofControl("log.message", Message.Envelope.class, Empty.class);
   private static final RpcMethod<Message.Envelope, Empty> BULK_MESSAGE =
       RpcMethod.ofBulk("log.bulkMessage", Message.Envelope.class, Empty.class);
   private static final CompletableFuture<Empty> NO_RESPONSE =

@@ -43,7 +43,7 @@ public final class NodeFactory {
     this.environment = environment;
     this.transport = transport;
     this.settings = settings;
-    loop = environment.createEventLoop("control");
+    loop = transport.createControlLoop(environment::halt);
     disk = environment.getDisk();
     hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
     discovery = new Discovery(transport, new Discovery.Answer(0, hasData, null));

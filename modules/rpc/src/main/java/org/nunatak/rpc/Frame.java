@@ -9,8 +9,8 @@ import org.nunatak.runtime.StoreException;
 /**
  * One message on a connection.
  *
- * <p>Layout, big-endian: magic number (2 bytes), protocol version (1), kind (1), payload length
- * (4), call ID (8), cluster ID (8), receiver ID (8), method ID (4), payload.
+ * <p>Layout, big-endian: kind (1 byte), payload length (4), call ID (8), cluster ID (8), receiver
+ * ID (8), method ID (4), payload.
  */
 record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
   enum Kind {
@@ -22,11 +22,9 @@ record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
 
   private record Failure(StoreException.Code code, String message) {}
 
-  static final int HEADER_BYTES = 36;
+  static final int HEADER_BYTES = 33;
   static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
-  private static final short MAGIC = 0x4E75;
-  private static final byte PROTOCOL_VERSION = 1;
   private static final Kind[] KINDS = Kind.values();
   private static final RequestHeader NO_HEADER = new RequestHeader(0, 0, 0);
   private static final Codec<Failure> FAILURE_CODEC = Codecs.of(Failure.class);
@@ -43,14 +41,11 @@ record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
 
   /** Reads a header and returns its frame, whose payload the caller fills. */
   static Frame readHeader(ByteBuf input) {
-    short magic = input.readShort();
-    byte version = input.readByte();
+
     int kind = input.readUnsignedByte();
     int length = input.readInt();
-    if (magic != MAGIC || version != PROTOCOL_VERSION || kind >= KINDS.length) {
-      throw new CorruptDataException(
-          "expected magic number %04x and protocol version %d, received %04x, %d and kind %d"
-              .formatted(MAGIC, PROTOCOL_VERSION, magic, version, kind));
+    if (kind >= KINDS.length) {
+      throw new CorruptDataException("unknown frame kind " + kind);
     }
     if (length < 0 || length > MAX_PAYLOAD_BYTES) {
       throw new CorruptDataException(describeExcess(length));
@@ -66,7 +61,7 @@ record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
   }
 
   void writeHeader(ByteBuf output) {
-    output.writeShort(MAGIC).writeByte(PROTOCOL_VERSION).writeByte(kind.ordinal());
+    output.writeByte(kind.ordinal());
     output.writeInt(payload.length).writeLong(callId);
     output.writeLong(header.clusterId()).writeLong(header.receiverId()).writeInt(header.methodId());
   }

@@ -2,20 +2,26 @@ package org.nunatak.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
 /**
- * A transport over TCP. It opens up to two connections to a peer, on first use: one for bulk
- * methods and one for all others. Futures complete on a network thread.
+ * A transport over TCP. It opens one connection per peer and {@link Lane}, on first use. Futures
+ * complete on a network thread of their lane.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
   /**
@@ -42,29 +48,41 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
-  private record Route(String host, int port, boolean isBulk) {}
+  private record Route(String host, int port, Lane lane) {}
 
   private final Dispatcher dispatcher = new Dispatcher();
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final QueueBudget queueBudget;
   private final Sockets sockets;
   private final PendingCalls pendingCalls;
-  private final int port;
+  private final NetworkThreads threads = new NetworkThreads();
+  private final List<NetworkEventLoop> controlLoops = new CopyOnWriteArrayList<>();
 
   /** Starts listening. Throws {@link UncheckedIOException} if the address cannot be bound. */
   public NettyTransport(Options options) {
     queueBudget = new QueueBudget(options.queueLimitBytes());
-    sockets = new Sockets(options.tls());
-    pendingCalls = new PendingCalls(sockets.getTimer());
-    port =
-        sockets.listen(
-            options.bindHost(),
-            options.port(),
-            () -> new InboundConnection(dispatcher, queueBudget));
+    pendingCalls = new PendingCalls(threads.getGroup(Lane.INTERACTIVE).next());
+    try {
+      sockets = new Sockets(options, threads, () -> new InboundConnection(dispatcher, queueBudget));
+    } catch (IOException failure) {
+      threads.close();
+      throw new UncheckedIOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(options.bindHost(), options.port(), failure.getMessage()),
+          failure);
+    }
   }
 
   public int getPort() {
-    return port;
+    return sockets.getPort();
+  }
+
+  @Override
+  public EventLoop createControlLoop(Consumer<Throwable> failureHandler) {
+    NetworkEventLoop loop =
+        new NetworkEventLoop(threads.getGroup(Lane.CONTROL).next(), failureHandler);
+    controlLoops.add(loop);
+    return loop;
   }
 
   @Override
@@ -122,10 +140,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 payload));
   }
 
-  /** Closes all connections and fails all pending calls. Must not run on a network thread. */
+  /** Stops the control loops, closes all connections and fails all pending calls. */
   @Override
   public void close() {
+    controlLoops.forEach(NetworkEventLoop::stop);
     sockets.close();
+    threads.close();
     pendingCalls.abortCalls(connection -> true, "the transport is closed");
   }
 
@@ -134,7 +154,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private OutboundConnection getConnection(Peer peer, RpcMethod<?, ?> method) {
-    Route route = new Route(peer.host(), peer.port(), method.isBulk());
+    Route route = new Route(peer.host(), peer.port(), method.lane());
     OutboundConnection current = connections.get(route);
     if (current != null && !current.isReplaceable()) {
       return current;
@@ -146,7 +166,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             created,
             (existing, replacement) -> existing.isReplaceable() ? replacement : existing);
     if (selected.equals(created)) {
-      sockets.connect(peer.host(), peer.port(), created);
+      sockets.connect(peer.host(), peer.port(), method.lane(), created);
     }
     return selected;
   }

@@ -7,20 +7,34 @@ import org.nunatak.runtime.Codecs;
  * A message type.
  *
  * @param name the unique name
- * @param isBulk whether messages are large, and so must not delay latency-sensitive ones
  */
 public record RpcMethod<Q, R>(
-    String name, Codec<Q> requestCodec, Codec<R> responseCodec, boolean isBulk) {
-  /** Returns a latency-sensitive method with derived codecs. */
-  public static <Q, R> RpcMethod<Q, R> of(
-      String name, Class<Q> requestType, Class<R> responseType) {
-    return new RpcMethod<>(name, Codecs.of(requestType), Codecs.of(responseType), false);
+    String name, Codec<Q> requestCodec, Codec<R> responseCodec, Lane lane) {
+  /** Creates a method of the bulk or the interactive lane. */
+  public RpcMethod(String name, Codec<Q> requestCodec, Codec<R> responseCodec, boolean isBulk) {
+    this(name, requestCodec, responseCodec, isBulk ? Lane.BULK : Lane.INTERACTIVE);
   }
 
-  /** Returns a bulk method with derived codecs. */
+  /** Returns a method of the interactive lane with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> of(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(name, Codecs.of(requestType), Codecs.of(responseType), Lane.INTERACTIVE);
+  }
+
+  /** Returns a method of the bulk lane with derived codecs. */
   public static <Q, R> RpcMethod<Q, R> ofBulk(
       String name, Class<Q> requestType, Class<R> responseType) {
-    return new RpcMethod<>(name, Codecs.of(requestType), Codecs.of(responseType), true);
+    return new RpcMethod<>(name, Codecs.of(requestType), Codecs.of(responseType), Lane.BULK);
+  }
+
+  /** Returns a method of the control lane with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> ofControl(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(name, Codecs.of(requestType), Codecs.of(responseType), Lane.CONTROL);
+  }
+
+  public boolean isBulk() {
+    return lane == Lane.BULK;
   }
 
   /** Returns the hash of the name, which stands for this method on the wire. */

@@ -1,137 +1,186 @@
 package org.nunatak.rpc;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CorruptDataException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The network threads of a transport and the configuration of its sockets. */
+/**
+ * Accepts and opens sockets, on short-lived threads that may block, and passes each to a network
+ * thread of its lane. The opening end first sends 4 bytes: a magic number (2 bytes), the protocol
+ * version and the lane.
+ */
 final class Sockets implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Sockets.class);
+  private static final int MAGIC = 0x4E75;
+  private static final int PROTOCOL_VERSION = 1;
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int PREAMBLE_TIMEOUT_MILLIS = 5000;
+  private static final int MAX_SETUP_THREAD_COUNT = 1024;
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
-  private static final int CLOSE_TIMEOUT_SECONDS = 5;
-
-  private final EventLoopGroup eventLoops;
-  private final ExecutorService resolver =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("rpc-resolver", true));
+  private final NetworkThreads threads;
   private final @Nullable MutualTls tls;
+  private final ServerSocketChannel listener;
+  private final InetSocketAddress address;
+  private final Thread acceptor;
+  private final ExecutorService setupExecutor =
+      new ThreadPoolExecutor(
+          0,
+          MAX_SETUP_THREAD_COUNT,
+          1,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("connect-", 0).daemon().factory());
 
-  /** The address that opened connections come from, so that packet filters can identify nodes. */
-  private volatile @Nullable InetSocketAddress sourceAddress;
-
-  Sockets(@Nullable MutualTls tls) {
-    this.tls = tls;
-    int threadCount = Math.clamp((Runtime.getRuntime().availableProcessors() + 2) / 4, 1, 4);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
+  /** Starts to listen. */
+  Sockets(
+      NettyTransport.Options options,
+      NetworkThreads threads,
+      Supplier<Connection> connectionFactory)
+      throws IOException {
+    this.threads = threads;
+    tls = options.tls();
+    listener = ServerSocketChannel.open();
+    try {
+      listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      listener.bind(resolveAddress(options.bindHost(), options.port()), MAX_SETUP_THREAD_COUNT);
+      address = (InetSocketAddress) listener.getLocalAddress();
+    } catch (IOException failure) {
+      listener.close();
+      throw failure;
+    }
+    acceptor =
+        Thread.ofPlatform().name("accept").daemon().start(() -> acceptSockets(connectionFactory));
   }
 
-  ScheduledExecutorService getTimer() {
-    return eventLoops.next();
-  }
-
-  /** Accepts connections on {@code host} and {@code port}, and returns the bound port. */
-  int listen(String host, int port, Supplier<Connection> connectionFactory) {
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channelFactory((ChannelFactory<ServerChannel>) DirectSocketChannel.Acceptor::new)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                createInitializer(channel ->
-                    connectionFactory
-                        .get()
-                        .initializeChannel(
-                            channel,
-                            tls == null ? null : tls.serverContext().newHandler(channel.alloc()))))
-            .bind(host, port)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      close();
-      throw new UncheckedIOException(
-          "cannot listen on %s:%d: %s".formatted(host, port, binding.cause().getMessage()),
-          new IOException(binding.cause()));
-    }
-    InetSocketAddress address = (InetSocketAddress) binding.channel().localAddress();
-    if (!address.getAddress().isAnyLocalAddress()) {
-      sourceAddress = new InetSocketAddress(address.getAddress(), 0);
-    }
+  int getPort() {
     return address.getPort();
   }
 
   /** Establishes {@code connection} in the background, or closes it. */
-  void connect(String host, int port, Connection connection) {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(eventLoops)
-            .channelFactory((ChannelFactory<Channel>) DirectSocketChannel::new)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(
-                createInitializer(channel ->
-                    connection.initializeChannel(
-                        channel,
-                        tls == null
-                            ? null
-                            : tls.clientContext().newHandler(channel.alloc(), host, port))));
-    Consumer<Throwable> failureHandler =
-        failure -> connection.handleClose("cannot connect: " + failure.getMessage());
+  void connect(String host, int port, Lane lane, Connection connection) {
     try {
-      // Name resolution blocks, so it runs neither on the caller's thread nor on an event loop.
-      resolver.execute(() -> {
-        try {
-          bootstrap
-              .connect(new InetSocketAddress(InetAddress.getByName(host), port), sourceAddress)
-              .addListener(attempt -> {
-                if (!attempt.isSuccess()) {
-                  failureHandler.accept(attempt.cause());
-                }
-              });
-        } catch (IOException | RuntimeException failure) {
-          failureHandler.accept(failure);
-        }
-      });
-    } catch (RejectedExecutionException closed) {
-      connection.handleClose("the transport is closed");
+      setupExecutor.execute(() -> openSocket(host, port, lane, connection));
+    } catch (RejectedExecutionException rejection) {
+      connection.handleClose("the transport is closed or opens too many connections");
     }
   }
 
   @Override
   public void close() {
-    resolver.shutdown();
-    eventLoops
-        .shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    closeSocket(listener);
+    setupExecutor.shutdown();
+    // The port is free only once the blocked accept call has returned.
+    Uninterruptibles.joinUninterruptibly(acceptor);
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> pipelineBuilder) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        pipelineBuilder.accept(channel);
+  private void openSocket(String host, int port, Lane lane, Connection connection) {
+    SocketChannel socket = null;
+    try {
+      socket = SocketChannel.open();
+      InetSocketAddress target = resolveAddress(host, port);
+      // Packet filters then see the node's own address, even among several on one interface.
+      if (!address.getAddress().isAnyLocalAddress()
+          && !address.getAddress().equals(InetAddress.getLoopbackAddress())) {
+        socket.bind(new InetSocketAddress(address.getAddress(), 0));
       }
-    };
+      socket.socket().connect(target, CONNECT_TIMEOUT_MILLIS);
+      socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, encodePreamble(lane)));
+      DirectSocketChannel channel = createChannel(socket);
+      connection.initializeChannel(
+          channel,
+          tls == null ? null : tls.clientContext().newHandler(channel.alloc(), host, port));
+      threads.getGroup(lane).register(channel);
+    } catch (IOException | RuntimeException failure) {
+      closeSocket(socket);
+      connection.handleClose("cannot connect: " + failure.getMessage());
+    }
+  }
+
+  private void acceptSockets(Supplier<Connection> connectionFactory) {
+    while (listener.isOpen()) {
+      SocketChannel socket = null;
+      try {
+        SocketChannel accepted = listener.accept();
+        socket = accepted;
+        setupExecutor.execute(() -> adoptSocket(accepted, connectionFactory.get()));
+      } catch (IOException | RejectedExecutionException failure) {
+        closeSocket(socket);
+        if (listener.isOpen()) {
+          LOGGER.warn("cannot accept a connection on {}: {}", address, failure.toString());
+          Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
+        }
+      }
+    }
+  }
+
+  private void adoptSocket(SocketChannel socket, Connection connection) {
+    try {
+      socket.socket().setSoTimeout(PREAMBLE_TIMEOUT_MILLIS);
+      Lane lane = decodePreamble(new DataInputStream(socket.socket().getInputStream()).readInt());
+      DirectSocketChannel channel = createChannel(socket);
+      connection.initializeChannel(
+          channel, tls == null ? null : tls.serverContext().newHandler(channel.alloc()));
+      threads.getGroup(lane).register(channel);
+    } catch (CorruptDataException failure) {
+      LOGGER.warn(
+          "refusing {}: {}", socket.socket().getRemoteSocketAddress(), failure.getMessage());
+      closeSocket(socket);
+    } catch (IOException | RuntimeException failure) {
+      closeSocket(socket);
+    }
+  }
+
+  private static DirectSocketChannel createChannel(SocketChannel socket) throws IOException {
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+    return new DirectSocketChannel(socket);
+  }
+
+  private static int encodePreamble(Lane lane) {
+    return MAGIC << 16 | PROTOCOL_VERSION << 8 | lane.ordinal();
+  }
+
+  private static Lane decodePreamble(int preamble) {
+    return Arrays.stream(Lane.values())
+        .filter(lane -> encodePreamble(lane) == preamble)
+        .findFirst()
+        .orElseThrow(() ->
+            new CorruptDataException(
+                "expected magic number %04x and protocol version %02x, received %08x"
+                    .formatted(MAGIC, PROTOCOL_VERSION, preamble)));
+  }
+
+  private static InetSocketAddress resolveAddress(String host, int port) throws IOException {
+    return new InetSocketAddress(InetAddress.getByName(host), port);
+  }
+
+  private static void closeSocket(@Nullable Closeable socket) {
+    try {
+      if (socket != null) {
+        socket.close();
+      }
+    } catch (IOException failure) {
+      LOGGER.debug("cannot close a socket", failure);
+    }
   }
 }

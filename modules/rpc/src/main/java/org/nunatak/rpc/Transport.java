@@ -3,7 +3,9 @@ package org.nunatak.rpc;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.nunatak.runtime.EventLoop;
 
 /**
  * Sends messages between the nodes of one cluster. Thread-safe.
@@ -16,6 +18,14 @@ import java.util.function.Function;
 public interface Transport {
   /** Sets the identity on later messages. A cluster ID of 0 means that the node has not joined. */
   void setIdentity(long clusterId, long nodeId);
+
+  /**
+   * Creates an event loop on the thread that serves the {@link Lane#CONTROL} lane, so that control
+   * messages reach it and leave it without a thread hand-off. While one of its tasks blocks, that
+   * lane stalls. An exception that escapes a task stops the loop and goes to {@code
+   * failureHandler}.
+   */
+  EventLoop createControlLoop(Consumer<Throwable> failureHandler);
 
   /** Registers the handler of {@code method}, which is invoked on {@code executor}. */
   <Q, R> void register(

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
@@ -55,6 +56,28 @@ class NettyTransportTest {
               client.call(serverPeer, seed % 3 == 0 ? BULK_ECHO : ECHO, payload, TIMEOUT).join();
           assertThat(Arrays.equals(response, payload)).as("seed %d", seed).isTrue();
         });
+  }
+
+  @Test
+  void runsControlCallsTimersAndFailuresOnOneThread() throws Exception {
+    RpcMethod<Long, Long> method = RpcMethod.ofControl("control", Long.class, Long.class);
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    EventLoop loop = server.createControlLoop(failure::complete);
+    long loopThreadId =
+        CompletableFuture.supplyAsync(() -> Thread.currentThread().threadId(), loop)
+            .get(30, TimeUnit.SECONDS);
+    server.register(
+        method,
+        Runnable::run,
+        request -> CompletableFuture.completedFuture(Thread.currentThread().threadId()));
+    assertThat(client.call(serverPeer, method, 0L, TIMEOUT).join()).isEqualTo(loopThreadId);
+    loop.schedule(Duration.ofDays(1), () -> {});
+    loop.schedule(
+        Duration.ofMillis(5),
+        () -> {
+          throw new IllegalStateException("thread " + Thread.currentThread().threadId());
+        });
+    assertThat(failure.get(30, TimeUnit.SECONDS)).hasMessage("thread " + loopThreadId);
   }
 
   @Test
@@ -159,10 +182,7 @@ class NettyTransportTest {
   void closesAConnectionThatSpeaksAnotherProtocol() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.setSoTimeout(30_000);
-      socket
-          .getOutputStream()
-          .write(
-              "GET /sparql HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      socket.getOutputStream().write("GET ".getBytes(StandardCharsets.UTF_8));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }

@@ -85,7 +85,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void halt(Throwable cause) {
     if (stopThreads()) {
       try {
-        LOGGER.error("Halting the node", cause);
+        LOGGER.error("halting the node", cause);
+        DamageMarker.recordFailure(disk, cause);
       } finally {
         haltHandler.accept(cause);
       }

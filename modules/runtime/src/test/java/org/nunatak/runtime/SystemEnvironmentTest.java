@@ -1,12 +1,14 @@
 package org.nunatak.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -66,6 +68,15 @@ class SystemEnvironmentTest {
           throw new IllegalStateException("loop");
         });
     assertThat(haltCause.get(30, TimeUnit.SECONDS)).hasMessage("loop");
+  }
+
+  @Test
+  void marksTheDiskOnlyAfterAHaltForCorruption() {
+    DamageMarker.recordFailure(environment.getDisk(), new IllegalStateException("defect"));
+    DamageMarker.checkAbsent(environment.getDisk());
+    environment.halt(new CompletionException(new CorruptDataException("bad block")));
+    assertThatThrownBy(() -> DamageMarker.checkAbsent(environment.getDisk()))
+        .hasMessageContaining("bad block");
   }
 
   @Test

@@ -68,6 +68,14 @@ final class DirectoryInode implements Inode {
   }
 
   @Override
+  public DirectoryInode copyDurable() {
+    DirectoryInode copy = new DirectoryInode();
+    durable.forEach((name, inode) -> copy.changeEntry(null, name, inode.copyDurable()));
+    copy.sync();
+    return copy;
+  }
+
+  @Override
   public long getSize() {
     return visible.values().stream().mapToLong(Inode::getSize).sum();
   }

@@ -120,6 +120,14 @@ final class FileInode implements Inode {
   }
 
   @Override
+  public FileInode copyDurable() {
+    FileInode copy = new FileInode();
+    copy.visible = durable.copy();
+    copy.durable = durable.copy();
+    return copy;
+  }
+
+  @Override
   public long getSize() {
     return visible.size;
   }

@@ -10,5 +10,8 @@ sealed interface Inode permits FileInode, DirectoryInode {
   /** Returns a durable deep copy of the visible state. */
   Inode copy();
 
+  /** Returns a deep copy of the synced state. */
+  Inode copyDurable();
+
   long getSize();
 }

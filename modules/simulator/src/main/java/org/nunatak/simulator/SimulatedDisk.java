@@ -58,6 +58,15 @@ public final class SimulatedDisk extends SimulatedDirectory {
     }
   }
 
+  /** Returns an independent disk with only the synced contents: the worst case of a power loss. */
+  public SimulatedDisk copyDurable() {
+    synchronized (device) {
+      SimulatedDisk copy = new SimulatedDisk(0);
+      copy.device.root.copyFrom(device.root.copyDurable());
+      return copy;
+    }
+  }
+
   /** Replaces the contents with those of {@code source}, as in a rollback to a backup. */
   public void restoreFrom(SimulatedDisk source) {
     synchronized (device) {

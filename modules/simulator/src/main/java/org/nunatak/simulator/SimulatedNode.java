@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Environment;
 
 /**
@@ -125,6 +126,11 @@ public final class SimulatedNode {
 
   void handleHalt(Throwable cause) {
     kill();
+    try {
+      DamageMarker.recordFailure(disk, cause);
+    } catch (PowerLossError lostPower) {
+      powerOff();
+    }
     haltHandler.accept(cause);
   }
 

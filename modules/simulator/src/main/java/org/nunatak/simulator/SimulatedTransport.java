@@ -3,6 +3,7 @@ package org.nunatak.simulator;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Dispatcher;
@@ -11,6 +12,7 @@ import org.nunatak.rpc.RequestHeader;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
@@ -30,6 +32,12 @@ final class SimulatedTransport implements Transport {
   @Override
   public void setIdentity(long clusterId, long nodeId) {
     dispatcher.setIdentity(clusterId, nodeId);
+  }
+
+  /** An exception that escapes a task halts the node, as on every simulated loop. */
+  @Override
+  public EventLoop createControlLoop(Consumer<Throwable> failureHandler) {
+    return process.createEventLoop("control");
   }
 
   @Override

@@ -111,6 +111,7 @@ class SimulationTest {
       file.write(0, ByteBuffer.allocate(1000));
       file.sync();
       file.write(1000, ByteBuffer.allocate(1000));
+      assertThat(disk.copyDurable().getUsedBytes()).isEqualTo(1000);
       disk.crash();
       sizes.add(disk.getUsedBytes());
     }
