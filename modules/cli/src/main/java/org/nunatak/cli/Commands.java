@@ -29,6 +29,11 @@ final class Commands {
     // Loading
 
     // Administration
+    commands.put("check", CheckCommand.class);
+    commands.put("export", ExportCommand.class);
+    commands.put("backup", BackupCommand.class);
+    commands.put("restore", RestoreCommand.class);
+    commands.put("changes", ChangesCommand.class);
 
     // Benchmarking
     commands.put("generate", GenerateCommand.class);

@@ -3,7 +3,11 @@ package org.nunatak.server;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.util.List;
+import org.nunatak.admin.AdminService;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.Node;
+import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.Routes;
@@ -22,7 +26,19 @@ final class DataServices implements AutoCloseable {
       DataDirectory dataDirectory,
       RunningRequests runningRequests,
       Routes routes)
-      throws IOException {}
+      throws IOException {
+    Gateway gateway = node.getGateway();
+    BulkWriters bulkWriters =
+        new BulkWriters(
+            gateway,
+            new FileDisk(dataDirectory.createScratchDirectory("load")),
+            budget.getPool(MemoryBudget.Share.LOADS));
+    closer.register(bulkWriters::close);
+
+    AdminService adminService = new AdminService(gateway, bulkWriters);
+    closer.register(adminService::close);
+    new AdminRoutes(adminService).addTo(routes);
+  }
 
   List<StatusReport.LoadReport> listLoads() {
     return List.of();

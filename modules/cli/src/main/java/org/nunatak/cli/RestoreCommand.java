@@ -1,0 +1,61 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.BackupDirectory;
+import org.nunatak.admin.RestoreReport;
+import org.nunatak.server.settings.Units;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Restores a backup from a local directory. */
+@Command(description = "Restores a backup into a new cluster of any size, as one atomic commit.")
+final class RestoreCommand implements Callable<Integer> {
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+
+  @Parameters(paramLabel = "DIRECTORY", description = "A directory that the backup command wrote.")
+  private Path directoryPath = Path.of("");
+
+  @Option(
+      names = "--backup",
+      paramLabel = "N",
+      description = "The number of the backup (default: the last).")
+  private @Nullable Integer backupNumber;
+
+  @Override
+  public Integer call() throws IOException {
+    BackupDirectory directory = BackupCommand.openExistingDirectory(directoryPath);
+    int number =
+        directory
+            .readBackup(backupNumber == null ? directory.getBackupCount() : backupNumber)
+            .number();
+    NodeClient client = endpoint.createClient();
+    // A refusal during the upload would surface only as a broken connection.
+    client.createRequest("GET", "/restore").sendForText();
+    RestoreReport report;
+    try (ProgressLine progress = new ProgressLine()) {
+      LongConsumer showProgress =
+          byteCount -> progress.showText("Sent " + Units.formatSize(byteCount));
+      report =
+          client
+              .createRequest("POST", "/restore")
+              .setBody(
+                  "application/octet-stream",
+                  output -> directory.writeRestoreStream(number, output, showProgress))
+              .sendForJson(RestoreReport.class);
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "Restored backup %d: %,d statements at timestamp %d%n",
+        number,
+        report.statementCount(),
+        report.timestamp());
+    return 0;
+  }
+}
