@@ -18,5 +18,9 @@
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-simulator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package org.nunatak.cluster;
 
+import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -76,6 +77,8 @@ public record Range(
   }
 
   private static List<Long> sortNodeIds(List<Long> nodeIds) {
-    return nodeIds.stream().distinct().sorted().toList();
+    return Comparators.isInStrictOrder(nodeIds, Long::compare)
+        ? List.copyOf(nodeIds)
+        : nodeIds.stream().distinct().sorted().toList();
   }
 }

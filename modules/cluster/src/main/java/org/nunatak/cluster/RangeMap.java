@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.Key;
 import org.nunatak.term.TermIds;
 
@@ -37,6 +38,10 @@ public final class RangeMap {
 
   /** Returns the index in {@link #getRanges()} of the range that holds {@code key}. */
   public int findIndex(Keyspace keyspace, Key key) {
+    if (starts.length == 0) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "this node is still joining the cluster");
+    }
     int index =
         Arrays.binarySearch(
             starts,

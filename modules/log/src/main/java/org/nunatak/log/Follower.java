@@ -11,7 +11,7 @@ final class Follower {
   private final Peer leader;
   private final long incarnation;
   private long epoch;
-  private long sequence;
+
   private long leaderCommitPosition;
 
   /** The position through which the log is known to equal the leader's. */
@@ -60,9 +60,9 @@ final class Follower {
 
   void handleHeartbeat(Message.Heartbeat heartbeat) {
     epoch = Math.max(epoch, heartbeat.epoch());
-    sequence = Math.max(sequence, heartbeat.sequence());
+
     advanceCommitPosition(heartbeat.commitPosition());
-    if (heartbeat.sequence() != 0) {
+    if (heartbeat.needsAcknowledgement()) {
       sendAcknowledgement();
     }
   }
@@ -114,7 +114,6 @@ final class Follower {
     acknowledgedPosition = getDurablePosition();
     messenger.send(
         leader,
-        new Message.Acknowledgement(
-            epoch, incarnation, sequence, receivedPosition, acknowledgedPosition));
+        new Message.Acknowledgement(epoch, incarnation, receivedPosition, acknowledgedPosition));
   }
 }

@@ -7,13 +7,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +27,7 @@ final class Leader {
   private final long selfNodeId;
   private final long firstPosition;
   private final Map<Long, Replicator> replicators = new LinkedHashMap<>();
-  private final Confirmations confirmations = new Confirmations();
+
   private @Nullable Voters targetVoters;
   private @Nullable Cancellable roundTimer;
   private long roundStartNanos;
@@ -67,11 +65,6 @@ final class Leader {
     return position;
   }
 
-  CompletableFuture<Void> confirmLeadership() {
-    scheduleSend();
-    return confirmations.addCaller();
-  }
-
   void setTargetVoters(Voters voters) {
     targetVoters = voters;
     updateReplicators();
@@ -80,7 +73,6 @@ final class Leader {
   void handleAcknowledgement(long nodeId, Message.Acknowledgement acknowledgement) {
     updateReplicator(nodeId, replicator -> replicator.handleAcknowledgement(acknowledgement));
     advanceCommitPosition();
-    completeConfirmations();
   }
 
   void handleRejection(long nodeId, Message.Rejection rejection) {
@@ -136,12 +128,10 @@ final class Leader {
         .orElse(null);
   }
 
-  /** Ends the leadership and fails the pending confirmations with {@code failure}. */
-  void stop(StoreException failure) {
+  void stop() {
     isStopped = true;
     store.writeStagedEntries();
     replicators.values().forEach(Replicator::stop);
-    confirmations.failAll(failure);
   }
 
   private Voters getVoters() {
@@ -180,13 +170,9 @@ final class Leader {
 
   private void sendUpdates() {
     isSendScheduled = false;
-    if (isStopped) {
-      return;
+    if (!isStopped) {
+      sendEntries();
     }
-    if (confirmations.isRoundDue()) {
-      sendHeartbeats();
-    }
-    sendEntries();
   }
 
   /**
@@ -221,20 +207,7 @@ final class Leader {
   }
 
   private void sendHeartbeats() {
-    long sequence = confirmations.startRound();
-    replicators.values().forEach(replicator -> replicator.sendHeartbeat(sequence));
-    if (getVoters().peers().size() == 1) {
-      completeConfirmations();
-    }
-  }
-
-  private void completeConfirmations() {
-    confirmations.completeRounds(
-        getVoters()
-            .findMajorityValue(nodeId ->
-                nodeId == selfNodeId
-                    ? Long.MAX_VALUE
-                    : getReplicator(nodeId).getAcknowledgedSequence()));
+    replicators.values().forEach(replicator -> replicator.sendHeartbeat(true));
   }
 
   /** Single-voter changes are safe only one at a time, and after a commit in the current term. */

@@ -23,17 +23,16 @@ sealed interface Message {
       long commitPosition)
       implements Message {}
 
-  /** Asserts the leadership. Followers acknowledge it, unless {@code sequence} is 0. */
-  record Heartbeat(long epoch, long sequence, long commitPosition) implements Message {}
+  /** Asserts the leadership and announces the commit position. */
+  record Heartbeat(long epoch, boolean needsAcknowledgement, long commitPosition)
+      implements Message {}
 
   /**
    * How far the follower's log equals the leader's, in memory and durably.
    *
    * @param incarnation changes whenever the follower may have lost entries
-   * @param sequence the highest heartbeat sequence received
    */
-  record Acknowledgement(
-      long epoch, long incarnation, long sequence, long receivedPosition, long syncedPosition)
+  record Acknowledgement(long epoch, long incarnation, long receivedPosition, long syncedPosition)
       implements Message {}
 
   /** The follower lacks an append's previous entry and suggests {@code nextPosition} instead. */

@@ -97,13 +97,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<Void> confirmLeadership() {
-    return isLeadershipAnnounced
-        ? requireNonNull(member.getLeaderRole()).confirmLeadership()
-        : CompletableFuture.failedFuture(member.createNotLeaderException());
-  }
-
-  @Override
   public long getPendingBytes() {
     return store.getPendingBytes();
   }

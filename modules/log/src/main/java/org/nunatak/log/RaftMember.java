@@ -7,7 +7,6 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,14 +155,9 @@ final class RaftMember implements Election.Listener {
       LOGGER.info("No longer leading the log, in term {}", store.getTerm());
       leader = null;
       leaderSilentTicks = Timing.ELECTION_TICKS;
+      formerLeader.stop();
       stepDownListener.run();
-      formerLeader.stop(createNotLeaderException());
     }
-  }
-
-  StoreException createNotLeaderException() {
-    return new StoreException(
-        StoreException.Code.WRONG_NODE, "node %d does not lead the log".formatted(selfNodeId));
   }
 
   private void handleCurrentMessage(Peer sender, Message message) {

@@ -41,12 +41,6 @@ public interface ReplicatedLog extends AutoCloseable {
   long append(byte[] payload);
 
   /**
-   * Completes, on the event loop, once a majority of voters has confirmed this leadership after the
-   * call. Fails if the leadership is lost. Concurrent calls share round trips.
-   */
-  CompletableFuture<Void> confirmLeadership();
-
-  /**
    * Returns the size of the entries that are in memory because they are not yet both committed and
    * locally durable. The caller of {@link #append} bounds it.
    */

@@ -29,7 +29,7 @@ final class Replicator {
   private long receivedPosition;
   private long syncedPosition;
   private long sentCommitPosition;
-  private long acknowledgedSequence;
+
   private boolean isAttached;
   private boolean isLoading;
   private boolean isStopped;
@@ -53,10 +53,6 @@ final class Replicator {
 
   long getSyncedPosition() {
     return syncedPosition;
-  }
-
-  long getAcknowledgedSequence() {
-    return acknowledgedSequence;
   }
 
   boolean isResponsive() {
@@ -83,13 +79,13 @@ final class Replicator {
       }
     }
     if (isAttached && sentCommitPosition < Math.min(store.getCommitPosition(), nextPosition - 1)) {
-      sendHeartbeat(0);
+      sendHeartbeat(false);
     }
   }
 
-  void sendHeartbeat(long sequence) {
+  void sendHeartbeat(boolean needsAcknowledgement) {
     sentCommitPosition = store.getCommitPosition();
-    messenger.send(peer, new Message.Heartbeat(epoch, sequence, sentCommitPosition));
+    messenger.send(peer, new Message.Heartbeat(epoch, needsAcknowledgement, sentCommitPosition));
   }
 
   void handleTick() {
@@ -109,7 +105,7 @@ final class Replicator {
     }
     incarnation = acknowledgement.incarnation();
     silentTicks = 0;
-    acknowledgedSequence = Math.max(acknowledgedSequence, acknowledgement.sequence());
+
     syncedPosition = Math.max(syncedPosition, acknowledgement.syncedPosition());
     while (!inFlightPositions.isEmpty() && inFlightPositions.getFirst() <= syncedPosition) {
       inFlightPositions.removeFirst();

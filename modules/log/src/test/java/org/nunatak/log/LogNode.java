@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -64,18 +63,6 @@ final class LogNode implements ReplicatedLog.Listener {
     });
   }
 
-  /** Checks that a confirmed leader has seen everything that was committed before the call. */
-  CompletableFuture<Void> confirmLeadership() {
-    long committedPosition = cluster.getCommittedPosition();
-    return CompletableFuture.supplyAsync(() -> log.confirmLeadership(), loop)
-        .thenCompose(confirmation ->
-            confirmation.thenRun(() -> {
-              if (deliveredPosition < committedPosition) {
-                loop.execute(() -> checkConfirmed(committedPosition));
-              }
-            }));
-  }
-
   @Override
   public void onCommitted(List<LogEntry> entries) {
     for (LogEntry entry : entries) {
@@ -109,14 +96,5 @@ final class LogNode implements ReplicatedLog.Listener {
     assertThat(isLeader).isTrue();
     isLeader = false;
     appendedPayloads.clear();
-  }
-
-  /** A leader may deliver its own committed entries later than a follower does. */
-  private void checkConfirmed(long committedPosition) {
-    if (isLeader && deliveredPosition < committedPosition) {
-      LogEntry committed = cluster.entries.get(committedPosition);
-      byte[] payload = appendedPayloads.getOrDefault(committedPosition, new byte[0]);
-      assertThat(committed.payload()).as("entry missed by a confirmed leader").isEqualTo(payload);
-    }
   }
 }

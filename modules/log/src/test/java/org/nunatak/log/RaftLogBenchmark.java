@@ -47,9 +47,7 @@ final class RaftLogBenchmark {
       measure("append 200 B", leader, clientCount, () -> leader.append(200));
     }
     measure("append 1 MiB", leader, 8, () -> leader.append(1 << 20));
-    for (int clientCount : List.of(1, 400)) {
-      measure("confirm", leader, clientCount, leader.log::confirmLeadership);
-    }
+
     for (Member member : members) {
       member.transport.close();
       member.environment.close();

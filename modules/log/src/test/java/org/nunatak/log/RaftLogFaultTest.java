@@ -56,7 +56,7 @@ final class RaftLogFaultTest {
         injectFault(cluster);
       }
       cluster.appendEntries(random.nextInt(4), 600);
-      cluster.nodes.stream().filter(LogNode::isLeader).forEach(LogNode::confirmLeadership);
+
       cluster.simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 3 : 150)));
     }
     network.heal();

@@ -3,13 +3,16 @@ package org.nunatak.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DiskFile;
 import org.nunatak.simulator.Latency;
 import org.nunatak.simulator.SimulatedDisk;
 
@@ -60,20 +63,18 @@ final class RaftLogTest {
   }
 
   @Test
-  void doesNotConfirmALeaderThatOnlyALearnerHears() {
+  void givesUpALeadershipThatOnlyALearnerHears() {
     LogCluster cluster = new LogCluster(2, 4, 3);
     LogNode leader = cluster.awaitLeader();
-    cluster.simulation.await(leader.confirmLeadership());
+
     cluster
         .simulation
         .getNetwork()
         .partition(List.of(leader.machine, cluster.nodes.getLast().machine));
     cluster.requestVoters(cluster.nodes);
 
-    CompletableFuture<Void> confirmation = leader.confirmLeadership();
     cluster.simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(confirmation).isCompletedExceptionally();
     assertThat(leader.isLeader()).isFalse();
   }
 
@@ -222,9 +223,21 @@ final class RaftLogTest {
     node.machine.crash();
     SimulatedDisk disk = node.machine.getDisk();
 
-    disk.corruptByte(path, disk.getFileSizes().get(path) - 1);
+    disk.corruptByte(path, findLastUsedOffset(disk, path));
 
     assertThatThrownBy(() -> node.start(false)).isInstanceOf(CorruptDataException.class);
+  }
+
+  /** Skips the zeros with which segments are padded. */
+  private static int findLastUsedOffset(SimulatedDisk disk, String path) {
+    byte[] contents = new byte[disk.getFileSizes().get(path).intValue()];
+    try (DiskFile file = disk.openDirectory("log").openFile(path.substring("log/".length()))) {
+      file.read(0, ByteBuffer.wrap(contents));
+    }
+    return IntStream.range(0, contents.length)
+        .filter(offset -> contents[offset] != 0)
+        .max()
+        .orElseThrow();
   }
 
   private static void rollBack(LogNode node, SimulatedDisk backup) {

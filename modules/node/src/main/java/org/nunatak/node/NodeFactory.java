@@ -11,6 +11,7 @@ import org.nunatak.placement.Placement;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -82,6 +83,7 @@ public final class NodeFactory {
     try {
       identity = NodeIdentity.read(disk);
       if (identity != null) {
+        DamageMarker.checkAbsent(disk);
         openNode(identity);
         return;
       }
@@ -144,7 +146,9 @@ public final class NodeFactory {
     NodeIdentity identity =
         new NodeIdentity(
             clusterId, NodeIdentity.createId(environment.getRandom()), isFounding, knownPeers);
+    // In this order, a crash in between costs one more identity and never revives a damaged one.
     identity.write(disk);
+    DamageMarker.deleteMarker(disk);
     openNode(identity);
   }
 

@@ -147,7 +147,9 @@ final class LogFollower {
         pace();
       }
       case LogFetch.Idle _ -> {
-        if (isNewest && leaderPosition > request.afterPosition()) {
+        // A node that was removed gets no heartbeats, and must learn of that from another voter.
+        boolean isLeaderless = leaderTracker.getSilenceNanos() > AVOIDANCE_DURATION.toNanos();
+        if (isNewest && (isLeaderless || leaderPosition > request.afterPosition())) {
           avoidSource();
         }
       }

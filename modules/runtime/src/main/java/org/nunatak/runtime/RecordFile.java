@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * syncs, which gives group commit.
  *
  * <p>Layout: a {@link FileFormat} header, then for each record a {@link RecordFrame} and the
- * payload. Each frame states how much of the file was durable when it was written. Recovery
- * therefore removes an invalid tail only if no later frame proves that the tail had been synced.
- * Damage to the last synced batch is indistinguishable from a torn write.
+ * payload, then possibly zeros. Each frame states how much of the file was durable when it was
+ * written. Recovery therefore removes an invalid tail only if no later frame proves that the tail
+ * had been synced. Damage to the last synced batch is indistinguishable from a torn write.
  *
  * <p>After a write or sync has failed, all later ones fail.
  */
@@ -29,6 +29,14 @@ public final class RecordFile implements AutoCloseable {
 
   private static final int WRITE_BATCH_BYTES = 1 << 20;
 
+  /**
+   * Zeros are written ahead of small batches. Their syncs then change no file metadata, which makes
+   * them faster (journal/transport.md).
+   */
+  private static final byte[] ZEROS = new byte[1 << 18];
+
+  private static final int MAX_PADDED_BATCH_BYTES = ZEROS.length / 8;
+
   private final DiskFile file;
   private final String fileName;
 
@@ -39,6 +47,7 @@ public final class RecordFile implements AutoCloseable {
   private volatile long appendedSize;
   private volatile long writtenSize;
   private volatile long syncedSize;
+  private long paddedSize;
   private volatile @Nullable UncheckedIOException firstFailure;
 
   private RecordFile(DiskFile file, String fileName, long size) {
@@ -145,6 +154,7 @@ public final class RecordFile implements AutoCloseable {
         appendedSize = offset;
         writtenSize = offset;
         syncedSize = offset;
+        paddedSize = offset;
       }
     }
   }
@@ -179,7 +189,13 @@ public final class RecordFile implements AutoCloseable {
       batch.put(payload);
     }
     file.write(batchOffset, batch.flip());
-    writtenSize = batchOffset + batchBytes;
+    long endOffset = batchOffset + batchBytes;
+    if (endOffset > paddedSize && batchBytes <= MAX_PADDED_BATCH_BYTES) {
+      int paddingBytes = (int) Math.min(endOffset / 2, ZEROS.length);
+      file.write(endOffset, ByteBuffer.wrap(ZEROS, 0, paddingBytes));
+      paddedSize = endOffset + paddingBytes;
+    }
+    writtenSize = endOffset;
   }
 
   private void runIo(Runnable operation) {

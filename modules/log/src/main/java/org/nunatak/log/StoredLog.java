@@ -1,0 +1,26 @@
+package org.nunatak.log;
+
+import java.util.List;
+import org.nunatak.runtime.Disk;
+
+/** Inspects the files of a log that is not open. */
+public final class StoredLog {
+  private StoredLog() {}
+
+  /**
+   * Returns the stored entries from {@code firstPosition} through at most {@code lastPosition},
+   * committed or not. Returns none if {@code firstPosition} is not retained.
+   */
+  public static List<LogEntry> readEntries(Disk directory, long firstPosition, long lastPosition) {
+    try (LogFiles files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT)) {
+      LogFiles.StateFile stateFile = files.readStateFile();
+      if (stateFile == null || firstPosition <= stateFile.state().base().lastId().position()) {
+        return List.of();
+      }
+      files.recoverSegments(stateFile.firstSegmentNumber(), _ -> {});
+      return files.readEntries(firstPosition, lastPosition, Integer.MAX_VALUE).stream()
+          .map(Entry::toLogEntry)
+          .toList();
+    }
+  }
+}

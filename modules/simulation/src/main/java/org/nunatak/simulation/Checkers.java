@@ -1,0 +1,32 @@
+package org.nunatak.simulation;
+
+/** The checkers to which clients report. */
+record Checkers(
+    SnapshotContents snapshotContents,
+    MonotonicSnapshots monotonicSnapshots,
+    UniqueTermIds uniqueTermIds,
+    TruthfulOutcomes truthfulOutcomes,
+    RetractionConflicts retractionConflicts,
+    MinorityRefusal minorityRefusal,
+    NoInternalErrors noInternalErrors) {
+  /** Creates these checkers, and starts those that watch the cluster by themselves. */
+  static Checkers start(RunContext context) {
+    new SingleLog(context).startPolling();
+    context.cluster().addSubmissionListener(new DurableAcknowledgements(context));
+    context.history().addStateListener(new SafeReconfiguration(context.recorder()));
+    Checkers checkers =
+        new Checkers(
+            new SnapshotContents(context),
+            new MonotonicSnapshots(context.recorder()),
+            new UniqueTermIds(context.recorder()),
+            new TruthfulOutcomes(context),
+            new RetractionConflicts(context),
+            new MinorityRefusal(context),
+            new NoInternalErrors(context));
+    context.history().addChangeListener(checkers.truthfulOutcomes);
+    context.history().addChangeListener(checkers.retractionConflicts);
+    context.cluster().addSubmissionListener(checkers.retractionConflicts);
+    context.cluster().setHaltListener(checkers.noInternalErrors::checkHalt);
+    return checkers;
+  }
+}

@@ -1,0 +1,210 @@
+package org.nunatak.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.TransactionId;
+import org.nunatak.log.LogEntry;
+import org.nunatak.log.StoredLog;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.replica.Replica;
+import org.nunatak.replica.ReplicaStorage;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulator.SimulatedNode;
+import org.nunatak.simulator.Simulation;
+import org.nunatak.storage.Key;
+import org.nunatak.term.TermIds;
+
+/**
+ * Promise 1 and invariant 3: at the moment of an acknowledgement, a power loss of all machines
+ * would leave the change on a majority of the voters of each range that it touches. For a sample of
+ * acknowledgements, this recovers a replica from only the synced bytes of each disk.
+ */
+final class DurableAcknowledgements implements TappedTransport.ResponseListener {
+  private static final double SAMPLED_COMMIT_FRACTION = 0.04;
+  private static final double SAMPLED_LOAD_FRACTION = 0.5;
+  private static final long RECOVERY_MEMORY_BYTES = 64L << 20;
+
+  /** For this long the leader may rely on the report of a disk that has since lost data. */
+  private static final Duration STALE_REPORT_TIME = Duration.ofSeconds(10);
+
+  /** A key that a change touches, and the test of whether a replica has the change there. */
+  private record Probe(Keyspace keyspace, Key key, Predicate<LocalRead> isStored) {}
+
+  private final RunContext context;
+
+  DurableAcknowledgements(RunContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void onResponse(TappedTransport leader, Object request, Object response) {
+    if (!(request instanceof Submission submission
+        && response instanceof Submission.Committed(long timestamp))) {
+      return;
+    }
+    Change change = context.history().findChange(submission.record());
+    double fraction =
+        submission.record() instanceof LogRecord.Publish
+            ? SAMPLED_LOAD_FRACTION
+            : SAMPLED_COMMIT_FRACTION;
+    if (change == null || context.getRandom().nextDouble() >= fraction) {
+      return;
+    }
+    leader
+        .callHandlerInline(LeaderMethods.GET_STATUS, Empty.INSTANCE)
+        .thenAccept(status -> checkChange(change, submission.record().id(), timestamp, status))
+        .exceptionally(failure -> {
+          if (StoreException.from(failure).getCode() != StoreException.Code.WRONG_NODE) {
+            context
+                .recorder()
+                .reportViolation(
+                    this, "a replica cannot be recovered from its synced data", failure);
+          }
+          return null;
+        });
+  }
+
+  private void checkChange(Change change, TransactionId id, long timestamp, ClusterStatus status) {
+    if (timestamp <= status.metadata().watermark()) {
+      return;
+    }
+    List<Probe> probes = createProbes(Choices.pick(context.getRandom(), change.adds()), timestamp);
+    RangeMap rangeMap = new RangeMap(status.metadata().ranges());
+    Map<Probe, Set<Long>> lackingNodeIds = new LinkedHashMap<>();
+    probes.forEach(probe -> lackingNodeIds.put(probe, new TreeSet<>()));
+    probes.stream()
+        .flatMap(probe -> rangeMap.findRange(probe.keyspace(), probe.key()).getReplicas().stream())
+        .distinct()
+        .forEach(nodeId ->
+            findMissing(nodeId, probes, id, timestamp)
+                .forEach(probe -> requireNonNull(lackingNodeIds.get(probe)).add(nodeId)));
+    context
+        .history()
+        .runAt(
+            status.committedPosition(),
+            () ->
+                lackingNodeIds.forEach((probe, nodeIds) -> {
+                  List<Range> ranges =
+                      context.history().listStates(timestamp, status.committedPosition()).stream()
+                          .map(
+                              state -> state.getRangeMap().findRange(probe.keyspace(), probe.key()))
+                          .distinct()
+                          .toList();
+                  context
+                      .recorder()
+                      .check(
+                          this,
+                          ranges.stream()
+                              .anyMatch(
+                                  range -> range.hasMajority(nodeId -> !nodeIds.contains(nodeId))),
+                          "%s was acknowledged at %d before nodes %s had synced %s in %s",
+                          change,
+                          timestamp,
+                          nodeIds,
+                          probe.key(),
+                          ranges);
+                }));
+    context.recorder().countEvent("acknowledgements checked on disk");
+  }
+
+  private static List<Probe> createProbes(Key quad, long timestamp) {
+    List<Probe> probes = new ArrayList<>();
+    Quads.getKeysByOrder(quad)
+        .forEach((order, key) ->
+            probes.add(
+                new Probe(
+                    Keyspace.of(order),
+                    key,
+                    read -> read.getView().getLastChange(order, key, timestamp) == timestamp)));
+    for (long id : Quads.flatten(List.of(quad))) {
+      if (TermIds.isMinted(id)) {
+        probes.add(
+            new Probe(
+                Keyspace.LEXICON,
+                Span.getShardKey(TermIds.getShard(id)),
+                read -> !read.getLexicon().getTerms(new long[] {id}, 1).isUnbound(0)));
+      }
+    }
+    return probes;
+  }
+
+  /** Returns the probes that the node would fail after a power loss. */
+  private List<Probe> findMissing(
+      long nodeId, List<Probe> probes, TransactionId id, long timestamp) {
+    Member member = context.cluster().findMember(nodeId);
+    if (member == null
+        || member.isCorrupt()
+        || context.getNanoTime() - member.getDiskLossNanos() < STALE_REPORT_TIME.toNanos()) {
+      return List.of();
+    }
+    SimulatedNode machine = new Simulation(0).addNode("recovery");
+    machine.getDisk().restoreFrom(member.getMachine().getDisk().copyDurable());
+    Environment environment = machine.getEnvironment();
+    Disk directory = environment.getDisk().openDirectory("store-" + nodeId);
+    try (ReplicaStorage storage =
+        ReplicaStorage.open(
+            environment, directory, nodeId, RECOVERY_MEMORY_BYTES, RECOVERY_MEMORY_BYTES)) {
+      LeaderTracker tracker =
+          new LeaderTracker(environment.createEventLoop("control"), machine.getTransport());
+      Replica replica =
+          new Replica(
+              environment,
+              machine.getTransport(),
+              tracker,
+              machine.createPeer(nodeId),
+              storage,
+              () -> 0,
+              RECOVERY_MEMORY_BYTES);
+      try (LocalRead read = replica.openLatestRead()) {
+        boolean isReplayable =
+            isInLocalLog(directory.openDirectory("log"), read.getTimestamp(), id, timestamp);
+        SpanSet gaps =
+            replica.getClusterState().getNodes().isEmpty()
+                ? SpanSet.EMPTY
+                : replica
+                    .getClusterState()
+                    .getRangeMap()
+                    .getStoredSpans(nodeId)
+                    .subtract(read.getServedSpans());
+        return probes.stream()
+            .filter(probe -> !probe.isStored().test(read))
+            .filter(probe -> !isReplayable || gaps.contains(probe.keyspace(), probe.key()))
+            .toList();
+      }
+    }
+  }
+
+  /** Returns whether a log voter's own log leads from its replica's position to the change. */
+  private static boolean isInLocalLog(
+      Disk directory, long appliedPosition, TransactionId id, long timestamp) {
+    if (appliedPosition >= timestamp) {
+      return false;
+    }
+    List<LogEntry> entries = StoredLog.readEntries(directory, appliedPosition + 1, timestamp);
+    return entries.size() == timestamp - appliedPosition
+        && entries.getLast().payload().length > 0
+        && LogRecord.CODEC.decode(entries.getLast().payload()) instanceof LogRecord.Outcome outcome
+        && outcome.id().equals(id);
+  }
+}

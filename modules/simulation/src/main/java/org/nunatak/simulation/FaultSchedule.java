@@ -1,0 +1,192 @@
+package org.nunatak.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterStatus;
+
+/**
+ * Chooses faults within the promised model. Transient ones may hit any number of machines at once.
+ * Synced data is lost on one machine at a time, and again only after the cluster has repaired it.
+ */
+final class FaultSchedule {
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(300);
+
+  /** The time without faults in which a rolled-back voter can reach the other voters. */
+  private static final Duration QUIET_TIME = Duration.ofMillis(2500);
+
+  private static final int MIN_NODE_COUNT_FOR_DATA_LOSS = 3;
+
+  private final RunContext context;
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final TransientFaults transientFaults;
+  private final DiskFaults diskFaults;
+  private @Nullable ClusterStatus lastStatus;
+  private long quietUntilNanos;
+  private long lastLossNanos;
+  private int addedNodeCount;
+  private boolean hasFormed;
+  private boolean isLossDue;
+  private boolean isStopped;
+
+  FaultSchedule(RunContext context, MinorityRefusal minorityRefusal) {
+    this.context = context;
+    cluster = context.cluster();
+    random = context.getRandom();
+    transientFaults = new TransientFaults(context, minorityRefusal);
+    diskFaults = new DiskFaults(context, transientFaults);
+  }
+
+  void start() {
+    cluster.setReshaping(context.scenario().reshapesRanges());
+    Choices.repeatRandomly(
+        context.simulation(),
+        context.scenario().faultInterval(),
+        () -> !isStopped,
+        this::injectFault);
+    pollStatus();
+  }
+
+  /** Injects no further fault, and ends those of the network. */
+  void stop() {
+    isStopped = true;
+    cluster.setReshaping(false);
+    transientFaults.healNetworkAndDisks();
+  }
+
+  private void injectFault() {
+    if (context.getNanoTime() < quietUntilNanos) {
+      return;
+    }
+    Member target = pickTarget();
+    switch (random.nextInt(20)) {
+      case 0 -> diskFaults.failWrites(target);
+      case 1 -> addNode();
+      case 2, 3 -> prepareLoss();
+      default -> transientFaults.injectFault(target, hasFormed);
+    }
+  }
+
+  /** Holds back other changes for a moment, so that the cluster may settle. */
+  private void prepareLoss() {
+    isLossDue = true;
+    cluster.setReshaping(false);
+    transientFaults.healNetworkAndDisks();
+    quietUntilNanos = context.getNanoTime() + QUIET_TIME.toNanos();
+  }
+
+  private void addNode() {
+    if (addedNodeCount < context.scenario().spareNodeCount()) {
+      addedNodeCount++;
+      context.recorder().traceEvent("node added", cluster.addMember());
+    }
+  }
+
+  /** Returns the leader about as often as all other members together. */
+  private Member pickTarget() {
+    Member leader = lastStatus == null ? null : cluster.findMember(lastStatus.leaderId());
+    return leader != null && random.nextInt(3) == 0
+        ? leader
+        : Choices.pick(random, cluster.listMembers());
+  }
+
+  /** Also acts as the supervisor that restarts halted nodes, which goes on after the faults. */
+  private void pollStatus() {
+    context.simulation().schedule(STATUS_INTERVAL, this::pollStatus);
+    for (Member member : cluster.listMembers()) {
+      if (!member.getMachine().isRunning() && (isStopped || member.isCorrupt())) {
+        transientFaults.scheduleStart(member, Duration.ZERO);
+      }
+    }
+    if (isStopped) {
+      return;
+    }
+    if (isLossDue && context.getNanoTime() >= quietUntilNanos) {
+      endLossPreparation();
+    }
+    long requestNanos = context.getNanoTime();
+    cluster
+        .requestStatus()
+        .thenAccept(status ->
+            status.ifPresent(value ->
+                context
+                    .simulation()
+                    .schedule(Duration.ZERO, () -> handleStatus(value, requestNanos))));
+  }
+
+  private void handleStatus(ClusterStatus status, long requestNanos) {
+    lastStatus = status;
+    if (isStopped
+        || !cluster.isSettled(status)
+        || requestNanos - lastLossNanos < QUIET_TIME.toNanos()) {
+      return;
+    }
+    hasFormed = true;
+    List<Member> members = cluster.listMembers();
+    if (members.size() < MIN_NODE_COUNT_FOR_DATA_LOSS
+        || members.stream().anyMatch(member -> member.isCorrupt() || member.hasFailingDisk())) {
+      return;
+    }
+    if (isLossDue && transientFaults.areAllRunning() && isCaughtUp(status)) {
+      endLossPreparation();
+      lastLossNanos = context.getNanoTime();
+      injectLoss(status, pickTarget());
+    } else if (random.nextInt(4) == 0) {
+      diskFaults.takeBackup(pickTarget());
+    }
+  }
+
+  private void endLossPreparation() {
+    isLossDue = false;
+    cluster.setReshaping(context.scenario().reshapesRanges());
+  }
+
+  private void injectLoss(ClusterStatus status, Member target) {
+    boolean hasSpareNode =
+        cluster.listMembers().size()
+            > Math.max(MIN_NODE_COUNT_FOR_DATA_LOSS, status.metadata().replicationFactor());
+    quietUntilNanos = context.getNanoTime();
+    switch (random.nextInt(hasSpareNode ? 6 : 4)) {
+      case 0 -> diskFaults.wipeDisk(target);
+      case 1 -> runQuietly(() -> diskFaults.corruptDisk(target));
+      case 2 ->
+          runQuietly(() -> {
+            diskFaults.rollBackDisk(target);
+          });
+      case 3 ->
+          runQuietly(() ->
+              diskFaults.rollBackBareMajority(
+                  requireNonNull(cluster.findMember(status.leaderId())),
+                  cluster.listMembers().stream()
+                      .filter(member ->
+                          member.getNodeId() != status.leaderId()
+                              && status.metadata().logVoters().contains(member.getNodeId()))
+                      .toList()));
+      case 4 -> cluster.retireMember(target);
+      default -> decommissionMember(target);
+    }
+  }
+
+  private void runQuietly(Runnable fault) {
+    quietUntilNanos = context.getNanoTime() + QUIET_TIME.toNanos();
+    fault.run();
+  }
+
+  private void decommissionMember(Member member) {
+    context.recorder().traceEvent("decommission", member);
+    Session session = requireNonNull(cluster.pickSession());
+    session.call("decommission", _ -> session.getNode().decommission(member.getNodeId()));
+  }
+
+  /** Returns whether every node has synced the log up to about the leader's position. */
+  private static boolean isCaughtUp(ClusterStatus status) {
+    return status.nodes().stream()
+        .allMatch(node ->
+            node.progress() != null
+                && node.progress().durablePosition() + 20 > status.committedPosition());
+  }
+}

@@ -1,0 +1,146 @@
+package org.nunatak.simulation;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.Span;
+import org.nunatak.gateway.Snapshot;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+import org.nunatak.term.TermIds;
+
+/** Clients that open snapshots and read statements and terms at them. */
+final class Readers {
+  static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private static final int DECODED_ROW_COUNT = 3;
+
+  private final RunContext context;
+  private final Checkers checkers;
+  private final Vocabulary vocabulary;
+  private final RandomGenerator random;
+  private long highestCollectedSnapshot = -1;
+
+  Readers(RunContext context, Checkers checkers, Vocabulary vocabulary) {
+    this.context = context;
+    this.checkers = checkers;
+    this.vocabulary = vocabulary;
+    random = context.getRandom();
+  }
+
+  CompletableFuture<Snapshot> openSnapshot(Session session) {
+    long lowerBound = checkers.monotonicSnapshots().getHighestTimestamp();
+    return session
+        .call("snapshot", gateway -> gateway.openSnapshot(TIMEOUT))
+        .thenApply(snapshot -> {
+          checkers.monotonicSnapshots().checkSnapshot(session, lowerBound, snapshot.getTimestamp());
+          return snapshot;
+        });
+  }
+
+  /** Returns the timestamp of a new snapshot. */
+  CompletableFuture<Long> requestTimestamp(Session session) {
+    return openSnapshot(session)
+        .thenApply(snapshot -> {
+          snapshot.close();
+          return snapshot.getTimestamp();
+        });
+  }
+
+  /** Holds the current snapshot or an earlier one for a while, and reads it in two orders. */
+  CompletableFuture<Void> runQuery(Session session) {
+    long highestTimestamp = checkers.monotonicSnapshots().getHighestTimestamp();
+    long pastTimestamp =
+        highestTimestamp - (long) (Math.pow(random.nextDouble(), 3) * highestTimestamp);
+    CompletableFuture<Snapshot> opening =
+        pastTimestamp == 0 || random.nextInt(4) > 0
+            ? openSnapshot(session)
+            : recordCollection(
+                pastTimestamp,
+                session.call(
+                    "past snapshot", gateway -> gateway.openSnapshotAt(pastTimestamp, TIMEOUT)));
+    return opening.thenCompose(snapshot ->
+        recordCollection(
+                snapshot.getTimestamp(),
+                readSpan(session, snapshot, drawSpan())
+                    .thenCompose(_ -> context.delay(Choices.drawDuration(random, 3000)))
+                    .thenCompose(_ -> readSpan(session, snapshot, drawSpan())))
+            .whenComplete((_, _) -> {
+              if (session.isAlive()) {
+                snapshot.close();
+              }
+            }));
+  }
+
+  /** Reads {@code span} from the local replica and through the router, and decodes some rows. */
+  CompletableFuture<Void> readSpan(Session session, Snapshot snapshot, Span span) {
+    long timestamp = snapshot.getTimestamp();
+    return session
+        .call(
+            "read",
+            _ -> {
+              List<Span> localSpans = snapshot.getLocalRead().getServedSpans().intersect(span);
+              if (!localSpans.isEmpty()) {
+                checkers
+                    .snapshotContents()
+                    .checkKeys(
+                        "a local read on " + session,
+                        timestamp,
+                        localSpans,
+                        Session.scanSpans(snapshot.getLocalRead(), localSpans));
+              }
+              return session.getScan().read(timestamp, List.of(span), _ -> Empty.INSTANCE, TIMEOUT);
+            })
+        .thenCompose(parts -> {
+          checkers.snapshotContents().checkParts(session, timestamp, span, parts);
+          List<Key> keys = Quads.toKeys(Choices.pick(random, parts).response());
+          long[] ids = Quads.flatten(Choices.pickSeveral(random, keys, DECODED_ROW_COUNT));
+          return resolveIds(
+              session, timestamp, Arrays.stream(ids).filter(id -> id != TermIds.UNBOUND).toArray());
+        });
+  }
+
+  /** Decodes {@code ids}, which exist at {@code snapshot}, and looks their terms up again. */
+  CompletableFuture<Void> resolveIds(Session session, long snapshot, long[] ids) {
+    return session
+        .call("decode", gateway -> gateway.getTermResolver().getTerms(ids, ids.length))
+        .thenCompose(terms -> {
+          checkers.uniqueTermIds().checkMappings(session, terms, ids);
+          return session
+              .call("lookup", gateway -> gateway.getTermResolver().findIds(terms, snapshot))
+              .thenAccept(
+                  foundIds -> checkers.uniqueTermIds().checkMappings(session, terms, foundIds));
+        });
+  }
+
+  /** Checks the refused reads, once the model has caught up with the log. */
+  void checkCollectedSnapshots() {
+    checkers.snapshotContents().checkCollected(highestCollectedSnapshot);
+  }
+
+  private <T> CompletableFuture<T> recordCollection(long snapshot, CompletableFuture<T> read) {
+    return read.whenComplete((_, failure) -> {
+      if (failure != null
+          && StoreException.from(failure).getCode() == StoreException.Code.SNAPSHOT_COLLECTED) {
+        highestCollectedSnapshot = Math.max(highestCollectedSnapshot, snapshot);
+      }
+    });
+  }
+
+  private Span drawSpan() {
+    IndexOrder order = Choices.pick(random, List.of(IndexOrder.values()));
+    TreeSet<Key> bounds = new TreeSet<>(List.of(Key.MIN, Key.MAX));
+    vocabulary
+        .pickKnownQuads(random.nextInt(6))
+        .forEach(quad -> bounds.add(order.getKey(Quads.flatten(List.of(quad)), 0)));
+    List<Key> keys = List.copyOf(bounds);
+    int index = random.nextInt(keys.size() - 1);
+    return Span.of(Keyspace.of(order), keys.get(index), keys.get(index + 1));
+  }
+}

@@ -1,0 +1,182 @@
+package org.nunatak.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.node.NodeFactory;
+import org.nunatak.node.NodeSettings;
+import org.nunatak.placement.Balancer;
+import org.nunatak.placement.Placement;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Environment;
+import org.nunatak.simulator.SimulatedNode;
+import org.nunatak.simulator.Simulation;
+
+/**
+ * The machines of one run. Each runs the production node on a simulated clock, disk and network.
+ */
+final class SimulatedCluster {
+  private static final int SEED_NODE_COUNT = 3;
+  private static final long TERM_MEMORY_BYTES = 1 << 20;
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
+
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final Recorder recorder;
+  private final List<Member> members = new ArrayList<>();
+  private final List<TappedTransport.ResponseListener> submissionListeners = new ArrayList<>();
+  private BiConsumer<Member, Throwable> haltListener = (_, _) -> {};
+  private boolean isReshaping;
+
+  SimulatedCluster(Scenario scenario, Simulation simulation, Recorder recorder) {
+    this.scenario = scenario;
+    this.simulation = simulation;
+    this.recorder = recorder;
+  }
+
+  /** Adds a listener for the leader's answers to submissions. */
+  void addSubmissionListener(TappedTransport.ResponseListener listener) {
+    submissionListeners.add(listener);
+  }
+
+  /** Sets the listener for nodes that halt or fail to start. */
+  void setHaltListener(BiConsumer<Member, Throwable> listener) {
+    haltListener = listener;
+  }
+
+  void setReshaping(boolean isEnabled) {
+    isReshaping = isEnabled;
+  }
+
+  void start() {
+    for (int index = 0; index < scenario.nodeCount(); index++) {
+      addMember();
+    }
+    endStoppedSessions();
+  }
+
+  Member addMember() {
+    int index = members.size();
+    SimulatedNode machine = simulation.addNode(getHost(index));
+    List<Peer> seeds =
+        IntStream.range(0, Math.min(SEED_NODE_COUNT, scenario.nodeCount()))
+            .mapToObj(seedIndex -> new Peer(Peer.ANY_NODE, getHost(seedIndex), machine.getPort()))
+            .toList();
+    NodeSettings settings =
+        new NodeSettings(
+            machine.getHost(),
+            machine.getPort(),
+            "",
+            "zone" + index % scenario.zoneCount(),
+            seeds,
+            scenario.memtableBytes(),
+            TERM_MEMORY_BYTES,
+            TERM_MEMORY_BYTES,
+            scenario.settings());
+    Member member = new Member(machine, settings);
+    machine.setHaltHandler(cause -> haltListener.accept(member, cause));
+    members.add(member);
+    startMember(member);
+    return member;
+  }
+
+  /** Starts the node of {@code member}, after killing it if it runs. */
+  void startMember(Member member) {
+    SimulatedNode machine = member.getMachine();
+    machine.kill();
+    member.endSession();
+    machine.restart();
+    TappedTransport transport =
+        new TappedTransport(
+            machine.getTransport(),
+            (source, request, response) ->
+                submissionListeners.forEach(
+                    listener -> listener.onResponse(source, request, response)));
+    Environment environment = machine.getEnvironment();
+    Supplier<Placement> placements =
+        () ->
+            new RandomPlacement(
+                new Balancer(scenario.settings()), environment.getRandom(), () -> isReshaping);
+    NodeFactory.start(environment, transport, member.getSettings(), placements)
+        .thenAccept(node -> {
+          member.beginSession(new Session(member, node, transport));
+          node.getDecommissionFuture()
+              .thenRun(() -> simulation.schedule(Duration.ZERO, () -> retireMember(member)));
+        })
+        .exceptionally(failure -> {
+          environment.halt(failure);
+          return null;
+        });
+  }
+
+  void retireMember(Member member) {
+    recorder.traceEvent("node retired", member);
+    member.retire();
+  }
+
+  /** Returns the members that are not retired. */
+  List<Member> listMembers() {
+    return members.stream().filter(member -> !member.isRetired()).toList();
+  }
+
+  List<Session> listSessions() {
+    return members.stream().map(Member::getSession).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns a random running node, or null if there is none. */
+  @Nullable Session pickSession() {
+    List<Session> sessions = listSessions();
+    return sessions.isEmpty() ? null : Choices.pick(simulation.getRandom(), sessions);
+  }
+
+  @Nullable Member findMember(long nodeId) {
+    return listMembers().stream()
+        .filter(member -> member.getNodeId() == nodeId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code status} shows exactly the running nodes, with all data replicated. */
+  boolean isSettled(ClusterStatus status) {
+    List<Member> active = listMembers();
+    Set<Long> nodeIds =
+        status.nodes().stream().map(node -> node.node().getNodeId()).collect(Collectors.toSet());
+    return status.isSettled()
+        && nodeIds.size() == active.size()
+        && active.stream().allMatch(member -> nodeIds.contains(member.getNodeId()))
+        && listSessions().stream().filter(session -> session.getNode().isReady()).count()
+            == active.size();
+  }
+
+  /** Asks a random node for the status. The result is empty if there is no answer. */
+  CompletableFuture<Optional<ClusterStatus>> requestStatus() {
+    Session session = pickSession();
+    return session == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : session
+            .call("status", _ -> session.getNode().getClusterStatus())
+            .handle((status, _) -> Optional.ofNullable(status));
+  }
+
+  private void endStoppedSessions() {
+    members.stream()
+        .filter(member -> !member.getMachine().isRunning())
+        .toList()
+        .forEach(Member::endSession);
+    simulation.schedule(SUPERVISION_INTERVAL, this::endStoppedSessions);
+  }
+
+  private static String getHost(int index) {
+    return "node" + index;
+  }
+}

@@ -1,0 +1,212 @@
+package org.nunatak.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.simulator.Latency;
+import org.nunatak.simulator.SimulatedNetwork;
+import org.nunatak.simulator.SimulatedNode;
+
+/** Faults that lose no synced data. Any number of them may overlap, on any number of machines. */
+final class TransientFaults {
+  private static final Latency NORMAL_IO_LATENCY = Latency.ofMicros(100, 2000);
+  private static final long MAX_DURATION_MILLIS = 8000;
+
+  private final RunContext context;
+  private final SimulatedNetwork network;
+  private final RandomGenerator random;
+  private final MinorityRefusal minorityRefusal;
+  private long partitionNumber;
+  private long lastPauseEndNanos;
+
+  TransientFaults(RunContext context, MinorityRefusal minorityRefusal) {
+    this.context = context;
+    this.minorityRefusal = minorityRefusal;
+    network = context.simulation().getNetwork();
+    random = context.getRandom();
+  }
+
+  /** Injects one fault, which ends by itself, at {@code target} or at a group that includes it. */
+  void injectFault(Member target, boolean hasFormed) {
+    Duration duration = Choices.drawDuration(random, MAX_DURATION_MILLIS);
+    SimulatedNode machine = target.getMachine();
+    switch (random.nextInt(12)) {
+      case 0 -> stopMembers("power loss", List.of(target), SimulatedNode::crash, duration);
+      case 1 -> stopMembers("kill", List.of(target), SimulatedNode::kill, duration);
+      case 2 ->
+          stopMembers(
+              "power loss during I/O",
+              List.of(target),
+              node -> node.getDisk().schedulePowerLoss(random.nextInt(30)),
+              duration.plusMillis(300));
+      case 3 ->
+          stopMembers(
+              "power loss of a group",
+              random.nextBoolean() ? context.cluster().listMembers() : pickGroup(target),
+              SimulatedNode::crash,
+              duration.dividedBy(4));
+      case 4 -> {
+        trace("pause", target, duration);
+        minorityRefusal.setMinority(List.of());
+        lastPauseEndNanos = Math.max(lastPauseEndNanos, context.getNanoTime() + duration.toNanos());
+        machine.pause(duration);
+      }
+      case 5, 6 -> partitionNetwork(pickGroup(target), duration, hasFormed);
+      case 7 -> blockLinks(target, duration);
+      case 8 -> {
+        Duration jump = Choices.drawDuration(random, 120_000);
+        trace("clock jump", target, jump);
+        machine.advanceClock(jump);
+      }
+      case 9 -> {
+        trace("slow disk", target, duration);
+        machine.setIoLatency(Latency.ofMicros(1000, 400_000));
+        context.simulation().schedule(duration, () -> machine.setIoLatency(NORMAL_IO_LATENCY));
+      }
+      case 10 -> degradeNetwork();
+      default -> restartGracefully(target);
+    }
+  }
+
+  /** Ends all faults of the network and all slow disks. */
+  void healNetworkAndDisks() {
+    healPartitions();
+    network.setLossProbability(0);
+    network.setDuplicationProbability(0);
+    network.setStragglers(0, NORMAL_IO_LATENCY);
+    context
+        .cluster()
+        .listMembers()
+        .forEach(member -> member.getMachine().setIoLatency(NORMAL_IO_LATENCY));
+  }
+
+  /** Returns whether all machines run and none is paused. */
+  boolean areAllRunning() {
+    return context.getNanoTime() >= lastPauseEndNanos
+        && context.cluster().listSessions().size() == context.cluster().listMembers().size();
+  }
+
+  /** Starts {@code member} after {@code delay}, unless it runs by then. */
+  void scheduleStart(Member member, Duration delay) {
+    context
+        .simulation()
+        .schedule(
+            delay,
+            () -> {
+              if (!member.isRetired()
+                  && !member.getMachine().isRunning()
+                  && !member.hasFailingDisk()) {
+                context.recorder().traceEvent("start", member);
+                context.cluster().startMember(member);
+              }
+            });
+  }
+
+  private void stopMembers(
+      String name, List<Member> members, Consumer<SimulatedNode> stop, Duration duration) {
+    trace(name, members, duration);
+    for (Member member : members) {
+      stop.accept(member.getMachine());
+      scheduleStart(member, duration.plusMillis(random.nextInt(50)));
+    }
+  }
+
+  private void restartGracefully(Member member) {
+    Session session = member.getSession();
+    if (session != null) {
+      session
+          .call("shutdown", _ -> session.getNode().prepareShutdown())
+          .thenCompose(_ -> context.delay(Duration.ZERO))
+          .thenRun(() ->
+              stopMembers(
+                  "graceful restart",
+                  List.of(member),
+                  SimulatedNode::kill,
+                  Choices.drawDuration(random, 2000)));
+    }
+  }
+
+  private void partitionNetwork(List<Member> side, Duration duration, boolean hasFormed) {
+    trace("partition", side, duration);
+    startPartition(duration);
+    network.partition(side.stream().map(Member::getMachine).toList());
+    // Members that join or are lost change the majority, so only a clear minority is checked.
+    boolean isMinority =
+        2 * side.size() + 1
+            <= context.history().getState().getNodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+                .count();
+    if (hasFormed && isMinority && context.getNanoTime() >= lastPauseEndNanos) {
+      minorityRefusal.setMinority(side);
+    }
+  }
+
+  private void blockLinks(Member member, Duration duration) {
+    boolean isOutbound = random.nextBoolean();
+    List<Member> members = context.cluster().listMembers();
+    List<Member> others = Choices.pickSeveral(random, members, 1 + random.nextInt(members.size()));
+    trace(
+        "one-way partition",
+        isOutbound ? member + " to " + others : others + " to " + member,
+        duration);
+    startPartition(duration);
+    for (Member other : others) {
+      network.blockLink(
+          (isOutbound ? member : other).getMachine(), (isOutbound ? other : member).getMachine());
+    }
+  }
+
+  private void startPartition(Duration duration) {
+    healPartitions();
+    long number = partitionNumber;
+    context
+        .simulation()
+        .schedule(
+            duration,
+            () -> {
+              if (number == partitionNumber) {
+                healPartitions();
+              }
+            });
+  }
+
+  private void healPartitions() {
+    partitionNumber++;
+    network.heal();
+    minorityRefusal.setMinority(List.of());
+  }
+
+  private void degradeNetwork() {
+    double lossProbability = Choices.pick(random, List.of(0.0, 0.0, 0.01, 0.1));
+    double stragglerProbability = Choices.pick(random, List.of(0.0, 0.01, 0.1));
+    context
+        .recorder()
+        .traceEvent(
+            "lossy network", "loss " + lossProbability + ", stragglers " + stragglerProbability);
+    network.setLossProbability(lossProbability);
+    network.setDuplicationProbability(0.05);
+    network.setStragglers(stragglerProbability, Latency.ofMicros(1000, 1_500_000));
+  }
+
+  /** Returns the zone of {@code member}, or a random group with it. */
+  private List<Member> pickGroup(Member member) {
+    List<Member> members = context.cluster().listMembers();
+    if (context.scenario().zoneCount() > 1 && random.nextInt(3) == 0) {
+      return members.stream()
+          .filter(other -> other.getSettings().zone().equals(member.getSettings().zone()))
+          .toList();
+    }
+    return Stream.concat(
+            Stream.of(member),
+            Choices.pickSeveral(random, members, random.nextInt(members.size() / 2 + 1)).stream())
+        .distinct()
+        .toList();
+  }
+
+  private void trace(String name, Object target, Duration duration) {
+    context.recorder().traceEvent(name, target + " for " + duration.toMillis() + " ms");
+  }
+}

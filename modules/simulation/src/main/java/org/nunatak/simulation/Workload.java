@@ -1,0 +1,78 @@
+package org.nunatak.simulation;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Starts requests of all kinds at random times, on random nodes. */
+final class Workload {
+  private final RunContext context;
+  private final Checkers checkers;
+  private final Vocabulary vocabulary;
+  private final Readers readers;
+  private final Writers writers;
+  private final Loaders loaders;
+  private int runningRequestCount;
+  private boolean isStopped;
+
+  Workload(RunContext context, Checkers checkers) {
+    this.context = context;
+    this.checkers = checkers;
+    vocabulary = new Vocabulary(context.getRandom(), checkers.uniqueTermIds());
+    readers = new Readers(context, checkers, vocabulary);
+    writers = new Writers(context, checkers, vocabulary, readers);
+    loaders = new Loaders(context, writers);
+  }
+
+  Readers getReaders() {
+    return readers;
+  }
+
+  Writers getWriters() {
+    return writers;
+  }
+
+  Loaders getLoaders() {
+    return loaders;
+  }
+
+  void start() {
+    RandomGenerator random = context.getRandom();
+    repeatRequest("transaction", 1, session -> writers.runTransaction(session, random.nextInt(3)));
+    repeatRequest("query", 2, readers::runQuery);
+    repeatRequest("snapshot", 1, readers::requestTimestamp);
+    repeatRequest("term batch", 40, vocabulary::internLargeBatch);
+    repeatRequest(
+        "load",
+        50,
+        session -> loaders.runLoad(session, random.nextInt(2) * 4, random.nextInt(5) > 0));
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  boolean isIdle() {
+    return runningRequestCount == 0;
+  }
+
+  private void repeatRequest(
+      String name, int intervalFactor, Function<Session, CompletableFuture<?>> request) {
+    Choices.repeatRandomly(
+        context.simulation(),
+        context.scenario().requestInterval().multipliedBy(intervalFactor),
+        () -> !isStopped,
+        () -> {
+          Session session = context.cluster().pickSession();
+          if (session != null) {
+            runningRequestCount++;
+            request
+                .apply(session)
+                .whenComplete((_, failure) -> {
+                  runningRequestCount--;
+                  checkers.noInternalErrors().checkOutcome(name, failure);
+                });
+          }
+        });
+  }
+}
