@@ -5,6 +5,7 @@ import java.util.Map;
 import org.nunatak.bench.BenchCommand;
 import org.nunatak.bench.GenerateCommand;
 import org.nunatak.verification.VerifyCommand;
+import org.nunatak.verification.scenario.ScenarioCommand;
 import picocli.CommandLine;
 
 /** The picocli commands of the program, in the order of its help text. */
@@ -41,6 +42,7 @@ final class Commands {
 
     // Verification
     commands.put("verify", VerifyCommand.class);
+    commands.put("scenario", ScenarioCommand.class);
 
     commands.put("help", CommandLine.HelpCommand.class);
     return commands;

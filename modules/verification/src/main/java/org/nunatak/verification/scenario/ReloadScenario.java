@@ -1,0 +1,108 @@
+package org.nunatak.verification.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.nunatak.bench.driver.Report;
+
+/** Runs 10 loads that each re-add 90% of the previous one, beside commits and one long query. */
+final class ReloadScenario {
+  private static final int NODE_COUNT = 5;
+  private static final int LOAD_COUNT = 10;
+  private static final long CURATED_TRIPLE_COUNT = 500_000;
+  private static final int COMPACTION_SECONDS = 60;
+  private static final String QUERY = "SELECT ?s ?o { ?s " + ItemGraph.LABEL + " ?o }";
+
+  private final ScenarioCluster cluster;
+  private final ScenarioOptions options;
+  private final Targets targets;
+  private final double[] peakMemoryByLoad = new double[LOAD_COUNT];
+  private final long itemCount;
+
+  ReloadScenario(ScenarioCluster cluster, ScenarioOptions options, Targets targets) {
+    this.cluster = cluster;
+    this.options = options;
+    this.targets = targets;
+    itemCount = options.tripleCount / ItemGraph.TRIPLES_PER_ITEM;
+  }
+
+  void runScenario() throws Exception {
+    cluster.startNodes(NODE_COUNT);
+    cluster.loadGeneratedGraph(CURATED_TRIPLE_COUNT);
+    ItemGraph.loadItems(cluster, 0, itemCount);
+    try (ScenarioCluster.Benchmark benchmark =
+            cluster.startBenchmark("commits", 0, options.durationSeconds);
+        SlowQuery longQuery =
+            new SlowQuery(
+                cluster.getUrl(1, "/sparql"), QUERY, "&timeout=" + 2 * options.durationSeconds);
+        SlowQuery reference =
+            new SlowQuery(
+                cluster.getUrl(2, "/sparql"), QUERY, "&snapshot=" + longQuery.getSnapshot())) {
+      SlowQuery.Digest expected = reference.readRows(Long.MAX_VALUE);
+      for (int loadIndex = 0; loadIndex < LOAD_COUNT; loadIndex++) {
+        runLoad(loadIndex, longQuery);
+      }
+      boolean isRight =
+          longQuery.readRows(Long.MAX_VALUE).equals(expected)
+              && expected.rowCount() == itemCount + 1;
+      targets.checkAtMost("wrong answers of the long query", isRight ? 0 : 1, 0);
+      Report.StreamSummary commits =
+          requireNonNull(benchmark.awaitReport(targets).streams().get("commits"));
+      targets.printProgress(
+          "%.0f commits/s, p99 %.1f ms", commits.requestsPerSecond(), commits.latency().p99());
+    }
+    targets.checkAtMost(
+        "peak memory of a node in MiB",
+        Arrays.stream(peakMemoryByLoad).max().orElseThrow(),
+        options.memoryMebibytes);
+    targets.checkAtMost(
+        "memory of the last load over that of the fifth",
+        peakMemoryByLoad[LOAD_COUNT - 1] / peakMemoryByLoad[LOAD_COUNT / 2 - 1],
+        1.1);
+    compareWithFreshLoad();
+  }
+
+  private void runLoad(int loadIndex, SlowQuery longQuery) throws Exception {
+    long endNanos =
+        System.nanoTime() + TimeUnit.SECONDS.toNanos(options.durationSeconds) / LOAD_COUNT;
+    FutureTask<Boolean> load =
+        new FutureTask<>(() -> {
+          ItemGraph.loadItems(cluster, (loadIndex + 1) * itemCount / 10, itemCount);
+          return true;
+        });
+    Thread.startVirtualThread(load);
+    while (!load.isDone() || System.nanoTime() < endNanos) {
+      Thread.sleep(1000);
+      peakMemoryByLoad[loadIndex] =
+          Math.max(peakMemoryByLoad[loadIndex], cluster.measureMemoryMebibytes());
+      longQuery.readRows(itemCount / 2 / options.durationSeconds);
+    }
+    load.get();
+    targets.printProgress(
+        "load %d: peak memory %.0f MiB, disk %.0f MB",
+        loadIndex + 1, peakMemoryByLoad[loadIndex], cluster.measureDiskBytes() / 1e6);
+  }
+
+  private void compareWithFreshLoad() throws IOException, InterruptedException {
+    Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
+    long diskBytes = cluster.measureDiskBytes();
+    Path export = cluster.resolveFile("export.nq");
+    cluster.runCommand("export", "--endpoint=" + cluster.getUrl(0, ""), "--output=" + export);
+    cluster.close();
+    try (ScenarioCluster fresh = new ScenarioCluster(cluster.resolveFile("fresh"), options)) {
+      fresh.startNodes(NODE_COUNT);
+      fresh.loadFile(export);
+      Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
+      long freshBytes = fresh.measureDiskBytes();
+      targets.printProgress(
+          "disk %.0f MB, after a fresh load %.0f MB", diskBytes / 1e6, freshBytes / 1e6);
+      targets.checkAtMost(
+          "disk use over that of a fresh load", (double) diskBytes / freshBytes, 1.5);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package org.nunatak.verification.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nunatak.bench.driver.Report;
+import org.nunatak.bench.http.ConnectionSettings;
+import org.nunatak.bench.http.HttpConnection;
+import org.nunatak.bench.http.HttpResponse;
+
+/** A local cluster that is operated as a user would: by the command line and over HTTP. */
+final class ScenarioCluster implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ConnectionSettings CONNECTION_SETTINGS =
+      new ConnectionSettings(Duration.ofMinutes(2), null, null);
+
+  private final Path directory;
+  private final ScenarioOptions options;
+  private int nodeCount;
+
+  ScenarioCluster(Path directory, ScenarioOptions options) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.options = options;
+  }
+
+  /** Starts nodes until there are {@code count}, and waits until the cluster has settled. */
+  void startNodes(int count) throws IOException, InterruptedException {
+    nodeCount = count;
+    runCommand(
+        "cluster",
+        "start",
+        "--nodes=" + count,
+        "--data-dir=" + directory,
+        "--base-port=" + options.basePort,
+        "--memory=" + options.memoryMebibytes + "m",
+        "--retention=" + options.retentionSeconds + "s",
+        "--balancing=" + options.isBalancingEnabled);
+  }
+
+  /** Decommissions the nodes from index {@code count} on. */
+  void shrinkTo(int count) throws IOException, InterruptedException {
+    runCommand(
+        Stream.concat(
+                Stream.of("node", "decommission", "--endpoint=" + getUrl(0, "")),
+                IntStream.range(count, nodeCount)
+                    .mapToObj(index -> getUrl(index, "").getAuthority()))
+            .toArray(String[]::new));
+    nodeCount = count;
+  }
+
+  Path resolveFile(String name) {
+    return directory.resolve(name);
+  }
+
+  URI getUrl(int nodeIndex, String path) {
+    return URI.create("http://127.0.0.1:" + (options.basePort + nodeIndex) + path);
+  }
+
+  /** Returns a connection to one of the nodes, which {@code clientIndex} selects. */
+  HttpConnection connect(int clientIndex, String path) {
+    return new HttpConnection(
+        List.of(getUrl(clientIndex % nodeCount, path)), 0, CONNECTION_SETTINGS);
+  }
+
+  /** Loads {@code file} and deletes it. */
+  void loadFile(Path file) throws IOException, InterruptedException {
+    runCommand("load", "--endpoint=" + getUrl(0, ""), file.toString());
+    Files.delete(file);
+  }
+
+  void loadGeneratedGraph(long tripleCount) throws IOException, InterruptedException {
+    runCommand("generate", "--triples=" + tripleCount, "--output=" + resolveFile("graph.nt"));
+    loadFile(resolveFile("graph.nt"));
+  }
+
+  /** Starts {@code bench} against the current nodes. */
+  Benchmark startBenchmark(String streams, int warmupSeconds, int durationSeconds)
+      throws IOException {
+    Path reportFile = resolveFile("report.json");
+    Files.deleteIfExists(reportFile);
+    return new Benchmark(
+        startCommand(
+            "bench",
+            "--streams=" + streams,
+            "--query-url=" + joinUrls("/sparql"),
+            "--update-url=" + joinUrls("/update"),
+            "--load-url=" + joinUrls("/data?default"),
+            "--query-rate=" + options.queryRate,
+            "--commit-rate=" + options.commitRate,
+            "--load-rate=" + options.loadRate,
+            "--warmup=" + warmupSeconds,
+            "--duration=" + durationSeconds,
+            "--json=" + reportFile),
+        reportFile);
+  }
+
+  JsonNode fetchStatus() throws IOException {
+    try (HttpConnection connection = connect(0, "/status")) {
+      HttpResponse response = connection.sendGet();
+      if (!response.isSuccessful()) {
+        throw new IOException(response.describe());
+      }
+      return JSON.readTree(response.body());
+    }
+  }
+
+  /** Summarizes the numeric {@code field} of all nodes in {@code status}. */
+  static DoubleSummaryStatistics summarizeNodes(JsonNode status, String field) {
+    return status
+        .get("nodes")
+        .valueStream()
+        .mapToDouble(node -> node.get(field).asDouble())
+        .summaryStatistics();
+  }
+
+  /** Returns the size of the files of all nodes. */
+  long measureDiskBytes() {
+    return IntStream.range(0, nodeCount)
+        .mapToLong(index -> measureFileBytes(resolveFile("node-" + index).toFile()))
+        .sum();
+  }
+
+  /** Returns the highest resident memory of a node, apart from the page cache. Requires Linux. */
+  double measureMemoryMebibytes() throws IOException {
+    double highest = 0;
+    for (int index = 0; index < nodeCount; index++) {
+      String processId = Files.readString(resolveFile("node-" + index + ".pid")).strip();
+      for (String line : Files.readAllLines(Path.of("/proc", processId, "status"))) {
+        if (line.startsWith("RssAnon:")) {
+          highest = Math.max(highest, Long.parseLong(line.replaceAll("\\D", "")) / 1024.0);
+        }
+      }
+    }
+    return highest;
+  }
+
+  void runCommand(String... arguments) throws IOException, InterruptedException {
+    int exitStatus = startCommand(arguments).waitFor();
+    if (exitStatus != 0) {
+      throw new IOException(
+          "'%s' exited with status %d; see %s"
+              .formatted(String.join(" ", arguments), exitStatus, resolveFile("commands.log")));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    startCommand("cluster", "stop", "--data-dir=" + directory).onExit().join();
+  }
+
+  private Process startCommand(String... arguments) throws IOException {
+    String launcher =
+        requireNonNull(System.getProperty("nunatak.launcher"), "run this through bin/nunatak");
+    return new ProcessBuilder(Lists.asList(launcher, arguments))
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(resolveFile("commands.log").toFile()))
+        .start();
+  }
+
+  private String joinUrls(String path) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(index -> getUrl(index, path).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Uses {@link File}, for which a file that compaction has just deleted is no error. */
+  private static long measureFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(ScenarioCluster::measureFileBytes).sum();
+  }
+
+  /** A running {@code bench} command. */
+  record Benchmark(Process process, Path reportFile) implements AutoCloseable {
+    /** Waits for the end, checks that every request had a right answer and returns the report. */
+    Report awaitReport(Targets targets) throws IOException, InterruptedException {
+      process.waitFor();
+      Report report = JSON.readValue(reportFile.toFile(), Report.class);
+      report.problems().forEach(problem -> targets.printProgress("%s", problem));
+      targets.checkAtMost("wrong answers", (double) report.wrongAnswerCount(), 0);
+      targets.checkAtMost("failed requests", (double) report.errorCount(), 0);
+      return report;
+    }
+
+    @Override
+    public void close() {
+      process.destroy();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Repeatable measurements of balancing and garbage collection on local clusters. */
+package org.nunatak.verification.scenario;
