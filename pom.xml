@@ -63,11 +63,6 @@
         <version>6.4.0</version>
       </dependency>
       <dependency>
-        <groupId>org.apache.jena</groupId>
-        <artifactId>jena-rdfconnection</artifactId>
-        <version>6.4.0</version>
-      </dependency>
-      <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>

@@ -97,8 +97,8 @@ final class ClusterNode implements Node {
             replica,
             settings.cluster().maximumQueryAge(),
             settings.termCacheBytes());
-    discovery.setAnswerSupplier(
-        () -> new Discovery.Answer(identity.clusterId(), true, tracker.getLeader()));
+    discovery.setAnnouncementSupplier(
+        () -> new Discovery.Announcement(identity.clusterId(), true, peer, tracker.getLeader()));
     membership =
         new MembershipKeeper(
             environment, loop, gateway, tracker, discovery, self, settings.seeds(), identity);

@@ -10,53 +10,80 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.rpc.Transport;
-import org.nunatak.runtime.Empty;
 
-/** Lets a node that has no leader ask other nodes for their cluster and its leader. */
+/**
+ * Lets a node that has no leader ask other nodes for their cluster and its leader. Both sides learn
+ * the other's current address, and the caller also those that the callee has learned.
+ */
 final class Discovery {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
 
   /**
-   * A node's answer.
+   * What a node tells about itself.
    *
    * @param clusterId 0 if the node has not joined a cluster
-   * @param hasData whether the node has files of an earlier identity
+   * @param hasData whether the node has files of any identity
+   * @param self present if the node has joined a cluster
    */
-  record Answer(long clusterId, boolean hasData, @Nullable Peer leader) {}
+  record Announcement(
+      long clusterId, boolean hasData, @Nullable Peer self, @Nullable Peer leader) {}
 
-  private static final RpcMethod<Empty, Answer> DISCOVER =
-      RpcMethod.of("node.discover", Empty.class, Answer.class);
+  /** An announcement, and the other nodes that have recently announced themselves to its sender. */
+  record Answer(Announcement announcement, List<Peer> discoveredPeers) {}
 
-  private final Transport transport;
-  private volatile Supplier<Answer> answerSupplier;
+  private static final RpcMethod<Announcement, Answer> DISCOVER =
+      RpcMethod.of("node.discover", Announcement.class, Answer.class);
 
-  Discovery(Transport transport, Answer initialAnswer) {
+  private final RedirectingTransport transport;
+  private volatile Supplier<Announcement> announcementSupplier;
+
+  Discovery(RedirectingTransport transport, boolean hasData) {
     this.transport = transport;
-    answerSupplier = () -> initialAnswer;
-    transport.register(
-        DISCOVER, Runnable::run, _ -> CompletableFuture.completedFuture(getAnswer()));
+    announcementSupplier = () -> new Announcement(0, hasData, null, null);
+    transport.register(DISCOVER, Runnable::run, this::answer);
   }
 
-  void setAnswerSupplier(Supplier<Answer> supplier) {
-    answerSupplier = supplier;
+  void setAnnouncementSupplier(Supplier<Announcement> supplier) {
+    announcementSupplier = supplier;
   }
 
-  /** Asks whichever nodes listen at the addresses of {@code peers}; returns those that answered. */
-  CompletableFuture<List<Answer>> askPeers(List<Peer> peers) {
-    List<CompletableFuture<Optional<Answer>>> answers = new ArrayList<>();
+  /**
+   * Asks whichever nodes listen at the addresses of {@code peers}, and returns what they announce.
+   */
+  CompletableFuture<List<Announcement>> askPeers(List<Peer> peers) {
+    List<CompletableFuture<Optional<Announcement>>> answers = new ArrayList<>();
     for (Peer peer : peers) {
       Peer address = new Peer(Peer.ANY_NODE, peer.host(), peer.port());
       answers.add(
           transport
-              .call(address, DISCOVER, Empty.INSTANCE, CALL_TIMEOUT)
-              .handle((answer, _) -> Optional.ofNullable(answer)));
+              .call(address, DISCOVER, announcementSupplier.get(), CALL_TIMEOUT)
+              .thenApply(this::learnFrom)
+              .handle((announcement, _) -> Optional.ofNullable(announcement)));
     }
     return Futures.collect(answers)
         .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
   }
 
-  private Answer getAnswer() {
-    return answerSupplier.get();
+  void forgetAddresses() {
+    transport.clearDiscoveredPeers();
+  }
+
+  private CompletableFuture<Answer> answer(Announcement caller) {
+    addSender(caller);
+    return CompletableFuture.completedFuture(
+        new Answer(announcementSupplier.get(), transport.getDiscoveredPeers()));
+  }
+
+  private Announcement learnFrom(Answer answer) {
+    answer.discoveredPeers().forEach(transport::addDiscoveredPeer);
+    addSender(answer.announcement());
+    return answer.announcement();
+  }
+
+  private void addSender(Announcement announcement) {
+    Peer sender = announcement.self();
+    if (sender != null) {
+      transport.addDiscoveredPeer(sender);
+    }
   }
 }

@@ -25,6 +25,9 @@ final class MembershipKeeper {
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(2);
   private static final int KNOWN_PEER_LIMIT = 8;
 
+  /** Long enough for a leader to record the addresses of all nodes that have moved. */
+  private static final int ADDRESS_MEMORY_TICKS = 50;
+
   private final Environment environment;
   private final EventLoop loop;
   private final Gateway gateway;
@@ -34,6 +37,7 @@ final class MembershipKeeper {
   private final List<Peer> seeds;
   private final CompletableFuture<Void> decommissionFuture = new CompletableFuture<>();
   private NodeIdentity identity;
+  private long stableTickCount;
   private boolean isDecommissioning;
   private boolean areOldStoresDeleted;
 
@@ -72,6 +76,10 @@ final class MembershipKeeper {
         (isDecommissioning ? self.withState(NodeInfo.State.DECOMMISSIONING) : self)
             .equals(recorded);
     Peer leader = leaderTracker.getLeader();
+    stableTickCount = leader != null && isRecorded ? stableTickCount + 1 : 0;
+    if (stableTickCount % ADDRESS_MEMORY_TICKS == ADDRESS_MEMORY_TICKS - 1) {
+      discovery.forgetAddresses();
+    }
     CompletableFuture<?> step;
     if (leader == null) {
       // A node that is leaving loses its heartbeats when it is removed, and must not return.
@@ -91,7 +99,7 @@ final class MembershipKeeper {
                 .limit(2L * KNOWN_PEER_LIMIT)
                 .toList())
         .thenCompose(answers -> {
-          for (Discovery.Answer answer : answers) {
+          for (Discovery.Announcement answer : answers) {
             Peer leader = answer.leader();
             if (leader != null && answer.clusterId() == identity.clusterId()) {
               return join(leader);

@@ -26,7 +26,7 @@ public final class NodeFactory {
   private static final int DISCOVERY_ATTEMPTS_PER_WARNING = 100;
 
   private final Environment environment;
-  private final Transport transport;
+  private final RedirectingTransport transport;
   private final NodeSettings settings;
   private final Supplier<Placement> placementFactory;
   private final EventLoop loop;
@@ -42,12 +42,12 @@ public final class NodeFactory {
       Supplier<Placement> placementFactory) {
     this.placementFactory = placementFactory;
     this.environment = environment;
-    this.transport = transport;
+    this.transport = new RedirectingTransport(transport);
     this.settings = settings;
     loop = transport.createControlLoop(environment::halt);
     disk = environment.getDisk();
     hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
-    discovery = new Discovery(transport, new Discovery.Answer(0, hasData, null));
+    discovery = new Discovery(this.transport, hasData);
   }
 
   /** Returns the node once it has a cluster ID. It serves clients once {@link Node#isReady}. */
@@ -82,6 +82,7 @@ public final class NodeFactory {
     NodeIdentity identity = null;
     try {
       identity = NodeIdentity.read(disk);
+
       if (identity != null) {
         DamageMarker.checkAbsent(disk);
         openNode(identity);
@@ -123,8 +124,9 @@ public final class NodeFactory {
         environment::halt);
   }
 
-  private void handleAnswers(List<Discovery.Answer> answers, int askedCount, int attemptCount) {
-    for (Discovery.Answer answer : answers) {
+  private void handleAnswers(
+      List<Discovery.Announcement> answers, int askedCount, int attemptCount) {
+    for (Discovery.Announcement answer : answers) {
       if (answer.clusterId() != 0) {
         createNode(answer.clusterId(), false, List.of());
         return;
@@ -134,7 +136,7 @@ public final class NodeFactory {
     if (isFirstSeed
         && !hasData
         && answers.size() == askedCount
-        && answers.stream().noneMatch(Discovery.Answer::hasData)) {
+        && answers.stream().noneMatch(Discovery.Announcement::hasData)) {
       LOGGER.info("creating a new cluster");
       createNode(NodeIdentity.createId(environment.getRandom()), true, List.of());
     } else {

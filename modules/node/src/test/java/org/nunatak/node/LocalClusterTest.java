@@ -115,6 +115,17 @@ class LocalClusterTest {
   }
 
   @Test
+  void theClusterRecoversWhenAllAddressesChange() {
+    long[] quad = internQuad("e");
+    commit(0, new Transaction(null, 0, quad, NONE));
+
+    cluster.restartOnNewPorts();
+    cluster.waitUntilSettled();
+
+    assertThat(countReplicasWith(quad)).isEqualTo(3);
+  }
+
+  @Test
   void commitsContinueWithoutAnyOneNode() {
     for (int index = 0; index < NODE_COUNT; index++) {
       long[] quad = internQuad("c" + index);
