@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Pacing;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.StoreException;
 
@@ -91,6 +92,7 @@ final class SnapshotService {
       timestamp = nextTimestamp;
       nextTimestamp = null;
     }
+    long startNanos = context.loop().getNanoTime();
     Futures.forward(
         SnapshotRequest.start(context, lastResult)
             .whenComplete((result, failure) -> {
@@ -98,13 +100,23 @@ final class SnapshotService {
                 lastResult = result;
                 context.leaderTracker().observeSnapshot(result.snapshot());
               }
-              synchronized (this) {
-                isRequestInFlight = false;
+              Duration delay =
+                  Pacing.getDelay(context.getState(), context.loop().getNanoTime() - startNanos);
+              if (delay.isPositive()) {
+                context.loop().schedule(delay, this::allowNextRequest);
+              } else {
+                allowNextRequest();
               }
-              sendNextRequest();
             })
             .thenApply(SnapshotRequest.Result::snapshot),
         timestamp);
+  }
+
+  private void allowNextRequest() {
+    synchronized (this) {
+      isRequestInFlight = false;
+    }
+    sendNextRequest();
   }
 
   private CompletableFuture<Snapshot> pinSnapshot(long timestamp) {

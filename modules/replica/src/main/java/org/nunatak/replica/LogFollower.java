@@ -14,6 +14,7 @@ import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.Pacing;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -30,12 +31,6 @@ final class LogFollower {
 
   /** A late response is still used, so that a large batch on a slow link makes progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-
-  /** Up to this size the leader serves all non-voters, and fetches are not paced. */
-  private static final int SMALL_CLUSTER_NODE_COUNT = 12;
-
-  /** Times the node count, the least interval between fetches: it bounds the leader's messages. */
-  private static final Duration PACE_PER_NODE = Duration.ofNanos(30_000);
 
   /** How long a source that failed or lagged is avoided. */
   private static final Duration AVOIDANCE_DURATION = Duration.ofSeconds(2);
@@ -166,12 +161,12 @@ final class LogFollower {
   }
 
   private void pace() {
-    int nodeCount = applier.getState().cluster().getNodes().size();
-    long delayNanos = requestNanos + PACE_PER_NODE.toNanos() * nodeCount - loop.getNanoTime();
-    if (nodeCount > SMALL_CLUSTER_NODE_COUNT && delayNanos > 0 && !isPacing) {
+    Duration delay =
+        Pacing.getDelay(applier.getState().cluster(), loop.getNanoTime() - requestNanos);
+    if (delay.isPositive() && !isPacing) {
       isPacing = true;
       loop.schedule(
-          Duration.ofNanos(delayNanos),
+          delay,
           () -> {
             isPacing = false;
             fetch();
@@ -212,8 +207,7 @@ final class LogFollower {
     }
     Collections.rotate(sources, Long.hashCode(self.nodeId()));
     if (leader != null) {
-      boolean isSmall = cluster.getNodes().size() <= SMALL_CLUSTER_NODE_COUNT;
-      sources.add(isSmall ? 0 : sources.size(), leader);
+      sources.add(Pacing.isSmall(cluster) ? 0 : sources.size(), leader);
     }
     if (cluster.getLogVoters().contains(self.nodeId())) {
       sources.addFirst(self);
