@@ -40,6 +40,10 @@ enum Arithmetic {
       id = InlineIntegers.createId(computeExact(left.getExactValue(), right.getExactValue()));
     } else if (type == NumberType.DECIMAL && (this == ADD || this == SUBTRACT)) {
       id = InlineDecimals.createId(computeExact(scale(left), scale(right)));
+    } else if (type == NumberType.DECIMAL && this == MULTIPLY) {
+      long product = computeExact(left.getExactValue(), right.getExactValue());
+      long divisor = left.getNumberType() == right.getNumberType() ? InlineDecimals.ONE : 1;
+      id = product % divisor == 0 ? InlineDecimals.createId(product / divisor) : TermIds.UNBOUND;
     } else if (left.isStringLiteral() || isOversized(left) || isOversized(right)) {
       return null;
     }

@@ -1,6 +1,8 @@
 package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineDecimals;
@@ -16,6 +18,14 @@ public final class CandidateIntervals {
 
   private static final double DOUBLE_MARGIN = 1e-13;
 
+  /** Covers the zones of both operands, and the rounding of a date to its local day. */
+  private static final long TIME_MARGIN = 3 * InlineDates.MILLIS_PER_DAY;
+
+  private static final long[] NO_THRESHOLDS =
+      LongStream.range(0, 2L * TermIds.TAG_COUNT)
+          .map(index -> (index % 2) * Long.MAX_VALUE)
+          .toArray();
+
   private CandidateIntervals() {}
 
   /**
@@ -30,42 +40,64 @@ public final class CandidateIntervals {
     LongArrayList intervals = new LongArrayList();
     int mintedTag = TermIds.getMintedTag(kind);
     addInterval(intervals, TermIds.createId(mintedTag, 0), TermIds.createId(mintedTag + 1, 0));
-    if (kind == TermKind.NUMERIC) {
-      Value constant =
-          TermIds.isInline(constantId)
-              ? new Value().setId(constantId)
-              : new Value().setTerm(constantId, terms.getTerms(new long[] {constantId}, 1), 0);
-      if (constant.getNumberType() == NumberType.NONE || !Double.isFinite(constant.getDouble())) {
+    if (kind != TermKind.NUMERIC && kind != TermKind.TEMPORAL) {
+      if (kind == TermKind.OTHER || !QueryTerms.isCanonical(constantId)) {
         return null;
       }
-      addNumericIntervals(intervals, comparison, constant);
-    } else if (kind == TermKind.TEMPORAL && TermIds.isInline(constantId)) {
-      addTemporalInterval(intervals, comparison, constantId);
-    } else if (kind == TermKind.TEMPORAL
-        || kind == TermKind.OTHER
-        || (TermIds.isLocal(constantId) && !QueryTerms.isCanonical(constantId))) {
+      return comparison == Comparison.EQUAL
+          ? new long[] {constantId, constantId + 1}
+          : intervals.toLongArray();
+    }
+    long[] thresholds =
+        TermIds.isInline(constantId)
+            ? findThresholds(constantId)
+            : findThresholds(
+                new Value().setTerm(constantId, terms.getTerms(new long[] {constantId}, 1), 0));
+    if (Arrays.equals(thresholds, NO_THRESHOLDS)) {
       return null;
-    } else if (comparison == Comparison.EQUAL) {
-      return new long[] {constantId, constantId + 1};
+    }
+    for (int tag = TermIds.TAG_DATE; tag <= TermIds.TAG_FLOAT; tag++) {
+      if (thresholds[2 * tag] != 0) {
+        addInterval(
+            intervals,
+            comparison.acceptsLess ? TermIds.createId(tag, 0) : thresholds[2 * tag],
+            comparison.acceptsGreater ? TermIds.createId(tag + 1, 0) : thresholds[2 * tag + 1]);
+      }
     }
     return intervals.toLongArray();
   }
 
-  private static void addNumericIntervals(
-      LongArrayList intervals, Comparison comparison, Value constant) {
-    double value = constant.getDouble();
-    for (int tag = TermIds.TAG_INTEGER; tag <= TermIds.TAG_FLOAT; tag++) {
-      boolean roundsToFloat =
-          tag == TermIds.TAG_FLOAT || constant.getNumberType() == NumberType.FLOAT;
-      double margin =
-          Math.max(Math.abs(value) * (roundsToFloat ? FLOAT_MARGIN : DOUBLE_MARGIN), 1e-120);
-      addInterval(
-          intervals,
-          comparison.acceptsLess ? TermIds.createId(tag, 0) : findLowerBound(tag, value - margin),
-          comparison.acceptsGreater
-              ? TermIds.createId(tag + 1, 0)
-              : findLowerBound(tag, value + margin));
+  /**
+   * Returns two IDs for each tag. A term with that tag is less than the constant if its ID is below
+   * the first, and greater if its ID is at least the second. The caller must not modify them.
+   */
+  static long[] findThresholds(long constantId) {
+    return TermIds.isInline(constantId)
+        ? findThresholds(new Value().setId(constantId))
+        : NO_THRESHOLDS;
+  }
+
+  private static long[] findThresholds(Value constant) {
+    long[] thresholds = NO_THRESHOLDS.clone();
+    if (constant.getKind() == TermKind.TEMPORAL && TermIds.isInline(constant.getId())) {
+      int tag = TermIds.getTag(constant.getId());
+      long millis = InlineDates.getEpochMillis(constant.getId());
+      thresholds[2 * tag] = InlineDates.findLowerBound(tag, millis - TIME_MARGIN);
+      thresholds[2 * tag + 1] = InlineDates.findLowerBound(tag, millis + TIME_MARGIN);
+    } else if (constant.getNumberType() != NumberType.NONE
+        && Math.abs(constant.getDouble()) < Float.MAX_VALUE) {
+      double value = constant.getDouble();
+      for (int tag = TermIds.TAG_INTEGER; tag <= TermIds.TAG_FLOAT; tag++) {
+        boolean roundsToFloat =
+            tag == TermIds.TAG_FLOAT || constant.getNumberType() == NumberType.FLOAT;
+        double margin =
+            Math.max(
+                Math.abs(value) * (roundsToFloat ? FLOAT_MARGIN : DOUBLE_MARGIN), Float.MIN_NORMAL);
+        thresholds[2 * tag] = findLowerBound(tag, value - margin);
+        thresholds[2 * tag + 1] = findLowerBound(tag, value + margin);
+      }
     }
+    return thresholds;
   }
 
   private static long findLowerBound(int tag, double bound) {
@@ -74,21 +106,6 @@ public final class CandidateIntervals {
       case TermIds.TAG_DOUBLE, TermIds.TAG_FLOAT -> InlineDoubles.findLowerBound(tag, bound);
       default -> InlineIntegers.findLowerBound(tag, bound);
     };
-  }
-
-  private static void addTemporalInterval(LongArrayList intervals, Comparison comparison, long id) {
-    int tag = TermIds.getTag(id);
-    long millis = InlineDates.getEpochMillis(id);
-    // Dates are ordered by local day, which differs from their instant by up to 14 hours.
-    long margin = tag == TermIds.TAG_DATE ? 2 * InlineDates.MILLIS_PER_DAY : 1;
-    addInterval(
-        intervals,
-        comparison.acceptsLess
-            ? TermIds.createId(tag, 0)
-            : InlineDates.findLowerBound(tag, millis - margin / 2),
-        comparison.acceptsGreater
-            ? TermIds.createId(tag + 1, 0)
-            : InlineDates.findLowerBound(tag, millis + margin));
   }
 
   private static void addInterval(LongArrayList intervals, long start, long end) {

@@ -47,6 +47,7 @@ import org.apache.jena.sparql.expr.E_StrLength;
 import org.apache.jena.sparql.expr.E_StrLowerCase;
 import org.apache.jena.sparql.expr.E_StrReplace;
 import org.apache.jena.sparql.expr.E_StrStartsWith;
+import org.apache.jena.sparql.expr.E_StrSubstring;
 import org.apache.jena.sparql.expr.E_StrUpperCase;
 import org.apache.jena.sparql.expr.E_Subtract;
 import org.apache.jena.sparql.expr.Expr;
@@ -59,6 +60,7 @@ import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.StringFunctions.Search;
 import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 import org.nunatak.term.XsdType;
@@ -157,10 +159,11 @@ final class EvaluatorCompiler {
       case E_StrEndsWith _ -> compileSearch(Search.ENDS_WITH, operands);
       case E_StrBefore _ -> compileSearch(Search.BEFORE, operands);
       case E_StrAfter _ -> compileSearch(Search.AFTER, operands);
-      case E_StrLowerCase _ ->
-          compileUnary(operands, (s, r) -> StringFunctions.convertCase(false, s, r));
-      case E_StrUpperCase _ ->
-          compileUnary(operands, (s, r) -> StringFunctions.convertCase(true, s, r));
+      case E_StrLowerCase _ -> compileCaseConversion(false, operands);
+      case E_StrUpperCase _ -> compileCaseConversion(true, operands);
+      case E_StrSubstring _ ->
+          compileVariadic(
+              operands, (values, r) -> StringFunctions.takeSubstring(function, values, r));
       case E_StrLength _ ->
           compileUnary(
               operands,
@@ -171,6 +174,12 @@ final class EvaluatorCompiler {
       case E_StrReplace _ -> new RegexEvaluator(frame, operands, true);
       default -> compileJenaCall(function, operands);
     };
+  }
+
+  private Evaluator compileCaseConversion(boolean upperCase, List<Evaluator> operands) {
+    Text buffer = new Text();
+    frame.addResetAction(buffer::clear);
+    return compileUnary(operands, (s, r) -> StringFunctions.convertCase(upperCase, s, buffer, r));
   }
 
   private Evaluator compileExtensionCall(E_Function call, List<Evaluator> operands) {
@@ -184,6 +193,13 @@ final class EvaluatorCompiler {
     }
     if (iri.equals(ARQConstants.fnPrefix + "replace") && (count == 3 || count == 4)) {
       return new RegexEvaluator(frame, operands, true);
+    }
+    byte[] iriBytes = iri.getBytes(StandardCharsets.UTF_8);
+    XsdType type = XsdType.findByIri(iriBytes, 0, iriBytes.length);
+    if (type != null && type.getKind() == TermKind.NUMERIC && count == 1) {
+      TermBatchBuilder buffer = new TermBatchBuilder(1, 32);
+      return compileUnary(
+          operands, (term, r) -> TermFunctions.castNumber(call, type, term, buffer, r));
     }
     return JenaFunctions.isAllowed(call) ? compileJenaCall(call, operands) : ERROR;
   }

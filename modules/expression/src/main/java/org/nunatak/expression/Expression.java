@@ -44,11 +44,13 @@ public final class Expression {
   /** The operands of a top-level {@code &&}, so that the second decodes only surviving rows. */
   private final List<Expression> conjuncts;
 
+  private final @Nullable ComparisonFilter comparisonFilter;
   private final Deque<Program> idlePrograms = new ConcurrentLinkedDeque<>();
 
   private Expression(Expr expr, ToIntFunction<Var> columnOf) {
     this.expr = expr;
     collectColumns(expr, columnOf);
+    comparisonFilter = ComparisonFilter.compileFilter(expr, columns);
     conjuncts =
         expr instanceof E_LogicalAnd and
             ? List.of(compile(and.getArg1(), columnOf), compile(and.getArg2(), columnOf))
@@ -156,14 +158,22 @@ public final class Expression {
       return conjuncts.get(1).filterRows(columns, selected, firstCount, selected, terms);
     }
     Program program = openProgram(columns, rows, count, terms);
+    int selectedCount =
+        comparisonFilter != null && count >= ComparisonFilter.MIN_ROW_COUNT
+            ? comparisonFilter.filterRows(program.frame, program.root, selected)
+            : filterEachRow(program, selected);
+    closeProgram(program);
+    return selectedCount;
+  }
+
+  private static int filterEachRow(Program program, int[] selected) {
     int selectedCount = 0;
-    for (int position = 0; position < count; position++) {
+    for (int position = 0; position < program.frame.selectedCount; position++) {
       moveTo(program, position);
       if (program.root.evaluateBoolean() == InlineLiterals.TRUE) {
         selected[selectedCount++] = program.frame.row;
       }
     }
-    closeProgram(program);
     return selectedCount;
   }
 

@@ -63,8 +63,8 @@ final class RegularExpression {
   }
 
   boolean findMatch(Text text, Deadline deadline) {
-    if (plainText != null && (!ignoresCase || text.isAscii())) {
-      Text searched = ignoresCase ? convertToLowerCase(text) : text;
+    if (plainText != null && (!ignoresCase || lowerCaseText.setConvertedCase(text, false))) {
+      Text searched = ignoresCase ? lowerCaseText : text;
       return anchored
           ? searched.matchesAt(searched.start, plainText)
           : searched.findText(plainText, deadline) >= 0;
@@ -95,14 +95,6 @@ final class RegularExpression {
   /** An empty lookahead reads the input's length, so even a loop over empty groups is monitored. */
   private static String addProbe(MatchResult token) {
     return token.group(1) != null ? "(?=))" : "$0";
-  }
-
-  private Text convertToLowerCase(Text text) {
-    int length = text.getLength();
-    byte[] buffer = lowerCaseText.data.length >= length ? lowerCaseText.data : new byte[2 * length];
-    text.convertAsciiCase(false, buffer);
-    lowerCaseText.setRange(buffer, 0, length);
-    return lowerCaseText;
   }
 
   private boolean findNext() {

@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBytes;
@@ -55,19 +56,35 @@ final class StringFunctions {
         : result.setStringLike(string, text.data, index + searched.getLength(), text.end);
   }
 
-  static @Nullable Value convertCase(boolean upperCase, Value string, Value result) {
+  static @Nullable Value convertCase(boolean upperCase, Value string, Text buffer, Value result) {
     if (!string.isStringLiteral()) {
       return null;
     }
     Text text = string.getText();
-    if (!text.isAscii()) {
+    if (!buffer.setConvertedCase(text, upperCase)) {
       String decoded = text.toString();
       return result.setStringLike(
           string, upperCase ? decoded.toUpperCase(Locale.ROOT) : decoded.toLowerCase(Locale.ROOT));
     }
-    byte[] converted = new byte[text.getLength()];
-    text.convertAsciiCase(upperCase, converted);
-    return result.setStringLike(string, converted, 0, converted.length);
+    return result.setStringLike(string, buffer.data, 0, buffer.end);
+  }
+
+  /** Implements SUBSTR for integer positions; {@code function} is Jena's form, for the others. */
+  static @Nullable Value takeSubstring(ExprFunction function, List<Value> arguments, Value result) {
+    Value string = arguments.getFirst();
+    if (!string.isStringLiteral()
+        || arguments.get(1).getNumberType().promote(arguments.getLast().getNumberType())
+            != NumberType.INTEGER) {
+      return JenaFunctions.callFunction(function, arguments, result);
+    }
+    Text text = string.getText();
+    long skipCount = arguments.get(1).getExactValue() - 1;
+    int start = text.skipCodePoints(text.start, skipCount);
+    int end =
+        arguments.size() == 2
+            ? text.end
+            : text.skipCodePoints(start, arguments.get(2).getExactValue() + Math.min(0, skipCount));
+    return result.setStringLike(string, text.data, start, end);
   }
 
   static @Nullable Value concatenateStrings(List<Value> strings, Value result) {

@@ -12,6 +12,7 @@ import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
@@ -19,6 +20,7 @@ import org.nunatak.term.XsdType;
 
 /** Functions that take terms apart or create them. Each returns null for a type error. */
 final class TermFunctions {
+  private static final int MAX_INLINE_LENGTH = 24;
   private static final byte[] XSD_STRING =
       (XsdType.NAMESPACE + "string").getBytes(StandardCharsets.UTF_8);
   private static final byte[] LANG_STRING =
@@ -81,6 +83,23 @@ final class TermFunctions {
     return field == null || field.getNumberType() != NumberType.INTEGER
         ? field
         : result.setInteger(field.getExactValue());
+  }
+
+  /** Casts to the numeric {@code type}. A string that spells an inline number needs no parser. */
+  static @Nullable Value castNumber(
+      ExprFunction function, XsdType type, Value term, TermBatchBuilder buffer, Value result) {
+    if (TermIds.isInline(term.getId()) && InlineLiterals.getType(term.getId()) == type) {
+      return term;
+    }
+    if (term.getKind() == TermKind.STRING && term.getText().getLength() <= MAX_INLINE_LENGTH) {
+      buffer.clear();
+      term.getText().appendTo(buffer.appendByte(type.getTypeByte()));
+      long id = InlineLiterals.encode(buffer.getData(), 0, buffer.getSizeInBytes());
+      if (id != TermIds.UNBOUND) {
+        return result.setId(id);
+      }
+    }
+    return JenaFunctions.callFunction(function, List.of(term), result);
   }
 
   static Value createBlankNode(Value result) {

@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.Words;
 
 /** A mutable slice of UTF-8 bytes. */
 final class Text {
@@ -55,11 +56,19 @@ final class Text {
     }
     byte first = other.data[other.start];
     byte last = other.data[other.end - 1];
+    int limit = end - lastOffset;
     int missCount = 0;
-    for (int index = start; index < end - lastOffset; index++) {
-      if (data[index] == first && data[index + lastOffset] == last) {
-        if (matchesAt(index, other)) {
-          return index;
+    // A word may extend past the text, but not past the array.
+    for (int index = start; index < limit; index += Long.BYTES) {
+      long candidates =
+          index + lastOffset + Long.BYTES > data.length
+              ? Words.HIGH_BITS
+              : Words.maskEqual(Words.readWord(data, index), first)
+                  & Words.maskEqual(Words.readWord(data, index + lastOffset), last);
+      for (; candidates != 0; candidates &= candidates - 1) {
+        int candidate = index + Words.getFirstOffset(candidates);
+        if (matchesAt(candidate, other)) {
+          return candidate;
         }
         if ((++missCount & 0xFFF) == 0) {
           deadline.checkActive();
@@ -69,12 +78,15 @@ final class Text {
     return -1;
   }
 
-  boolean isAscii() {
-    int bits = 0;
-    for (int index = start; index < end; index++) {
-      bits |= data[index];
+  /** Returns the array index that is {@code count} code points after {@code from}, or the end. */
+  int skipCodePoints(int from, long count) {
+    int index = from;
+    for (long skipped = 0; skipped < count && index < end; skipped++) {
+      do {
+        index++;
+      } while (index < end && (data[index] & 0xC0) == 0x80);
     }
-    return bits >= 0;
+    return index;
   }
 
   int countCodePoints() {
@@ -85,14 +97,25 @@ final class Text {
     return count;
   }
 
-  /** Writes this ASCII text in one case to the start of {@code target}. */
-  void convertAsciiCase(boolean upperCase, byte[] target) {
+  /**
+   * Sets this text, in an array of its own, to {@code source} with its ASCII letters in one case.
+   * Returns whether {@code source} is all ASCII.
+   */
+  boolean setConvertedCase(Text source, boolean upperCase) {
+    int length = source.getLength();
+    setRange(
+        data.length >= length + Long.BYTES ? data : new byte[2 * length + Long.BYTES], 0, length);
+    System.arraycopy(source.data, source.start, data, 0, length);
+    Words.writeWord(data, length, 0);
     int firstLetter = upperCase ? 'a' : 'A';
-    for (int index = start; index < end; index++) {
-      int value = data[index];
-      boolean converts = value >= firstLetter && value < firstLetter + 26;
-      target[index - start] = (byte) (converts ? value ^ 0x20 : value);
+    long bits = 0;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = Words.readWord(data, index);
+      long letters = Words.maskBelow(word, firstLetter + 26) & ~Words.maskBelow(word, firstLetter);
+      Words.writeWord(data, index, word ^ (letters >>> 2));
+      bits |= word;
     }
+    return (bits & Words.HIGH_BITS) == 0;
   }
 
   void appendTo(TermBatchBuilder builder) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.MemoryDictionary;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -76,7 +79,13 @@ class ExpressionTest {
         "xsd:string(?a)",
         "STRDT(STR(?a), xsd:integer) = ?b",
         "STRLANG(?a, 'EN') = ?b",
-        "MD5(?a)"
+        "MD5(?a)",
+        "xsd:double(STR(?a))",
+        "xsd:decimal(?a)",
+        "xsd:float(?a)",
+        "xsd:byte(STR(?a))",
+        "IF(ABS(?b) < 9, SUBSTR(?a, ?b, 2), 0)",
+        "UCASE(STR(?a))"
       })
   void agreesWithJenaOnAllPairs(String text) {
     Expr expr = ExprUtils.parse(text);
@@ -140,6 +149,29 @@ class ExpressionTest {
     assertThatThrownBy(() -> expression.filter(new long[0][], 1, new int[1], terms))
         .isInstanceOf(StoreException.class)
         .hasMessageContaining("timeout");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<", "<=", "=", "!=", ">=", ">"})
+  void batchFilterAgreesWithRowEvaluation(String operator) {
+    Expression expression =
+        Expression.compile(ExprUtils.parse("?a " + operator + " ?b"), VARIABLES::indexOf);
+    int rowCount = samples.ids.length;
+    for (long constantId : samples.ids) {
+      long[][] columns = {
+        samples.ids, LongStream.generate(() -> constantId).limit(rowCount).toArray()
+      };
+      long[] results = new long[rowCount];
+      expression.evaluate(columns, rowCount, results, samples.terms, true);
+      int[] selected = new int[rowCount];
+      int selectedCount = expression.filter(columns, rowCount, selected, samples.terms);
+      assertThat(Arrays.copyOf(selected, selectedCount))
+          .as("b=%s", samples.terms.getNode(constantId))
+          .isEqualTo(
+              IntStream.range(0, rowCount)
+                  .filter(row -> results[row] == InlineLiterals.TRUE)
+                  .toArray());
+    }
   }
 
   @Test

@@ -44,27 +44,18 @@ public final class InlineDoubles {
     return isFloat ? Float.parseFloat(text) : Double.parseDouble(text);
   }
 
-  /** Returns the smallest ID with {@code tag} whose written value is at least {@code bound}. */
+  /**
+   * Returns the boundary between the IDs with {@code tag} whose written value is below {@code
+   * bound} and the others, to a relative error of 1e-15.
+   */
   public static long findLowerBound(int tag, double bound) {
-    long low = -BIAS + 1;
-    long high = BIAS;
-    while (low < high) {
-      long middle = (low + high) >> 1;
-      // Clamping maps the gaps between normalized mantissas to a neighbour, which keeps the order.
-      long mantissa =
-          Math.clamp(
-              getMantissa(middle),
-              Digits.getPowerOfTen(MAX_DIGITS - 1),
-              Digits.getPowerOfTen(MAX_DIGITS));
-      double value =
-          Long.signum(middle) * mantissa * Math.pow(10, getExponent(middle) - (MAX_DIGITS - 1));
-      if (value >= bound) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return TermIds.createId(tag, (low + BIAS) << FORMAT_BITS);
+    double size = Math.clamp(Math.abs(bound), 1e-110, 1e110);
+    int exponent = (int) Math.floor(Math.log10(size));
+    double mantissa = size / Math.pow(10, exponent - (MAX_DIGITS - 1));
+    long magnitude =
+        (long) (exponent + EXPONENT_BIAS) << MANTISSA_BITS
+            | (long) (bound > 0 ? Math.ceil(mantissa) : Math.floor(mantissa));
+    return TermIds.createId(tag, ((bound > 0 ? magnitude : -magnitude) + BIAS) << FORMAT_BITS);
   }
 
   static long encode(int tag, byte[] data, int start, int end) {

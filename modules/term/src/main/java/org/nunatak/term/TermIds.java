@@ -30,6 +30,7 @@ public final class TermIds {
   public static final int TAG_DOUBLE = 16;
   public static final int TAG_FLOAT = 17;
   public static final int TAG_LOCAL = 30;
+  public static final int TAG_COUNT = 32;
 
   private static final int SHARD_BITS = 8;
   private static final long PAYLOAD_MASK = (1L << PAYLOAD_BITS) - 1;
