@@ -37,5 +37,5 @@ draws of any shape are rejected as too large.
 - ZGC was meant to keep driver pauses out of the latencies. On this virtual machine it spent 3 to 6 s
   of system time at start-up, so the driver uses G1 with a 5 ms pause goal.
 - `disease-literature` first used the path `mentions/encodedBy` with a bound object. Fuseki took 4.8 s
-  for it, against 0.2 s or less for nearly all other shapes in the same run, which would have decided
+  for it, against at most 0.32 s for the other shapes in the same run, which would have decided
   the throughput comparison by one optimizer gap. It now uses two triple patterns.

@@ -32,6 +32,7 @@ import org.nunatak.verification.history.History;
 /** One run: records a history while faults happen, checks it, and prints the verdict. */
 final class Verification {
   private static final int EXAMPLE_LIMIT = 3;
+  private static final Duration FINAL_READ_TIMEOUT = Duration.ofSeconds(30);
 
   private final History history = History.createEmpty();
   private final List<String> failures = new ArrayList<>();
@@ -134,7 +135,7 @@ final class Verification {
   }
 
   private void readAllGroups() {
-    int unreadCount = clients.readAllGroups(FaultInjector.RECOVERY_TIMEOUT);
+    int unreadCount = clients.readAllGroups(FINAL_READ_TIMEOUT);
     if (unreadCount > 0) {
       failures.add("Recovery: " + unreadCount + " groups could not be read at the end");
     }
