@@ -22,6 +22,10 @@
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-verification</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-simulation</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

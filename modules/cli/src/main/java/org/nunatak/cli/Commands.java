@@ -42,6 +42,7 @@ final class Commands {
 
     // Verification
     commands.put("verify", VerifyCommand.class);
+    commands.put("simulate", QuietSimulateCommand.class);
     commands.put("scenario", ScenarioCommand.class);
 
     commands.put("help", CommandLine.HelpCommand.class);

@@ -27,7 +27,7 @@ public final class LeaderClient {
   private static final Duration LEADERLESS_TIMEOUT = Duration.ofSeconds(3);
 
   /** How long a request that may have been ordered waits for a leader that can say so. */
-  private static final Duration UNCERTAIN_LEADERLESS_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration UNCERTAIN_TIMEOUT = Duration.ofSeconds(10);
 
   /** How long a request that the leader refuses is repeated. */
   private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
@@ -179,15 +179,14 @@ public final class LeaderClient {
     }
 
     private @Nullable StoreException findReasonToStop() {
-      boolean mayBeOrdered = isSubmission && uncertainAttemptCount > 0;
-      Duration leaderlessTimeout = mayBeOrdered ? UNCERTAIN_LEADERLESS_TIMEOUT : LEADERLESS_TIMEOUT;
+
+      Duration leaderlessTimeout = mayBeOrdered() ? UNCERTAIN_TIMEOUT : LEADERLESS_TIMEOUT;
       boolean isLeaderless = leaderTracker.getSilenceNanos() > leaderlessTimeout.toNanos();
       if (!isLeaderless && !hasElapsed(timeout)) {
         return null;
       }
-      if (mayBeOrdered) {
-        return new StoreException(
-            StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + lastProblem);
+      if (mayBeOrdered()) {
+        return createUnknownOutcomeException();
       }
       return isLeaderless
           ? createCutOffException()
@@ -218,10 +217,13 @@ public final class LeaderClient {
               }
               case UNAVAILABLE -> {
                 uncertainAttemptCount--;
-                yield hasElapsed(REFUSAL_TIMEOUT) && (!isSubmission || uncertainAttemptCount == 0);
+                yield hasElapsed(mayBeOrdered() ? UNCERTAIN_TIMEOUT : REFUSAL_TIMEOUT);
               }
               default -> true;
             };
+        if (failure.getCode() == StoreException.Code.UNAVAILABLE && mayBeOrdered()) {
+          failure = createUnknownOutcomeException();
+        }
         if (isFinal) {
 
           calls.remove(this);
@@ -230,6 +232,15 @@ public final class LeaderClient {
       if (isFinal) {
         future.completeExceptionally(failure);
       }
+    }
+
+    private boolean mayBeOrdered() {
+      return isSubmission && uncertainAttemptCount > 0;
+    }
+
+    private StoreException createUnknownOutcomeException() {
+      return new StoreException(
+          StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + lastProblem);
     }
 
     private boolean hasElapsed(Duration duration) {

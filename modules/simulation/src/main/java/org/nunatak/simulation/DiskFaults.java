@@ -97,7 +97,9 @@ final class DiskFaults {
     lagging.forEach(member ->
         context.simulation().getNetwork().blockLink(leader.getMachine(), member.getMachine()));
     context.simulation().schedule(LAG_DURATION, victim.getMachine()::crash);
-    context.simulation().schedule(LAG_DURATION.multipliedBy(2), () -> rollBackDisk(victim));
+    context
+        .simulation()
+        .schedule(LAG_DURATION.plusMillis(random.nextInt(300, 1300)), () -> rollBackDisk(victim));
     context
         .simulation()
         .schedule(LAG_DURATION.multipliedBy(6), transientFaults::healNetworkAndDisks);

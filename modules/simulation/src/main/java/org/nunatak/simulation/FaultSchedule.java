@@ -66,7 +66,7 @@ final class FaultSchedule {
     switch (random.nextInt(20)) {
       case 0 -> diskFaults.failWrites(target);
       case 1 -> addNode();
-      case 2, 3 -> prepareLoss();
+      case 2, 3, 4 -> prepareLoss();
       default -> transientFaults.injectFault(target, hasFormed);
     }
   }
@@ -86,7 +86,7 @@ final class FaultSchedule {
     }
   }
 
-  /** Returns the leader about as often as all other members together. */
+  /** Returns a random member, and the leader more often than the others. */
   private Member pickTarget() {
     Member leader = lastStatus == null ? null : cluster.findMember(lastStatus.leaderId());
     return leader != null && random.nextInt(3) == 0
@@ -153,10 +153,7 @@ final class FaultSchedule {
     switch (random.nextInt(hasSpareNode ? 6 : 4)) {
       case 0 -> diskFaults.wipeDisk(target);
       case 1 -> runQuietly(() -> diskFaults.corruptDisk(target));
-      case 2 ->
-          runQuietly(() -> {
-            diskFaults.rollBackDisk(target);
-          });
+      case 2 -> runQuietly(() -> diskFaults.rollBackDisk(target));
       case 3 ->
           runQuietly(() ->
               diskFaults.rollBackBareMajority(

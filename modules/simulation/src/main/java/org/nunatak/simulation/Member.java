@@ -1,13 +1,12 @@
 package org.nunatak.simulation;
 
 import org.jspecify.annotations.Nullable;
-import org.nunatak.node.NodeSettings;
 import org.nunatak.simulator.SimulatedNode;
 
 /** One machine of the simulated cluster, across restarts. */
 final class Member {
   private final SimulatedNode machine;
-  private final NodeSettings settings;
+  private final String zone;
   private @Nullable Session session;
   private long nodeId;
   private boolean isRetired;
@@ -15,17 +14,17 @@ final class Member {
   private boolean hasFailingDisk;
   private long diskLossNanos = Long.MIN_VALUE / 2;
 
-  Member(SimulatedNode machine, NodeSettings settings) {
+  Member(SimulatedNode machine, String zone) {
     this.machine = machine;
-    this.settings = settings;
+    this.zone = zone;
   }
 
   SimulatedNode getMachine() {
     return machine;
   }
 
-  NodeSettings getSettings() {
-    return settings;
+  String getZone() {
+    return zone;
   }
 
   /** Returns the session of the running node, or null if it is down or still starting. */

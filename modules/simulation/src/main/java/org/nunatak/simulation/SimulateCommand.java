@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description =
         "Runs whole clusters in a deterministic simulation with faults, and checks every promise.")
-public final class SimulateCommand implements Callable<Integer> {
+public class SimulateCommand implements Callable<Integer> {
   private static final int PROGRESS_INTERVAL = 500;
   private static final int MAX_NODE_COUNT = 1000;
 

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.node.NodeFactory;
@@ -60,33 +59,24 @@ final class SimulatedCluster {
 
   void start() {
     for (int index = 0; index < scenario.nodeCount(); index++) {
-      addMember();
+      createMember();
     }
+    members.forEach(this::startMember);
     endStoppedSessions();
   }
 
   Member addMember() {
+    Member member = createMember();
+    startMember(member);
+    return member;
+  }
+
+  private Member createMember() {
     int index = members.size();
-    SimulatedNode machine = simulation.addNode(getHost(index));
-    List<Peer> seeds =
-        IntStream.range(0, Math.min(SEED_NODE_COUNT, scenario.nodeCount()))
-            .mapToObj(seedIndex -> new Peer(Peer.ANY_NODE, getHost(seedIndex), machine.getPort()))
-            .toList();
-    NodeSettings settings =
-        new NodeSettings(
-            machine.getHost(),
-            machine.getPort(),
-            "",
-            "zone" + index % scenario.zoneCount(),
-            seeds,
-            scenario.memtableBytes(),
-            TERM_MEMORY_BYTES,
-            TERM_MEMORY_BYTES,
-            scenario.settings());
-    Member member = new Member(machine, settings);
+    SimulatedNode machine = simulation.addNode("node" + index);
+    Member member = new Member(machine, "zone" + index % scenario.zoneCount());
     machine.setHaltHandler(cause -> haltListener.accept(member, cause));
     members.add(member);
-    startMember(member);
     return member;
   }
 
@@ -107,7 +97,7 @@ final class SimulatedCluster {
         () ->
             new RandomPlacement(
                 new Balancer(scenario.settings()), environment.getRandom(), () -> isReshaping);
-    NodeFactory.start(environment, transport, member.getSettings(), placements)
+    NodeFactory.start(environment, transport, createSettings(member), placements)
         .thenAccept(node -> {
           member.beginSession(new Session(member, node, transport));
           node.getDecommissionFuture()
@@ -168,15 +158,31 @@ final class SimulatedCluster {
             .handle((status, _) -> Optional.ofNullable(status));
   }
 
+  /** The seeds are the first machines that still exist, as an operator would configure them. */
+  private NodeSettings createSettings(Member member) {
+    SimulatedNode machine = member.getMachine();
+    List<Peer> seeds =
+        listMembers().stream()
+            .limit(SEED_NODE_COUNT)
+            .map(seed -> seed.getMachine().createPeer(Peer.ANY_NODE))
+            .toList();
+    return new NodeSettings(
+        machine.getHost(),
+        machine.getPort(),
+        "",
+        member.getZone(),
+        seeds,
+        scenario.memtableBytes(),
+        TERM_MEMORY_BYTES,
+        TERM_MEMORY_BYTES,
+        scenario.settings());
+  }
+
   private void endStoppedSessions() {
     members.stream()
         .filter(member -> !member.getMachine().isRunning())
         .toList()
         .forEach(Member::endSession);
     simulation.schedule(SUPERVISION_INTERVAL, this::endStoppedSessions);
-  }
-
-  private static String getHost(int index) {
-    return "node" + index;
   }
 }

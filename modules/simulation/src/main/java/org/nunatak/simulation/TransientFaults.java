@@ -195,9 +195,7 @@ final class TransientFaults {
   private List<Member> pickGroup(Member member) {
     List<Member> members = context.cluster().listMembers();
     if (context.scenario().zoneCount() > 1 && random.nextInt(3) == 0) {
-      return members.stream()
-          .filter(other -> other.getSettings().zone().equals(member.getSettings().zone()))
-          .toList();
+      return members.stream().filter(other -> other.getZone().equals(member.getZone())).toList();
     }
     return Stream.concat(
             Stream.of(member),
