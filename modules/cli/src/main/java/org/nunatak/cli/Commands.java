@@ -28,6 +28,7 @@ final class Commands {
     commands.put("update", UpdateCommand.class);
 
     // Loading
+    commands.put("load", LoadCommand.class);
 
     // Administration
     commands.put("check", CheckCommand.class);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import org.nunatak.admin.AdminService;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.FileDisk;
@@ -18,6 +19,7 @@ import org.nunatak.server.settings.SharedSettings;
 /** The query, update, load and administration services of one node, and their routes. */
 final class DataServices implements AutoCloseable {
   private final Closer closer = Closer.create();
+  private final LoadService loadService;
 
   DataServices(
       Node node,
@@ -34,6 +36,10 @@ final class DataServices implements AutoCloseable {
             new FileDisk(dataDirectory.createScratchDirectory("load")),
             budget.getPool(MemoryBudget.Share.LOADS));
     closer.register(bulkWriters::close);
+    bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
+    loadService = new LoadService(bulkWriters, settings.loadTimeout);
+    closer.register(loadService::close);
+    new LoadRoutes(loadService).addTo(routes);
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);
@@ -41,7 +47,11 @@ final class DataServices implements AutoCloseable {
   }
 
   List<StatusReport.LoadReport> listLoads() {
-    return List.of();
+    return loadService.listLoads().stream()
+        .map(load ->
+            new StatusReport.LoadReport(
+                load.loadId(), load.phase(), load.statementCount(), load.elapsedMillis()))
+        .toList();
   }
 
   @Override

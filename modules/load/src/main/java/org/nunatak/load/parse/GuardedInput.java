@@ -1,5 +1,6 @@
 package org.nunatak.load.parse;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class GuardedInput extends InputStream {
   private long byteCount;
   private long lineNumber = 1;
   private long columnNumber = 1;
-  private @Nullable IOException readFailure;
+  private @Nullable Exception readFailure;
 
   GuardedInput(
       InputStream input,
@@ -44,10 +45,11 @@ final class GuardedInput extends InputStream {
     byteCount = 0;
   }
 
-  /** Throws the failure of the underlying stream, which a parser may have wrapped or ignored. */
-  void rethrowReadFailure() throws IOException {
+  /** Throws the failure of an earlier read, which a parser may have wrapped or ignored. */
+  void rethrowFailure() throws IOException {
     if (readFailure != null) {
-      throw readFailure;
+      Throwables.throwIfUnchecked(readFailure);
+      throw (IOException) readFailure;
     }
   }
 
@@ -68,19 +70,20 @@ final class GuardedInput extends InputStream {
   }
 
   private boolean fillBuffer() throws IOException {
-    if (offset < checkedEnd) {
-      return true;
-    }
-    end -= checkedEnd;
-    System.arraycopy(buffer, checkedEnd, buffer, 0, end);
     try {
-      int readCount = input.readNBytes(buffer, end, buffer.length - end);
-      end += readCount;
-      byteCount += readCount;
-    } catch (IOException failure) {
+      return offset < checkedEnd || readBuffer();
+    } catch (IOException | RuntimeException failure) {
       readFailure = failure;
       throw failure;
     }
+  }
+
+  private boolean readBuffer() throws IOException {
+    end -= checkedEnd;
+    System.arraycopy(buffer, checkedEnd, buffer, 0, end);
+    int readCount = input.readNBytes(buffer, end, buffer.length - end);
+    end += readCount;
+    byteCount += readCount;
     if (byteCount > byteLimit) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.apicatalog.jsonld.JsonLdError;
 import com.apicatalog.jsonld.JsonLdErrorCode;
 import com.apicatalog.jsonld.JsonLdOptions;
+import com.apicatalog.jsonld.uri.UriValidationPolicy;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import java.io.ByteArrayInputStream;
@@ -63,14 +64,14 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
       profile = new DocumentProfile(source, this, context);
       runParser(guardedInput, profile);
     } catch (RuntimeException failure) {
-      guardedInput.rethrowReadFailure();
+      guardedInput.rethrowFailure();
       throw firstFailure != null ? firstFailure : translateFailure(failure);
     } catch (StackOverflowError _) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           source.describeError(0, 0, "the document is nested too deeply"));
     }
-    guardedInput.rethrowReadFailure();
+    guardedInput.rethrowFailure();
   }
 
   private GuardedInput guardInput(InputStream rawInput) throws IOException {
@@ -113,15 +114,19 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
   }
 
   private JsonLdOptions createJsonLdOptions() {
-    return new JsonLdOptions((url, _) -> {
-      firstFailure =
-          createError(
-              0,
-              0,
-              "the remote context <%s> is not fetched; put the context in the document"
-                  .formatted(url));
-      throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED);
-    });
+    JsonLdOptions options =
+        new JsonLdOptions((url, _) -> {
+          firstFailure =
+              createError(
+                  0,
+                  0,
+                  "the remote context <%s> is not fetched; put the context in the document"
+                      .formatted(url));
+          throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED);
+        });
+    // By default, statements with a sloppy or relative IRI are dropped without an error.
+    options.setUriValidation(UriValidationPolicy.None);
+    return options;
   }
 
   private RuntimeException translateFailure(RuntimeException failure) {

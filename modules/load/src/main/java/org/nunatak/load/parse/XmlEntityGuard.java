@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.parsers.ParserConfigurationException;
-import org.apache.jena.util.JenaXMLInput;
+import javax.xml.parsers.SAXParserFactory;
 import org.nunatak.runtime.StoreException;
 import org.xml.sax.Attributes;
 import org.xml.sax.InputSource;
@@ -75,7 +75,11 @@ final class XmlEntityGuard extends DefaultHandler2 {
 
   private void readDeclarations(byte[] prefix)
       throws IOException, SAXException, ParserConfigurationException {
-    XMLReader reader = JenaXMLInput.createXMLReader();
+    // Readers of one factory share their limits, so Jena's factory must not be used here.
+    XMLReader reader = SAXParserFactory.newDefaultInstance().newSAXParser().getXMLReader();
+    reader.setFeature("http://apache.org/xml/features/nonvalidating/load-external-dtd", false);
+    reader.setFeature("http://xml.org/sax/features/external-general-entities", false);
+    reader.setFeature("http://xml.org/sax/features/external-parameter-entities", false);
     reader.setProperty(EXPANSION_LIMIT, 10_000);
     reader.setProperty(TOTAL_SIZE_LIMIT, MAX_PROLOG_BYTES);
     reader.setProperty("http://xml.org/sax/properties/declaration-handler", this);

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.gateway.BulkCommits;
@@ -87,13 +88,13 @@ public final class BulkWriter implements AutoCloseable {
   public long commit(long baseSnapshot, @Nullable String idempotencyKey) {
     List<KeySample> samples = finishSorting();
     BulkCommits commits = node.getGateway().getBulkCommits();
-    long loadId = Retries.await(commits.begin());
+    long loadId = Futures.await(commits.begin());
     AtomicBoolean isDone = new AtomicBoolean();
     keepAlive(commits, loadId, isDone);
     try {
       Retries.awaitWithRetries(() -> commits.prepareRanges(loadId, samples));
       List<Receipt> receipts = stage(loadId);
-      return Retries.await(
+      return Futures.await(
           commits.publish(loadId, receipts, getRetractionCheck(baseSnapshot), idempotencyKey));
     } catch (RuntimeException failure) {
       commits.abort(loadId);
@@ -117,7 +118,7 @@ public final class BulkWriter implements AutoCloseable {
   public synchronized List<KeySample> finishSorting() {
     adds.startSort();
     retractions.startSort();
-    sorts.forEach(Retries::await);
+    sorts.forEach(Futures::await);
     sorts.clear();
     return sampler.getSamples(SAMPLE_COUNT);
   }
@@ -219,7 +220,7 @@ public final class BulkWriter implements AutoCloseable {
     void startSort() {
       // A failed sort stays in the list, so that every later call fails too.
       sorts.removeIf(sort -> sort.isDone() && !sort.isCompletedExceptionally());
-      sorts.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(Retries::await);
+      sorts.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(Futures::await);
       if (quadCount > 0) {
         List<long[]> input = batches;
         sorts.add(

@@ -2,27 +2,17 @@ package org.nunatak.load.write;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.nunatak.cluster.Futures;
 import org.nunatak.runtime.StoreException;
 
-/** Blocks on cluster operations and repeats idempotent ones across failovers. */
+/** Repeats idempotent cluster operations across failovers. */
 public final class Retries {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private Retries() {}
-
-  /** Returns the result of {@code future}, or throws its failure as a {@link StoreException}. */
-  public static <T> T await(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException failure) {
-      throw StoreException.from(Objects.requireNonNullElse(failure.getCause(), failure));
-    }
-  }
 
   /** Returns whether another attempt, on this node or another, may succeed. */
   public static boolean isTransient(StoreException failure) {
@@ -61,6 +51,6 @@ public final class Retries {
   }
 
   public static <T> T awaitWithRetries(Supplier<CompletableFuture<T>> operation) {
-    return retry(() -> await(operation.get()));
+    return retry(() -> Futures.await(operation.get()));
   }
 }

@@ -170,7 +170,7 @@ final class RunMerger {
               }));
     }
     try {
-      return Retries.await(Futures.collect(futures));
+      return Futures.await(Futures.collect(futures));
     } catch (StoreException failure) {
       throw StoreException.from(Objects.requireNonNullElse(firstFailure.get(), failure));
     }

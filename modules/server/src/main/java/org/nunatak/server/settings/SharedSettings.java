@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.load.write.LoadThrottle;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
@@ -227,6 +228,21 @@ public final class SharedSettings {
   public Duration loadTimeout = Duration.ZERO;
 
   @Option(
+      names = "--guaranteed-load-rate",
+      paramLabel = "COUNT",
+      defaultValue = "" + LoadThrottle.DEFAULT_GUARANTEED_RATE,
+      description = "Statements per second that each node loads however slow its queries are.")
+  public long guaranteedLoadRate;
+
+  @Option(
+      names = "--query-latency-target",
+      paramLabel = "DURATION",
+      defaultValue = "20ms",
+      converter = Units.DurationConverter.class,
+      description = "Query p99 above which a node slows its loads, down to guaranteed-load-rate.")
+  public Duration queryLatencyTarget = Duration.ZERO;
+
+  @Option(
       names = "--max-range-size",
       paramLabel = "SIZE",
       defaultValue = "256m",
@@ -291,6 +307,10 @@ public final class SharedSettings {
         memoryBytes == null || memoryBytes >= MemoryBudget.MIN_TOTAL_BYTES,
         "memory is %s bytes, expected at least 256m",
         memoryBytes);
+    checkArgument(
+        guaranteedLoadRate > 0,
+        "guaranteed-load-rate is %s, expected at least 1",
+        guaranteedLoadRate);
     checkArgument(
         coreCount == null || coreCount > 0, "cores is %s, expected at least 1", coreCount);
     checkArgument(

@@ -1,0 +1,48 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import org.nunatak.load.client.LoadConnection;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.server.LoadRoutes;
+
+/** Sends the requests of a loader over HTTP. */
+final class HttpLoadConnection implements LoadConnection {
+  private final NodeClient client;
+
+  HttpLoadConnection(NodeClient client) {
+    this.client = client;
+  }
+
+  @Override
+  public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
+    try (NodeClient.Response response =
+        client
+            .createRequest("POST", LoadRoutes.PATH_PREFIX + methodName)
+            .setBody(LoadRoutes.MEDIA_TYPE, body::writeBody)
+            .setReadTimeout(timeout)
+            .send()) {
+      return response.getBody().readAllBytes();
+    } catch (IOException failure) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "no response from %s: %s".formatted(getUrl(), failure.getMessage()));
+    } catch (CommandException failure) {
+      boolean isRefusal = failure.getHttpStatus() / 100 == 4;
+      throw new StoreException(
+          isRefusal ? StoreException.Code.INVALID_INPUT : StoreException.Code.UNAVAILABLE,
+          String.valueOf(failure.getMessage()));
+    }
+  }
+
+  @Override
+  public LoadConnection connectTo(String url) {
+    return new HttpLoadConnection(client.withAddress(URI.create(url).getRawAuthority()));
+  }
+
+  @Override
+  public String getUrl() {
+    return client.getEndpoint().toString();
+  }
+}

@@ -1,0 +1,206 @@
+package org.nunatak.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.bench.graph.Shard;
+import org.nunatak.load.client.BulkLoad;
+import org.nunatak.load.client.LoadOptions;
+import org.nunatak.load.client.LoadProgress;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.protocol.LoadMethods.Membership;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "load", description = "Loads RDF files in one atomic commit.")
+final class LoadCommand implements Callable<Integer> {
+  private static final long PROGRESS_INTERVAL_MILLIS = 250;
+  private static final String DEFAULT_REJECT_FILE = "rejected-lines.txt";
+
+  static final class GroupOptions {
+    @Option(
+        names = "--join",
+        paramLabel = "NAME",
+        required = true,
+        description = "Commit together with the other load processes that give this name.")
+    private String name = "";
+
+    @Option(
+        names = "--shard",
+        paramLabel = "I/N",
+        required = true,
+        description = "This process is number I, from 0, of the N that join.")
+    private String shard = "";
+  }
+
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+
+  @Option(
+      names = "--graph",
+      paramLabel = "IRI",
+      description = "Graph of the statements that name none (default: the default graph).")
+  private @Nullable String graphIri;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "ntriples, nquads, turtle, trig, rdfxml or jsonld (default: by extension or content).")
+  private @Nullable String formatName;
+
+  @Option(
+      names = "--base",
+      paramLabel = "IRI",
+      description = "Base of relative IRIs (default: the URL of each file).")
+  private @Nullable String baseIri;
+
+  @Option(
+      names = "--replace",
+      description = "Retract the earlier contents of that graph in the same commit.")
+  private boolean replacesGraph;
+
+  @Option(
+      names = "--skip-invalid",
+      description = "Skip invalid lines of N-Triples and N-Quads instead of failing.")
+  private boolean skipsInvalidLines;
+
+  @Option(
+      names = "--reject-file",
+      paramLabel = "FILE",
+      defaultValue = DEFAULT_REJECT_FILE,
+      description =
+          "File to which --skip-invalid appends the lines with their errors (default: "
+              + DEFAULT_REJECT_FILE
+              + ").")
+  private Path rejectFile = Path.of(DEFAULT_REJECT_FILE);
+
+  @ArgGroup(exclusive = false)
+  private @Nullable GroupOptions group;
+
+  @Option(
+      names = "--spool-dir",
+      paramLabel = "DIR",
+      defaultValue = "${sys:java.io.tmpdir}",
+      description =
+          "Where piped input is kept, compressed, in case a node fails (default: the temporary directory).")
+  private Path spoolDirectory = Path.of("");
+
+  @Option(
+      names = "--no-spool",
+      description = "Keep no copy of piped input; the failure of a node then fails the load.")
+  private boolean isSpoolOff;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Files, directories, or - for standard input; plain, gz, bz2, zst or xz.")
+  private List<String> inputs = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    BulkLoad.Result result;
+    boolean hadRejectFile = Files.exists(rejectFile);
+    try (OutputStream rejects =
+        skipsInvalidLines ? new FileOutputStream(rejectFile.toFile(), /* append= */ true) : null) {
+      result = runLoad(createOptions(rejects));
+    } finally {
+      if (skipsInvalidLines && !hadRejectFile && rejectFile.toFile().length() == 0) {
+        Files.deleteIfExists(rejectFile);
+      }
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.out.printf(
+        Locale.ROOT,
+        "Loaded %,d statements from %,d file(s) in %.1f s (%,.0f/s) at snapshot %d%n",
+        result.statementCount(),
+        result.documentCount(),
+        seconds,
+        result.statementCount() / seconds,
+        result.timestamp());
+    if (result.invalidLineCount() > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "Skipped %,d invalid line(s); see %s%n",
+          result.invalidLineCount(),
+          rejectFile);
+    }
+    return 0;
+  }
+
+  private LoadOptions createOptions(@Nullable OutputStream rejects) {
+    RdfFormat format = formatName == null ? null : RdfFormat.findByName(formatName);
+    if (formatName != null && format == null) {
+      throw new CommandException(
+          "--format is '%s', expected one of %s"
+              .formatted(
+                  formatName, Arrays.stream(RdfFormat.values()).map(RdfFormat::getName).toList()));
+    }
+    Membership membership = null;
+    if (group != null) {
+      Shard shard = Shard.parse(group.shard);
+      membership = new Membership(group.name, shard.index(), shard.count());
+    }
+    return new LoadOptions(
+        format,
+        graphIri,
+        baseIri,
+        replacesGraph,
+        rejects,
+        membership,
+        isSpoolOff ? null : spoolDirectory,
+        LoadOptions.DEFAULT_PART_BYTE_COUNT);
+  }
+
+  private BulkLoad.Result runLoad(LoadOptions options) throws IOException, InterruptedException {
+    try (ProgressLine progressLine = new ProgressLine();
+        BulkLoad load =
+            new BulkLoad(
+                new HttpLoadConnection(endpoint.createClient()),
+                inputs,
+                new FileInputStream(FileDescriptor.in),
+                options,
+                warning -> {
+                  progressLine.showText("");
+                  System.err.println("nunatak: " + warning);
+                });
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      timer.scheduleWithFixedDelay(
+          () -> progressLine.showText(describeProgress(load.getProgress())),
+          0,
+          PROGRESS_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> load.abort("the loader was stopped")));
+      return load.run();
+    }
+  }
+
+  private static String describeProgress(LoadProgress progress) {
+    String percentage =
+        Double.isFinite(progress.fraction())
+            ? " %d%%".formatted((int) (100 * progress.fraction()))
+            : "";
+    return String.format(
+        Locale.ROOT,
+        "%s%s, %,d statements",
+        progress.phase().name().toLowerCase(Locale.ROOT),
+        percentage,
+        progress.statementCount());
+  }
+}

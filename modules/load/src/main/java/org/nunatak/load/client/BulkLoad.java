@@ -1,0 +1,280 @@
+package org.nunatak.load.client;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.load.client.LoadProgress.Phase;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
+import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.protocol.LoadMethods.NodeList;
+import org.nunatak.load.protocol.LoadMethods.Samples;
+import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.KeySampler;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/** One loader: sends files to the nodes of a cluster and commits them atomically. */
+public final class BulkLoad implements AutoCloseable {
+  private static final int MAX_READER_COUNT = 16;
+  private static final int MAX_PART_COUNT = 64;
+
+  /** {@code statementCount} includes duplicates, and only this loader's input. */
+  public record Result(
+      long timestamp, long statementCount, long invalidLineCount, int documentCount) {}
+
+  private final LoadOptions options;
+  private final List<InputDocument> documents;
+  private final List<DocumentSender> senders;
+  private final SendTotals totals;
+  private final SessionPool sessions;
+  private final GroupMember group;
+  private @Nullable RemoteSession retractingSession;
+  private volatile Phase phase = Phase.PARSING;
+
+  /**
+   * Lists the input and contacts the cluster.
+   *
+   * @param arguments files, directories, or "-" for {@code standardInput}
+   */
+  public BulkLoad(
+      LoadConnection endpoint,
+      List<String> arguments,
+      InputStream standardInput,
+      LoadOptions options,
+      Consumer<String> warningListener)
+      throws IOException {
+    this.options = options;
+    documents = InputFiles.listDocuments(arguments, standardInput, options, warningListener);
+    NodeList nodeList =
+        endpoint.call(LoadMethods.LIST_NODES, Empty.INSTANCE, RemoteSession.CONTROL_TIMEOUT);
+    List<LoadConnection> nodes =
+        IntStream.range(0, nodeList.urls().size())
+            .mapToObj(index ->
+                index == nodeList.localIndex()
+                    ? endpoint
+                    : endpoint.connectTo(nodeList.urls().get(index)))
+            .toList();
+    List<LoadConnection> preferredNodes = new ArrayList<>(nodes);
+    preferredNodes.remove(endpoint);
+    Collections.shuffle(preferredNodes);
+    preferredNodes.addFirst(endpoint);
+    int partLimit =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
+    sessions = new SessionPool(preferredNodes, partLimit, warningListener);
+    totals = new SendTotals(options.invalidLineOutput());
+    senders =
+        documents.stream()
+            .map(document -> new DocumentSender(document, options, sessions, totals))
+            .toList();
+    group =
+        options.membership() == null
+            ? new GroupMember(
+                preferredNodes,
+                new Membership(UUID.randomUUID().toString(), 0, 1),
+                sessions::cancel)
+            : new GroupMember(nodes, options.membership(), sessions::cancel);
+  }
+
+  /**
+   * Returns once the load is durable and visible. After a failure other than {@code TIMEOUT},
+   * nothing is.
+   */
+  public Result run() throws InterruptedException {
+    StagedData stagedData;
+    try {
+      stagedData = stageInput();
+    } catch (RuntimeException | InterruptedException failure) {
+      group.abort(String.valueOf(failure.getMessage()));
+      throw failure;
+    }
+    phase = Phase.COMMITTING;
+    return new Result(
+        group.awaitCommit(stagedData),
+        totals.getQuadCount(),
+        totals.getInvalidLineCount(),
+        documents.size());
+  }
+
+  /** Aborts the load from another thread, unless its commit has begun. */
+  public void abort(String reason) {
+    group.abort(reason);
+  }
+
+  private StagedData stageInput() throws InterruptedException {
+    long loadId = 0;
+    while (true) {
+      phase = Phase.PARSING;
+      sendMissingParts();
+      if (loadId == 0) {
+        KeySampler sampler = new KeySampler();
+        runOnSessions(session -> addSamples(session, sampler));
+        if (!isComplete()) {
+          continue;
+        }
+        phase = Phase.PREPARING;
+        loadId = group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+      }
+      phase = Phase.STAGING;
+      long stagedLoadId = loadId;
+      runOnSessions(session -> session.stage(stagedLoadId));
+      if (isComplete()) {
+        return collectStagedData();
+      }
+    }
+  }
+
+  private static void addSamples(RemoteSession session, KeySampler sampler) {
+    Samples samples = session.call(LoadMethods.SORT_SESSION, session.getSessionId(), _ -> {});
+    if (samples != null) {
+      sampler.addSamples(samples.samples());
+    }
+  }
+
+  private StagedData collectStagedData() {
+    List<StagedData> parts =
+        sessions.listSessions().stream()
+            .map(RemoteSession::getStagedData)
+            .filter(Objects::nonNull)
+            .toList();
+    return new StagedData(
+        parts.stream().flatMap(part -> part.receipts().stream()).toList(),
+        parts.stream().map(StagedData::check).filter(Objects::nonNull).findAny().orElse(null));
+  }
+
+  private boolean isComplete() {
+    return !needsRetraction() && senders.stream().allMatch(DocumentSender::isComplete);
+  }
+
+  private boolean needsRetraction() {
+    return options.replacesGraph() && (retractingSession == null || retractingSession.isLost());
+  }
+
+  private void sendMissingParts() throws InterruptedException {
+    Queue<DocumentSender> incompleteSenders =
+        senders.stream()
+            .filter(sender -> !sender.isComplete())
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+    int readerCount =
+        Math.min(
+            incompleteSenders.size(),
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 4, MAX_READER_COUNT));
+    List<CompletableFuture<Void>> readers = new ArrayList<>();
+    for (int index = 0; index < readerCount; index++) {
+      // Decompression keeps a thread busy, so readers are platform threads.
+      readers.add(
+          CompletableFuture.runAsync(
+              () -> sendDocuments(incompleteSenders),
+              task -> Thread.ofPlatform().name("load-read").daemon().start(task)));
+    }
+    Futures.await(Futures.collect(readers));
+    sessions.awaitParts();
+    for (DocumentSender sender : senders) {
+      StoreException failure = sender.getFailure();
+      if (failure != null) {
+        throw failure;
+      }
+    }
+    // Reading the graph last shortens the time in which a commit can conflict with the load.
+    if (needsRetraction()) {
+      RemoteSession session = sessions.acquireSession();
+      sessions.releaseSession(session);
+      retractingSession = session;
+      runOnSessions(
+          List.of(session),
+          _ ->
+              session.call(
+                  LoadMethods.RETRACT_GRAPH,
+                  new GraphRetraction(session.getSessionId(), options.graphIri()),
+                  _ -> {}));
+    }
+  }
+
+  private void sendDocuments(Queue<DocumentSender> queue) {
+    try {
+      for (DocumentSender sender = queue.poll();
+          sender != null && !totals.hasFailed();
+          sender = queue.poll()) {
+        sender.sendMissingParts();
+      }
+    } catch (InterruptedException _) {
+      throw new StoreException(StoreException.Code.CANCELLED, "reading was interrupted");
+    }
+  }
+
+  private void runOnSessions(Consumer<RemoteSession> request) {
+    runOnSessions(
+        sessions.listSessions().stream().filter(RemoteSession::acceptsParts).toList(), request);
+  }
+
+  private void runOnSessions(List<RemoteSession> targets, Consumer<RemoteSession> request) {
+    Futures.await(
+        Futures.collect(
+            targets.stream()
+                .map(session ->
+                    CompletableFuture.runAsync(
+                        () -> request.accept(session), Thread::startVirtualThread))
+                .toList()));
+    sessions.checkUsable();
+  }
+
+  /** Thread-safe. */
+  public LoadProgress getProgress() {
+    Phase currentPhase = phase;
+    int memberCount = options.membership() == null ? 1 : options.membership().count();
+    double fraction =
+        switch (currentPhase) {
+          case PARSING ->
+              documents.stream().anyMatch(document -> document.getByteCount() < 0)
+                  ? Double.NaN
+                  : divideSums(
+                      documents, InputDocument::getReadByteCount, InputDocument::getByteCount);
+          case STAGING ->
+              divideSums(
+                  Lists.transform(sessions.listSessions(), RemoteSession::getProgress),
+                  SessionProgress::stagedRowCount,
+                  SessionProgress::sortedRowCount);
+          case PREPARING ->
+              memberCount == 1
+                  ? Double.NaN
+                  : (double) group.getGroupState().sortedCount() / memberCount;
+          case COMMITTING ->
+              memberCount == 1
+                  ? Double.NaN
+                  : (double) group.getGroupState().stagedCount() / memberCount;
+        };
+    return new LoadProgress(currentPhase, fraction, totals.getQuadCount());
+  }
+
+  private static <T> double divideSums(
+      List<T> values, ToLongFunction<T> numerator, ToLongFunction<T> denominator) {
+    return (double) values.stream().mapToLong(numerator).sum()
+        / values.stream().mapToLong(denominator).sum();
+  }
+
+  @Override
+  public void close() throws IOException {
+    group.close();
+    sessions.close();
+    for (InputDocument document : documents) {
+      document.close();
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.nunatak.load.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.FileInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.StoreException;
+
+/** A file or pipe to load, which can be read more than once. Used by one thread at a time. */
+final class InputDocument implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int DETECTION_BYTES = 8 << 10;
+  private static final Set<String> COMPRESSIONS =
+      Set.of(
+          CompressorStreamFactory.GZIP,
+          CompressorStreamFactory.BZIP2,
+          CompressorStreamFactory.ZSTANDARD,
+          CompressorStreamFactory.XZ);
+
+  private final String name;
+  private final LoadOptions options;
+  private final @Nullable Path path;
+  private final @Nullable BasicFileAttributes attributes;
+  private final @Nullable InputSpool spool;
+  private final AtomicLong readByteCount = new AtomicLong();
+  private @Nullable RdfSource source;
+
+  private InputDocument(
+      String name,
+      LoadOptions options,
+      @Nullable Path path,
+      @Nullable BasicFileAttributes attributes,
+      @Nullable InputSpool spool) {
+    this.name = name;
+    this.options = options;
+    this.path = path;
+    this.attributes = attributes;
+    this.spool = spool;
+  }
+
+  static InputDocument ofPath(Path path, LoadOptions options) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    return attributes.isRegularFile()
+        ? new InputDocument(path.toString(), options, path, attributes, null)
+        : ofStream(path.toString(), new FileInputStream(path.toFile()), options);
+  }
+
+  static InputDocument ofStream(String name, InputStream input, LoadOptions options) {
+    return new InputDocument(
+        name, options, null, null, new InputSpool(input, options.spoolDirectory()));
+  }
+
+  /** Returns the size before decompression, or -1 for a pipe. */
+  long getByteCount() {
+    return attributes == null ? -1 : attributes.size();
+  }
+
+  long getReadByteCount() {
+    return readByteCount.get();
+  }
+
+  /** Returns the description that {@link #openStream} has determined. */
+  RdfSource getSource() {
+    return requireNonNull(source);
+  }
+
+  /** Opens the decompressed contents. */
+  InputStream openStream() throws IOException {
+    readByteCount.set(0);
+    InputStream input = new BufferedInputStream(new CountingStream(openRawStream()), BUFFER_BYTES);
+    try {
+      String compression = detectCompression(input);
+      if (compression != null) {
+        input =
+            new BufferedInputStream(
+                new CompressorStreamFactory(/* decompressUntilEof= */ true)
+                    .createCompressorInputStream(compression, input),
+                BUFFER_BYTES);
+      }
+      if (source == null) {
+        String baseIri =
+            options.baseIri() != null || path == null
+                ? options.baseIri()
+                : path.toAbsolutePath().normalize().toUri().toString();
+        source =
+            RdfSource.of(
+                name,
+                options.format() != null ? options.format() : detectFormat(input),
+                baseIri,
+                options.graphIri());
+      }
+      return input;
+    } catch (IOException | RuntimeException failure) {
+      input.close();
+      throw failure;
+    }
+  }
+
+  StoreException createReadError(IOException failure) {
+    String reason =
+        failure instanceof EOFException
+            ? "the compressed data is truncated"
+            : Throwables.getRootCause(failure).getMessage();
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, "cannot read %s: %s".formatted(name, reason));
+  }
+
+  private InputStream openRawStream() throws IOException {
+    if (path == null || attributes == null) {
+      return requireNonNull(spool).openStream();
+    }
+    if (source != null
+        && (Files.size(path) != attributes.size()
+            || !Files.getLastModifiedTime(path).equals(attributes.lastModifiedTime()))) {
+      throw new IOException("the file changed during the load");
+    }
+    return new FileInputStream(path.toFile());
+  }
+
+  private static @Nullable String detectCompression(InputStream input) throws IOException {
+    // Detection reports a read error as an unknown format, so the error must surface here.
+    peekBytes(input);
+    try {
+      String compression = CompressorStreamFactory.detect(input);
+      return COMPRESSIONS.contains(compression) ? compression : null;
+    } catch (CompressorException _) {
+      return null;
+    }
+  }
+
+  private RdfFormat detectFormat(InputStream input) throws IOException {
+    return FormatDetection.detectFormat(name, new String(peekBytes(input), StandardCharsets.UTF_8));
+  }
+
+  private static byte[] peekBytes(InputStream input) throws IOException {
+    input.mark(DETECTION_BYTES);
+    byte[] bytes = input.readNBytes(DETECTION_BYTES);
+    input.reset();
+    return bytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (spool != null) {
+      spool.close();
+    }
+  }
+
+  private final class CountingStream extends FilterInputStream {
+    CountingStream(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      int count = in.read(bytes, offset, length);
+      readByteCount.addAndGet(Math.max(0, count));
+      return count;
+    }
+  }
+}

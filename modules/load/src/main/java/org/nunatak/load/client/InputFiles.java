@@ -1,0 +1,92 @@
+package org.nunatak.load.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.runtime.StoreException;
+
+/** Expands the arguments of a load into documents. */
+final class InputFiles {
+  static final String STANDARD_INPUT = "-";
+
+  private InputFiles() {}
+
+  /** Lists each file once. Skipped files of a directory are reported to {@code warningListener}. */
+  static List<InputDocument> listDocuments(
+      List<String> arguments,
+      InputStream standardInput,
+      LoadOptions options,
+      Consumer<String> warningListener)
+      throws IOException {
+    List<InputDocument> documents = new ArrayList<>();
+    Set<Path> listedPaths = new HashSet<>();
+    for (String argument : new LinkedHashSet<>(arguments)) {
+      if (argument.equals(STANDARD_INPUT)) {
+        documents.add(InputDocument.ofStream("standard input", standardInput, options));
+        continue;
+      }
+      Path path = Path.of(argument);
+      if (!Files.exists(path)) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT, "no such file or directory: " + argument);
+      }
+      for (Path file :
+          Files.isDirectory(path) ? listDirectory(path, warningListener) : List.of(path)) {
+        if (listedPaths.add(file.toAbsolutePath().normalize())) {
+          documents.add(InputDocument.ofPath(file, options));
+        }
+      }
+    }
+    return documents;
+  }
+
+  private static List<Path> listDirectory(Path directory, Consumer<String> warningListener)
+      throws IOException {
+    Map<Boolean, List<Path>> filesByKnownExtension;
+    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+      filesByKnownExtension =
+          paths
+              .filter(path -> Files.isRegularFile(path) && !isHidden(directory.relativize(path)))
+              .sorted()
+              .collect(
+                  Collectors.partitioningBy(
+                      path -> RdfFormat.findByFileName(path.toString()) != null));
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+    List<Path> files = requireNonNull(filesByKnownExtension.get(true));
+    List<Path> skippedFiles = requireNonNull(filesByKnownExtension.get(false));
+    if (files.isEmpty()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the directory %s has no file with the extension of an RDF format".formatted(directory));
+    }
+    if (!skippedFiles.isEmpty()) {
+      warningListener.accept(
+          "skipping %d file(s) without the extension of an RDF format, such as %s"
+              .formatted(skippedFiles.size(), skippedFiles.getFirst()));
+    }
+    return files;
+  }
+
+  private static boolean isHidden(Path relativePath) {
+    return IntStream.range(0, relativePath.getNameCount())
+        .anyMatch(index -> relativePath.getName(index).toString().startsWith("."));
+  }
+}

@@ -1,0 +1,37 @@
+package org.nunatak.load.client;
+
+import java.io.OutputStream;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.protocol.LoadMethods.Membership;
+
+/**
+ * The settings of one loader.
+ *
+ * @param format the format of all input, or null to detect that of each file
+ * @param graphIri the graph of statements that name none, or null for the default graph
+ * @param baseIri resolves relative IRIs; by default, the URL of each file
+ * @param replacesGraph whether the same commit retracts the earlier contents of that graph
+ * @param invalidLineOutput receives skipped lines; if null, an invalid line fails the load
+ * @param membership this loader's share of a load by several processes, or null
+ * @param spoolDirectory where input that can be read only once is kept for resending, or null
+ * @param partByteCount the size at which line-based input is cut
+ */
+public record LoadOptions(
+    @Nullable RdfFormat format,
+    @Nullable String graphIri,
+    @Nullable String baseIri,
+    boolean replacesGraph,
+    @Nullable OutputStream invalidLineOutput,
+    @Nullable Membership membership,
+    @Nullable Path spoolDirectory,
+    int partByteCount) {
+  public static final int DEFAULT_PART_BYTE_COUNT = 4 << 20;
+
+  public LoadOptions {
+    RdfSource.checkAbsolute("graph", graphIri);
+    RdfSource.checkAbsolute("base", baseIri);
+  }
+}

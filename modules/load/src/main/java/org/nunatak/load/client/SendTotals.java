@@ -1,0 +1,60 @@
+package org.nunatak.load.client;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.protocol.LoadMethods.PartResult;
+import org.nunatak.runtime.StoreException;
+
+/** The counts and buffers that the {@link DocumentSender}s of a load share. Thread-safe. */
+final class SendTotals {
+  private final @Nullable OutputStream invalidLineOutput;
+  private final Queue<byte[]> spareBuffers = new ConcurrentLinkedQueue<>();
+  private long quadCount;
+  private long invalidLineCount;
+  private volatile boolean hasFailed;
+
+  SendTotals(@Nullable OutputStream invalidLineOutput) {
+    this.invalidLineOutput = invalidLineOutput;
+  }
+
+  synchronized void addResult(PartResult result) {
+    quadCount += result.quadCount();
+    invalidLineCount += result.invalidLineCount();
+    if (invalidLineOutput != null) {
+      try {
+        invalidLineOutput.write(result.invalidLines());
+      } catch (IOException failure) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "cannot write the skipped lines: " + failure.getMessage());
+      }
+    }
+  }
+
+  synchronized long getQuadCount() {
+    return quadCount;
+  }
+
+  synchronized long getInvalidLineCount() {
+    return invalidLineCount;
+  }
+
+  void markFailed() {
+    hasFailed = true;
+  }
+
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  byte @Nullable [] pollBuffer() {
+    return spareBuffers.poll();
+  }
+
+  void offerBuffer(byte[] buffer) {
+    spareBuffers.add(buffer);
+  }
+}

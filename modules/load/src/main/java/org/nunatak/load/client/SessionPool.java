@@ -1,0 +1,185 @@
+package org.nunatak.load.client;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Spreads parts over sessions. It opens a session on a further node only while all others are busy,
+ * so that a slow source or a small load uses few nodes. Thread-safe.
+ */
+final class SessionPool implements AutoCloseable {
+  /** Every session stages a segment for every range, so more of them make segments smaller. */
+  private static final int MAX_SESSION_COUNT = 16;
+
+  private static final int BUSY_PART_COUNT = 2;
+  private static final int MAX_LOST_SESSION_COUNT = 24;
+  private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<LoadConnection> nodes;
+  private final int partLimit;
+  private final Consumer<String> warningListener;
+  private final Map<RemoteSession, Integer> partCounts = new LinkedHashMap<>();
+  private final Map<LoadConnection, Long> failureNanos = new HashMap<>();
+  private boolean isOpeningSession;
+  private int lostSessionCount;
+  private String lastFailure = "";
+  private @Nullable StoreException cancellation;
+
+  /** Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. */
+  SessionPool(List<LoadConnection> nodes, int partLimit, Consumer<String> warningListener) {
+    this.nodes = nodes;
+    this.partLimit = partLimit;
+    this.warningListener = warningListener;
+  }
+
+  /** Waits for a session that can take a part. The caller passes it to {@link #releaseSession}. */
+  synchronized RemoteSession acquireSession() throws InterruptedException {
+    long lastAvailableNanos = System.nanoTime();
+    while (true) {
+      checkUsable();
+      List<RemoteSession> sessions =
+          partCounts.keySet().stream().filter(RemoteSession::acceptsParts).toList();
+      RemoteSession idlest =
+          sessions.stream().min(Comparator.comparingInt(this::getPartCount)).orElse(null);
+      if (idlest == null || getPartCount(idlest) >= BUSY_PART_COUNT) {
+        startOpening(sessions);
+      }
+      if (idlest != null) {
+        lastAvailableNanos = System.nanoTime();
+        if (getPartCount(idlest) < idlest.getWorkerCount() && getTotalPartCount() < partLimit) {
+          partCounts.merge(idlest, 1, Integer::sum);
+          return idlest;
+        }
+      } else if (System.nanoTime() - lastAvailableNanos > OUTAGE_TIMEOUT.toNanos()) {
+        throw new StoreException(
+            StoreException.Code.UNAVAILABLE, "no node accepts the load: " + lastFailure);
+      }
+      TimeUnit.SECONDS.timedWait(this, 1);
+    }
+  }
+
+  synchronized void releaseSession(RemoteSession session) {
+    partCounts.merge(session, -1, Integer::sum);
+    notifyAll();
+  }
+
+  synchronized void awaitParts() throws InterruptedException {
+    while (getTotalPartCount() > 0) {
+      wait();
+    }
+  }
+
+  /** Returns the sessions that are staged or may still be. */
+  synchronized List<RemoteSession> listSessions() {
+    return partCounts.keySet().stream().filter(session -> !session.isLost()).toList();
+  }
+
+  synchronized void checkUsable() {
+    if (cancellation != null) {
+      throw cancellation;
+    }
+    if (lostSessionCount > MAX_LOST_SESSION_COUNT) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "giving up after %d node failures; the last: %s"
+              .formatted(lostSessionCount, lastFailure));
+    }
+  }
+
+  private int getPartCount(RemoteSession session) {
+    return partCounts.getOrDefault(session, 0);
+  }
+
+  private int getTotalPartCount() {
+    return partCounts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  private void startOpening(List<RemoteSession> sessions) {
+    if (isOpeningSession || sessions.size() >= MAX_SESSION_COUNT) {
+      return;
+    }
+    Set<LoadConnection> usedNodes =
+        sessions.stream().map(RemoteSession::getConnection).collect(Collectors.toSet());
+    long now = System.nanoTime();
+    ToLongFunction<LoadConnection> getNanosSinceFailure =
+        node -> failureNanos.containsKey(node) ? now - failureNanos.get(node) : Long.MAX_VALUE;
+    nodes.stream()
+        .filter(node ->
+            !usedNodes.contains(node)
+                && getNanosSinceFailure.applyAsLong(node) > NODE_RETRY_DELAY.toNanos())
+        .min(Comparator.comparingLong(getNanosSinceFailure).reversed())
+        .ifPresent(node -> {
+          isOpeningSession = true;
+          Thread.ofPlatform().name("load-open").daemon().start(() -> openSession(node));
+        });
+  }
+
+  private void openSession(LoadConnection node) {
+    try {
+      RemoteSession session = new RemoteSession(node, this::recordLoss);
+      if (!addSession(session)) {
+        session.close();
+      }
+    } catch (StoreException failure) {
+      recordFailure(node, failure);
+    } finally {
+      synchronized (this) {
+        isOpeningSession = false;
+        notifyAll();
+      }
+    }
+  }
+
+  private synchronized boolean addSession(RemoteSession session) {
+    partCounts.put(session, 0);
+    return cancellation == null;
+  }
+
+  private synchronized void recordFailure(LoadConnection node, StoreException failure) {
+    failureNanos.put(node, System.nanoTime());
+    lastFailure = node.getUrl() + ": " + failure.getMessage();
+  }
+
+  private synchronized void recordLoss(RemoteSession session, StoreException cause) {
+    recordFailure(session.getConnection(), cause);
+    if (session.isLost() && cancellation == null) {
+      lostSessionCount++;
+      warningListener.accept("sending the parts of a failed node again; " + lastFailure);
+    }
+    notifyAll();
+  }
+
+  /** Closes all sessions, which ends their requests, and makes later calls throw {@code cause}. */
+  void cancel(StoreException cause) {
+    List<RemoteSession> sessions;
+    synchronized (this) {
+      if (cancellation == null) {
+        cancellation = cause;
+      }
+      sessions = List.copyOf(partCounts.keySet());
+      notifyAll();
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      sessions.forEach(session -> executor.execute(session::close));
+    }
+  }
+
+  @Override
+  public void close() {
+    cancel(new StoreException(StoreException.Code.CANCELLED, "the load has ended"));
+  }
+}

@@ -1,0 +1,106 @@
+package org.nunatak.load.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.KeySample;
+import org.nunatak.gateway.BulkCommits.Receipt;
+import org.nunatak.gateway.BulkCommits.RetractionCheck;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The requests of a loader to the nodes.
+ *
+ * <p>A loader opens a session on each node that it uses and sends it parts of its input. The node
+ * parses and sorts them, and later stages them. A session lives in the node's memory: after any
+ * failure the loader abandons it and sends its parts to another. The loaders of one load are a
+ * group, which meets on one node to begin the load and to publish it. Each member repeats its whole
+ * state in every {@link #SYNCHRONIZE} request, so any node can take over.
+ */
+public final class LoadMethods {
+  public static final RpcMethod<Empty, NodeList> LIST_NODES =
+      RpcMethod.of("nodes", Empty.class, NodeList.class);
+  public static final RpcMethod<Empty, OpenedSession> OPEN_SESSION =
+      RpcMethod.of("open", Empty.class, OpenedSession.class);
+
+  /** Keeps a session open. */
+  public static final RpcMethod<Long, SessionProgress> POLL_SESSION =
+      RpcMethod.of("poll", Long.class, SessionProgress.class);
+
+  /** The bytes of the part follow the request. */
+  public static final RpcMethod<Part, PartResult> SEND_PART =
+      RpcMethod.of("part", Part.class, PartResult.class);
+
+  public static final RpcMethod<GraphRetraction, Empty> RETRACT_GRAPH =
+      RpcMethod.of("retract", GraphRetraction.class, Empty.class);
+  public static final RpcMethod<Long, Samples> SORT_SESSION =
+      RpcMethod.of("sort", Long.class, Samples.class);
+  public static final RpcMethod<Staging, StagedData> STAGE_SESSION =
+      RpcMethod.of("stage", Staging.class, StagedData.class);
+  public static final RpcMethod<Long, Empty> CLOSE_SESSION =
+      RpcMethod.of("close", Long.class, Empty.class);
+
+  /** Returns when the group's state changes, or after a second. */
+  public static final RpcMethod<MemberState, GroupState> SYNCHRONIZE =
+      RpcMethod.of("synchronize", MemberState.class, GroupState.class);
+
+  /** The base URLs of the nodes in joining order, and the index of the one that answered, or -1. */
+  public record NodeList(List<String> urls, int localIndex) {}
+
+  /** A new session and the number of parts that its node processes at a time. */
+  public record OpenedSession(long sessionId, int workerCount) {}
+
+  /** Row counts over all index orders. */
+  public record SessionProgress(long sortedRowCount, long stagedRowCount) {}
+
+  public record Part(long sessionId, RdfSource source, boolean skipsInvalidLines) {}
+
+  /** {@code invalidLines} holds each skipped line after a comment with its error. */
+  public record PartResult(long quadCount, long invalidLineCount, byte[] invalidLines) {}
+
+  /** Retracts the current contents of a graph; null is the default graph. */
+  public record GraphRetraction(long sessionId, @Nullable String graphIri) {}
+
+  public record Samples(List<KeySample> samples) {}
+
+  public record Staging(long sessionId, long loadId) {}
+
+  public record StagedData(List<Receipt> receipts, @Nullable RetractionCheck check) {}
+
+  /** One of the {@code count} loaders of the load {@code groupName}; {@code index} starts at 0. */
+  public record Membership(String groupName, int index, int count) {}
+
+  /**
+   * The progress of a loader.
+   *
+   * @param processId a random ID that distinguishes two processes with one membership
+   * @param sequenceNumber orders the states of one process, whose requests may overtake each other
+   * @param samples present once all input is sorted, until the loader has a {@code loadId}
+   * @param loadId 0 until the group has begun the load
+   * @param stagedData present once all input is staged
+   * @param failure present if the loader has failed, which aborts the load
+   */
+  public record MemberState(
+      Membership membership,
+      long processId,
+      int sequenceNumber,
+      @Nullable Samples samples,
+      long loadId,
+      @Nullable StagedData stagedData,
+      @Nullable String failure) {}
+
+  /**
+   * The progress of a group.
+   *
+   * @param loadId 0 until the ranges are prepared for staging
+   * @param timestamp the commit timestamp, or 0 until the load is published
+   */
+  public record GroupState(
+      int sortedCount, int stagedCount, long loadId, long timestamp, @Nullable Failure failure) {}
+
+  public record Failure(StoreException.Code code, String message) {}
+
+  private LoadMethods() {}
+}

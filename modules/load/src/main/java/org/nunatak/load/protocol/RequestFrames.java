@@ -1,0 +1,45 @@
+package org.nunatak.load.protocol;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+
+/** The body of a request: a 4-byte length, the encoded request, and then any document bytes. */
+public final class RequestFrames {
+  private static final int MAX_REQUEST_BYTES = 64 << 20;
+
+  private RequestFrames() {}
+
+  public static <Q> void writeRequest(OutputStream output, RpcMethod<Q, ?> method, Q request)
+      throws IOException {
+    byte[] bytes = method.requestCodec().encode(request);
+    output.write(
+        ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).array());
+  }
+
+  public static <Q> Q readRequest(InputStream input, RpcMethod<Q, ?> method) throws IOException {
+    byte[] prefix = input.readNBytes(Integer.BYTES);
+    int length = prefix.length == Integer.BYTES ? ByteBuffer.wrap(prefix).getInt() : -1;
+    if (length < 0 || length > MAX_REQUEST_BYTES) {
+      throw createError(
+          method, "its length is %d, expected 0 to %d".formatted(length, MAX_REQUEST_BYTES));
+    }
+    byte[] bytes = input.readNBytes(length);
+    try {
+      return method.requestCodec().decode(bytes);
+    } catch (RuntimeException failure) {
+      throw createError(method, failure.getMessage());
+    }
+  }
+
+  private static StoreException createError(RpcMethod<?, ?> method, @Nullable String reason) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT,
+        "invalid load request '%s': %s; use the load command of the node's version"
+            .formatted(method.name(), reason));
+  }
+}

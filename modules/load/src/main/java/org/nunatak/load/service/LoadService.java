@@ -1,0 +1,249 @@
+package org.nunatak.load.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.encode.QuadEncoder;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
+import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.protocol.LoadMethods.NodeList;
+import org.nunatak.load.protocol.LoadMethods.OpenedSession;
+import org.nunatak.load.protocol.LoadMethods.Part;
+import org.nunatak.load.protocol.LoadMethods.PartResult;
+import org.nunatak.load.protocol.RequestFrames;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.write.LoadThreads;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermDictionary;
+
+/** Serves the {@link LoadMethods} on one node. Thread-safe. */
+public final class LoadService implements AutoCloseable {
+  private static final int MAX_SESSION_COUNT = 256;
+  private static final int MAX_GROUP_COUNT = 1024;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+
+  /** The buffers of a worker, apart from its term cache. */
+  private static final long WORKER_BUFFER_BYTES = 4 << 20;
+
+  private static final long MIN_CACHE_BYTES = 1 << 20;
+  private static final long MAX_CACHE_BYTES = 8 << 20;
+
+  @FunctionalInterface
+  private interface Handler<Q, R> {
+    R handle(Q request, InputStream body) throws IOException, InterruptedException;
+  }
+
+  private record Binding<Q, R>(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    byte[] handle(InputStream body) throws IOException, InterruptedException {
+      return method
+          .responseCodec()
+          .encode(handler.handle(RequestFrames.readRequest(body, method), body));
+    }
+  }
+
+  private final BulkWriters writers;
+  private final Gateway gateway;
+  private final Duration timeout;
+  private final TermDictionary dictionary;
+  private final GraphScanner graphScanner;
+  private final int workerCount;
+  private final ExecutorService workers;
+  private final ExecutorService scanExecutor = LoadThreads.createPool("load-scan-", 2);
+  private final ThreadLocal<QuadEncoder> encoders;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("load-timer").daemon().factory());
+  private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
+  private final Map<Long, LoadSession> sessions = new ConcurrentHashMap<>();
+  private final Map<String, LoadGroup> groups = new ConcurrentHashMap<>();
+
+  /**
+   * Starts the service; every node must have exactly one.
+   *
+   * @param timeout how long a loader may be silent before its load is aborted
+   */
+  public LoadService(BulkWriters writers, Duration timeout) {
+    this.writers = writers;
+    this.timeout = timeout;
+    gateway = writers.getGateway();
+    dictionary = new RetryingDictionary(gateway.getDictionary());
+    graphScanner = new GraphScanner(gateway, scanExecutor);
+    // Workers wait for input and for the lexicon about half of the time.
+    workerCount =
+        Math.clamp(
+            writers.getParserByteLimit() / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
+            2,
+            2 * Runtime.getRuntime().availableProcessors());
+    long cacheBytes =
+        Math.clamp(
+            writers.getParserByteLimit() / workerCount - WORKER_BUFFER_BYTES,
+            MIN_CACHE_BYTES,
+            MAX_CACHE_BYTES);
+    workers = LoadThreads.createPool("load-parse-", workerCount);
+    encoders = ThreadLocal.withInitial(() -> new QuadEncoder(dictionary, cacheBytes));
+    bindMethods();
+    timer.scheduleWithFixedDelay(
+        this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void bindMethods() {
+    bind(LoadMethods.LIST_NODES, (_, _) -> listNodes());
+    bind(LoadMethods.OPEN_SESSION, (_, _) -> openSession());
+    bind(LoadMethods.POLL_SESSION, (sessionId, _) -> getSession(sessionId).getProgress());
+    bind(LoadMethods.SEND_PART, this::addPart);
+    bind(LoadMethods.RETRACT_GRAPH, (request, _) -> retractGraph(request));
+    bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
+    bind(
+        LoadMethods.STAGE_SESSION,
+        (request, _) -> getSession(request.sessionId()).stage(request.loadId()));
+    bind(LoadMethods.CLOSE_SESSION, (sessionId, _) -> closeSession(sessionId));
+    bind(LoadMethods.SYNCHRONIZE, (state, _) -> getGroup(state.membership()).synchronize(state));
+  }
+
+  private <Q, R> void bind(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    bindings.put(method.name(), new Binding<>(method, handler));
+  }
+
+  public Set<String> getMethodNames() {
+    return bindings.keySet();
+  }
+
+  /** Returns the encoded response to a request in the form of {@link RequestFrames}. Blocks. */
+  public byte[] handleRequest(String methodName, InputStream body) throws IOException {
+    try {
+      return requireNonNull(bindings.get(methodName), methodName).handle(body);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted in the load request " + methodName);
+    }
+  }
+
+  public GraphScanner getGraphScanner() {
+    return graphScanner;
+  }
+
+  public List<LoadStatus> listLoads() {
+    return sessions.values().stream().map(LoadSession::getStatus).toList();
+  }
+
+  private NodeList listNodes() {
+    List<NodeInfo> nodes =
+        gateway.getClusterState().getNodes().stream()
+            .filter(node -> node.state() != NodeInfo.State.LOST)
+            .toList();
+    return new NodeList(
+        Lists.transform(nodes, NodeInfo::httpUrl),
+        Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()));
+  }
+
+  private OpenedSession openSession() {
+    checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
+    long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
+    sessions.put(sessionId, new LoadSession(writers));
+    return new OpenedSession(sessionId, workerCount);
+  }
+
+  private static void checkCount(String subject, int count, int limit) {
+    if (count >= limit) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the node has reached its limit of %d %s".formatted(limit, subject));
+    }
+  }
+
+  private LoadSession getSession(long sessionId) {
+    LoadSession session = sessions.get(sessionId);
+    if (session == null) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "load session %d has expired, or the node has restarted".formatted(sessionId));
+    }
+    session.recordContact();
+    return session;
+  }
+
+  private PartResult addPart(Part part, InputStream body) {
+    return Futures.await(
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return getSession(part.sessionId()).addPart(part, body, encoders.get());
+              } catch (IOException failure) {
+                throw new StoreException(
+                    StoreException.Code.CANCELLED, "cannot read the part: " + failure.getMessage());
+              }
+            },
+            workers));
+  }
+
+  private Empty retractGraph(GraphRetraction request) {
+    LoadSession session = getSession(request.sessionId());
+    Futures.await(
+        CompletableFuture.runAsync(
+            () -> session.retractGraph(request.graphIri(), dictionary, graphScanner), workers));
+    return Empty.INSTANCE;
+  }
+
+  private Empty closeSession(long sessionId) {
+    LoadSession session = sessions.remove(sessionId);
+    if (session != null) {
+      session.close();
+    }
+    return Empty.INSTANCE;
+  }
+
+  private LoadGroup getGroup(Membership membership) {
+    dropIdleGroups();
+    return groups.computeIfAbsent(
+        membership.groupName(),
+        _ -> {
+          checkCount("loads", groups.size(), MAX_GROUP_COUNT);
+          return new LoadGroup(gateway.getBulkCommits(), membership.count(), timeout);
+        });
+  }
+
+  /** A group ends before its members time out, since they may all have moved to another node. */
+  private void dropIdleGroups() {
+    groups.values().removeIf(group -> group.isIdleFor(timeout.dividedBy(2)));
+  }
+
+  private void maintainState() {
+    dropIdleGroups();
+    groups.values().forEach(LoadGroup::keepAlive);
+    sessions.forEach((sessionId, session) -> {
+      if (session.isIdleFor(timeout)) {
+        Thread.startVirtualThread(() -> closeSession(sessionId));
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    List.copyOf(sessions.keySet()).forEach(this::closeSession);
+    workers.shutdown();
+    scanExecutor.shutdown();
+  }
+}

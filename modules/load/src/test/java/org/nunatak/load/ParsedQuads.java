@@ -1,0 +1,46 @@
+package org.nunatak.load;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.jena.sparql.core.Quad;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.parse.RdfParser;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.term.TermBatch;
+
+/** Returns the output of {@link RdfParser} as Jena quads. */
+public final class ParsedQuads {
+  private ParsedQuads() {}
+
+  public static List<Quad> parse(RdfFormat format, String text) {
+    return parse(RdfSource.of("input", format, null, null), text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static List<Quad> parse(RdfSource source, byte[] bytes) {
+    List<Quad> quads = new ArrayList<>();
+    try {
+      RdfParser.parseDocument(
+          new ByteArrayInputStream(bytes), source, batch -> quads.addAll(toQuads(batch)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return quads;
+  }
+
+  public static List<Quad> toQuads(TermBatch batch) {
+    List<Quad> quads = new ArrayList<>();
+    for (int index = 0; index < batch.getCount(); index += 4) {
+      quads.add(
+          Quad.create(
+              batch.isUnbound(index + 3) ? Quad.defaultGraphIRI : batch.getNode(index + 3),
+              batch.getNode(index),
+              batch.getNode(index + 1),
+              batch.getNode(index + 2)));
+    }
+    return quads;
+  }
+}

@@ -1,0 +1,184 @@
+package org.nunatak.load.parse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nunatak.load.ParsedQuads.parse;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.lang.LabelToNode;
+import org.apache.jena.riot.system.ErrorHandlerFactory;
+import org.apache.jena.riot.system.StreamRDFBase;
+import org.apache.jena.sparql.core.Quad;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.runtime.StoreException;
+
+class LineParserTest {
+  /** An empty scope keeps labels as written. */
+  private static final RdfSource SOURCE =
+      new RdfSource("input", RdfFormat.NQUADS, null, null, "", 1);
+
+  private static final String[] IRI_PIECES = {
+    "a", "/b", "#", "%zz", "é", "𝄞", "\\u00E9", "\\U0001D11E", "|", "{", "0123456789"
+  };
+  private static final String[] TEXT_PIECES = {
+    "a",
+    " ",
+    "\t",
+    "\\\\",
+    "\\\"",
+    "\\n",
+    "\\r",
+    "\\\\u0041",
+    "\\uD834\\uDD1E",
+    "\\u0000",
+    "中",
+    "𝄞",
+    "<>",
+    "#",
+    ".",
+    "07",
+    "\f",
+    "long enough"
+  };
+  private static final String[] SUFFIXES = {
+    "",
+    "@en",
+    "@EN-us",
+    "@de-1996",
+    "^^<urn:type>",
+    "^^<http://www.w3.org/2001/XMLSchema#integer>",
+    "^^<http://www.w3.org/2001/XMLSchema#string>"
+  };
+  private static final String[] LABEL_PIECES = {"a", "0", "_", "é", "a.b", "x-"};
+  private static final String[] LINE_ENDS = {
+    "\n", "\r\n", "\r", "\n\n", " # comment <\n", "\t\n#\r\n"
+  };
+  private static final String MUTATION_BYTES = "<>\"\\ \n._:@^#-uU0\t\u00ff\u00c3";
+
+  @Property(tries = 300, seed = "1")
+  void agreesWithJenaOnValidDocuments(@ForAll long seed) {
+    byte[] document = generateDocument(new Random(seed));
+    assertThat(parse(SOURCE, document)).isEqualTo(parseWithJena(document));
+  }
+
+  @Property(tries = 3000, seed = "2")
+  void rejectsDamagedDocumentsOrAgreesWithJena(@ForAll long seed) {
+    Random random = new Random(seed);
+    byte[] document = generateDocument(random);
+    document[random.nextInt(document.length)] =
+        (byte) MUTATION_BYTES.charAt(random.nextInt(MUTATION_BYTES.length()));
+    List<Quad> quads;
+    try {
+      quads = parse(SOURCE, document);
+    } catch (StoreException error) {
+      assertThat(error).hasMessageMatching("(?s)input, line \\d+, column \\d+: .*");
+      return;
+    }
+    assertThat(quads).isEqualTo(parseWithJena(document));
+  }
+
+  @Property(tries = 200, seed = "3")
+  void chunksKeepEveryByteAndLineNumber(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    byte[] document = generateDocument(random);
+    LineChunker chunker =
+        new LineChunker(new ByteArrayInputStream(document), SOURCE, random.nextInt(1, 200));
+    List<Quad> quads = new ArrayList<>();
+    int lineCount = 0;
+    for (LineChunker.Chunk chunk = chunker.readChunk(null, 1);
+        chunk != null;
+        chunk = chunker.readChunk(chunk.data(), 1)) {
+      quads.addAll(parse(SOURCE, Arrays.copyOf(chunk.data(), chunk.length())));
+      lineCount += chunk.countLines();
+    }
+    assertThat(quads).isEqualTo(parse(SOURCE, document));
+    assertThat(lineCount)
+        .isEqualTo((new String(document, StandardCharsets.UTF_8) + "#").lines().count() - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          <u:s> <u:p> <u:é o> .        | line 3, column 17: expected '>' at the end of the IRI, found ' '
+          <u:s> <u:p> "open .          | line 3, column 20: expected '"' at the end of the literal, found the end of the line
+          <u:s> <p> <u:o> .            | line 3, column 7: expected an absolute IRI, found a relative one
+          <u:s> <u:p> "\\uD834" .      | line 3, column 14: U+D834 is an unpaired surrogate or not a character
+          <u:s> <u:p> <u:o> <u:g> .    | line 3, column 19: expected '.' (a graph name needs the format N-Quads), found '<'
+          """)
+  void namesLineAndColumn(String line, String expectedMessage) {
+    assertThatThrownBy(() -> parse(RdfFormat.NTRIPLES, "\uFEFF<u:s> <u:p> <u:o> .\r\n\r\n" + line))
+        .hasMessage("input, " + expectedMessage);
+  }
+
+  private static byte[] generateDocument(Random random) {
+    StringBuilder text = new StringBuilder();
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
+      text.append(generateResource(random))
+          .append(' ')
+          .append(generateIri(random))
+          .append(random.nextBoolean() ? "\t" : "");
+      text.append(
+          random.nextBoolean()
+              ? generateResource(random)
+              : '"' + join(random, TEXT_PIECES, 0) + '"' + choose(random, SUFFIXES));
+      text.append(random.nextBoolean() ? "" : " " + generateResource(random))
+          .append(random.nextBoolean() ? " ." : ".");
+      text.append(count == 1 && random.nextBoolean() ? "" : choose(random, LINE_ENDS));
+    }
+    return text.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static String generateResource(Random random) {
+    return random.nextInt(3) == 0 ? "_:" + join(random, LABEL_PIECES, 1) : generateIri(random);
+  }
+
+  private static String generateIri(Random random) {
+    return "<http://example.org/" + join(random, IRI_PIECES, 0) + ">";
+  }
+
+  private static String join(Random random, String[] pieces, int minimumCount) {
+    return Stream.generate(() -> choose(random, pieces))
+        .limit(random.nextInt(minimumCount, 6))
+        .collect(Collectors.joining());
+  }
+
+  private static String choose(Random random, String[] values) {
+    return values[random.nextInt(values.length)];
+  }
+
+  private static List<Quad> parseWithJena(byte[] document) {
+    List<Quad> quads = new ArrayList<>();
+    RDFParser.source(new ByteArrayInputStream(document))
+        .lang(Lang.NQUADS)
+        .resolveURIs(false)
+        .labelToNode(LabelToNode.createUseLabelAsGiven())
+        .errorHandler(ErrorHandlerFactory.errorHandlerExceptionOnError())
+        .parse(
+            new StreamRDFBase() {
+              @Override
+              public void quad(Quad quad) {
+                quads.add(
+                    quad.isDefaultGraph()
+                        ? Quad.create(Quad.defaultGraphIRI, quad.asTriple())
+                        : quad);
+              }
+            });
+    return quads;
+  }
+}

@@ -1,0 +1,38 @@
+package org.nunatak.server;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.nunatak.load.service.LoadService;
+import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+
+/** The routes of the load command, with one path for each request of {@link LoadService}. */
+public final class LoadRoutes {
+  public static final String PATH_PREFIX = "/load/";
+  public static final String MEDIA_TYPE = "application/octet-stream";
+
+  private final LoadService service;
+
+  public LoadRoutes(LoadService service) {
+    this.service = service;
+  }
+
+  public void addTo(Routes routes) {
+    for (String methodName : service.getMethodNames()) {
+      routes.add(
+          "POST",
+          PATH_PREFIX + methodName,
+          Role.WRITE,
+          exchange -> handleRequest(exchange, methodName));
+    }
+  }
+
+  private void handleRequest(Exchange exchange, String methodName) throws IOException {
+    byte[] response;
+    try (InputStream body = exchange.openRequestBody()) {
+      response = service.handleRequest(methodName, body);
+    }
+    exchange.openResponseBody(MEDIA_TYPE).write(response);
+  }
+}
