@@ -89,18 +89,20 @@ final class Checkpointer {
       List<OrderState> orders = new ArrayList<>();
       long collectedTimestamp = tasks.getFirst().base.getCollectedTimestamp();
       for (StateManager.Task task : tasks) {
-        MemtableView frozen = task.base.getOrder(task.order).frozen();
+        OrderState base = task.base.getOrder(task.order);
         SegmentIndex index = task.getIndex();
-        if (frozen != null) {
+        if (!base.frozen().isEmpty()) {
           Rewrite rewrite =
               new VersionRewriter(directory, segmentRowCount, task.watermark, task.flushedTimestamp)
-                  .flushMemtable(frozen, index);
+                  .flushMemtable(base.frozen(), index);
           rewrites.add(rewrite);
           states.installFlush(task, rewrite);
           index = rewrite.applyTo(index, List.of());
           collectedTimestamp = Math.max(collectedTimestamp, rewrite.collectedTimestamp());
         }
-        orders.add(new OrderState(index, MemtableView.createEmpty(0), null));
+        orders.add(
+            new OrderState(
+                index, new Memtable(MemtableView.EMPTY, 0, Runnable::run), MemtableView.EMPTY));
       }
       return new StoreState(orders, collectedTimestamp);
     } finally {

@@ -5,31 +5,48 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.IntFunction;
 
-/** Estimates for one key interval, from segment metadata and memtable samples. */
+/** Estimates for one key interval, from the positions of its bounds in each run. */
 final class IntervalStatistics {
-  private static final int MEMTABLE_SAMPLE_SIZE = 32;
   private static final int FLUSHED_BYTES_PER_ROW = 8;
+  private static final int PREFIX_SAMPLE_COUNT = 64;
 
-  /** How many candidates per requested key are drawn when several runs have to be combined. */
+  /** How many candidates per requested key are drawn, since several runs have to be combined. */
   private static final int OVERSAMPLING_FACTOR = 4;
 
   private record WeightedKey(Key key, double weight) {}
 
-  private final KeyRange range;
+  /** The rows [firstRow, firstRow + rowCount) of a memtable run. */
+  private record RunPart(long[] rows, int firstRow, int rowCount) {
+    Key getKey(int index) {
+      return Key.of(rows, (firstRow + index) * Rows.WIDTH);
+    }
+  }
+
   private final List<Slice> slices;
-  private final List<MemtableView> memtables;
+  private final List<RunPart> runParts = new ArrayList<>();
+  private long memtableRowCount;
 
   IntervalStatistics(SegmentIndex index, List<MemtableView> memtables, KeyInterval interval) {
-    range = KeyRange.of(interval);
+    KeyRange range = KeyRange.of(interval);
     slices = index.clipSlices(range);
-    this.memtables = memtables;
+    for (MemtableView memtable : memtables) {
+      if (memtable.mayContainPrefix(range.prefixHash)) {
+        for (long[] run : memtable.runs()) {
+          int firstRow = SortedRows.findRow(run, range.start, 0, SortedRows.getRowCount(run));
+          int rowCount = SortedRows.findRowAhead(run, range.end, firstRow) - firstRow;
+          if (rowCount > 0) {
+            runParts.add(new RunPart(run, firstRow, rowCount));
+            memtableRowCount += rowCount;
+          }
+        }
+      }
+    }
   }
 
   long estimateRowCount() {
-    long rowCount = estimateMemtableRowCount();
+    long rowCount = memtableRowCount;
     for (Slice slice : slices) {
       rowCount += slice.getRowCount();
     }
@@ -37,7 +54,7 @@ final class IntervalStatistics {
   }
 
   long estimateByteCount() {
-    long byteCount = estimateMemtableRowCount() * FLUSHED_BYTES_PER_ROW;
+    long byteCount = memtableRowCount * FLUSHED_BYTES_PER_ROW;
     for (Slice slice : slices) {
       byteCount += slice.prorate(slice.getSegment().getByteCount());
     }
@@ -52,40 +69,42 @@ final class IntervalStatistics {
       prefixCount +=
           slice.getSegment().countPrefixes(slice.firstRow(), slice.rowLimit(), prefixLength);
     }
-    for (MemtableView memtable : memtables) {
-      MemtableView.Sample sample = memtable.sampleKeys(range, 8 * MEMTABLE_SAMPLE_SIZE);
-      Map<Key, Long> counts =
-          sample.keys().stream()
-              .map(key -> new Key(key.first(), prefixLength > 1 ? key.second() : 0, 0, 0))
-              .collect(Collectors.groupingBy(prefix -> prefix, Collectors.counting()));
-      // A prefix that was sampled once stands for others that were not sampled.
-      for (long count : counts.values()) {
-        prefixCount += count == 1 ? sample.weight() : 1;
+    for (RunPart part : runParts) {
+      int stride = Math.ceilDiv(part.rowCount(), PREFIX_SAMPLE_COUNT);
+      prefixCount++;
+      for (int index = stride; index < part.rowCount(); index += stride) {
+        Key previous = part.getKey(index - 1);
+        Key key = part.getKey(index);
+        if (key.first() != previous.first()
+            || (prefixLength > 1 && key.second() != previous.second())) {
+          prefixCount += stride;
+        }
       }
     }
     return prefixCount;
   }
 
   List<Key> sampleKeys(int count) {
-    long rowCount = estimateRowCount();
-    long candidateCount = (long) OVERSAMPLING_FACTOR * (count + 1);
+    double rate = Math.min(1, OVERSAMPLING_FACTOR * (count + 1.0) / estimateRowCount());
     List<WeightedKey> candidates = new ArrayList<>();
     for (Slice slice : slices) {
-      long sliceRowCount = slice.getRowCount();
-      long sampleCount =
-          Math.min(sliceRowCount, Math.ceilDiv(candidateCount * sliceRowCount, rowCount));
-      for (long i = 0; i < sampleCount; i++) {
-        int row = slice.firstRow() + (int) ((2 * i + 1) * sliceRowCount / (2 * sampleCount));
-        candidates.add(
-            new WeightedKey(slice.getSegment().getKey(row), (double) sliceRowCount / sampleCount));
-      }
+      drawKeys(
+          slice.getRowCount(),
+          rate,
+          index -> slice.getSegment().getKey(slice.firstRow() + index),
+          candidates);
     }
-    for (MemtableView memtable : memtables) {
-      MemtableView.Sample sample =
-          memtable.sampleKeys(range, Math.clamp(candidateCount, 32, 1 << 20));
-      sample.keys().forEach(key -> candidates.add(new WeightedKey(key, sample.weight())));
-    }
+    runParts.forEach(part -> drawKeys(part.rowCount(), rate, part::getKey, candidates));
     return selectQuantiles(candidates, count);
+  }
+
+  private static void drawKeys(
+      int rowCount, double rate, IntFunction<Key> keys, List<WeightedKey> candidates) {
+    long sampleCount = (long) Math.ceil(rowCount * rate);
+    for (long i = 0; i < sampleCount; i++) {
+      Key key = keys.apply((int) ((2 * i + 1) * rowCount / (2 * sampleCount)));
+      candidates.add(new WeightedKey(key, (double) rowCount / sampleCount));
+    }
   }
 
   private static List<Key> selectQuantiles(List<WeightedKey> candidates, int count) {
@@ -104,13 +123,5 @@ final class IntervalStatistics {
       }
     }
     return keys;
-  }
-
-  private long estimateMemtableRowCount() {
-    long rowCount = 0;
-    for (MemtableView memtable : memtables) {
-      rowCount += memtable.sampleKeys(range, MEMTABLE_SAMPLE_SIZE).estimateRowCount();
-    }
-    return rowCount;
   }
 }

@@ -18,11 +18,11 @@ import org.nunatak.runtime.EventLoop;
 
 /** A statement store made of memtables and key-partitioned segment files; see docs/storage.md. */
 public final class LsmStore implements StatementStore {
-  /** Reads scan a memtable several times slower than a segment, so it is flushed early. */
+  /** A flush moves shadowed versions out of the readers' way, so it should not wait for long. */
   private static final long MAX_FLUSH_BYTES = 24 << 20;
 
   /** The memtable bytes of one statement in three index orders. */
-  private static final int STATEMENT_BYTES = 150;
+  private static final int STATEMENT_BYTES = 3 * Rows.WIDTH * Long.BYTES;
 
   /** Batches the compactions that a moving watermark causes. */
   private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
@@ -72,7 +72,9 @@ public final class LsmStore implements StatementStore {
                   ? Collections.nCopies(IndexOrder.values().length, SegmentIndex.EMPTY)
                   : manifest.openIndexes(fileOpener),
               manifest == null ? 0 : manifest.collectedTimestamp(),
-              flushByteCount / STATEMENT_BYTES);
+              view ->
+                  new Memtable(
+                      view, flushByteCount / STATEMENT_BYTES, environment.getBackgroundExecutor()));
       loads.recoverLoads(Set.copyOf(files.keySet()), fileOpener);
       disk.listNames().stream()
           .filter(
@@ -94,7 +96,8 @@ public final class LsmStore implements StatementStore {
   public void addVersions(IndexOrder order, long[] keys, long timestamp, boolean isRetraction) {
     checkArgument(timestamp > 0, "timestamp=%s is not positive", timestamp);
     if (keys.length > 0) {
-      states.addVersions(order, keys, Rows.encodeVersion(timestamp, isRetraction));
+      states.addRows(
+          order, SortedRows.createRows(keys, Rows.encodeVersion(timestamp, isRetraction)));
     }
   }
 
@@ -135,7 +138,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public boolean isFull() {
-    // A memtable's array is up to twice as large as its contents.
+    // A merge of memtable runs briefly doubles their size.
     return 2 * countMemtableBytes(true) > memtableByteLimit;
   }
 
@@ -231,9 +234,9 @@ public final class LsmStore implements StatementStore {
   private long countMemtableBytes(boolean includesFrozen) {
     long byteCount = 0;
     for (OrderState order : states.peekState().getOrders()) {
-      byteCount += order.active().memtable().getByteCount();
-      if (includesFrozen && order.frozen() != null) {
-        byteCount += order.frozen().memtable().getByteCount();
+      byteCount += order.active().getView().getByteCount();
+      if (includesFrozen) {
+        byteCount += order.frozen().getByteCount();
       }
     }
     return byteCount;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.nunatak.runtime.StoreException;
 
-/** A retained store state, with its memtables cut off at their size when the view was opened. */
+/** A retained store state, with its memtables as they were when the view was opened. */
 final class LsmView implements StoreView {
   private final StoreState state;
   private final List<List<MemtableView>> memtablesByOrder;

@@ -1,90 +1,47 @@
 package org.nunatak.storage;
 
-import com.google.common.collect.ImmutableList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The nodes of a memtable below {@code size}, without the dropped ones.
+ * The contents of a memtable at one time. Immutable, except that later additions set filter bits.
  *
- * @param size a value of {@link Memtable#getSize}
+ * @param runs sorted arrays of {@link Rows}, possibly empty
+ * @param filter the {@link PrefixFilter} words of all runs
+ * @param minTimestamp a lower bound of the timestamps
  */
-record MemtableView(Memtable memtable, int size, List<Drop> drops) {
-  /** Removes the keys in {@code interval} from the nodes below {@code size}. */
-  record Drop(KeyInterval interval, int size) {}
+record MemtableView(long[][] runs, long[] filter, long minTimestamp) {
+  /** The runs that are merged on insertion. Any further ones are merged in the background. */
+  static final int FOREGROUND_RUN_COUNT = 3;
 
-  /** Keys that each stand for {@code weight} rows. */
-  record Sample(List<Key> keys, long weight) {
-    long estimateRowCount() {
-      return keys.size() * weight;
+  static final MemtableView EMPTY =
+      new MemtableView(new long[FOREGROUND_RUN_COUNT][0], new long[1], Long.MAX_VALUE);
+
+  long getByteCount() {
+    long byteCount = 0;
+    for (long[] run : runs) {
+      byteCount += (long) run.length * Long.BYTES;
     }
-  }
-
-  static MemtableView createEmpty(long expectedRowCount) {
-    return new MemtableView(new Memtable(expectedRowCount), Memtable.EMPTY_SIZE, List.of());
+    return byteCount;
   }
 
   boolean isEmpty() {
-    return size == Memtable.EMPTY_SIZE;
+    return minTimestamp == Long.MAX_VALUE;
   }
 
-  /** Returns a view that includes the rows added since this one was created. */
-  MemtableView refresh() {
-    return new MemtableView(memtable, memtable.getSize(), drops);
+  boolean mayContainPrefix(long prefixHash) {
+    return prefixHash == PrefixFilter.NO_PREFIX
+        || (PrefixFilter.getBits(prefixHash)
+                & ~filter[PrefixFilter.getWordIndex(prefixHash, filter.length)])
+            == 0;
+  }
+
+  MemtableView withRuns(long[][] newRuns) {
+    return new MemtableView(newRuns, filter, minTimestamp);
   }
 
   MemtableView dropInterval(KeyInterval interval) {
-    int currentSize = memtable.getSize();
-    Drop drop = new Drop(interval, currentSize);
-    return new MemtableView(
-        memtable, currentSize, ImmutableList.<Drop>builder().addAll(drops).add(drop).build());
-  }
-
-  boolean includesNode(long[] nodes, int node) {
-    if (node >= size) {
-      return false;
-    }
-    for (int i = 0; i < drops.size(); i++) {
-      if (node < drops.get(i).size() && drops.get(i).interval().contains(Key.of(nodes, node))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Samples {@code range} on the lowest level that has at most {@code nodeLimit} nodes there. */
-  Sample sampleKeys(KeyRange range, int nodeLimit) {
-    if (isEmpty() || !memtable.mayContainPrefix(range.prefixHash)) {
-      return new Sample(List.of(), 1);
-    }
-    long[] nodes = memtable.getNodes();
-    List<Key> lowerKeys = List.of();
-    for (int level = 0; ; level++) {
-      List<Key> keys = new ArrayList<>();
-      int nodeCount = 0;
-      for (int node = Memtable.findNode(nodes, range.start, level);
-          node != Memtable.HEAD
-              && Rows.compareKeys(nodes, node, range.end, 0) < 0
-              && ++nodeCount <= nodeLimit;
-          node = Memtable.getSuccessor(nodes, node, level)) {
-        if (includesNode(nodes, node)) {
-          keys.add(Key.of(nodes, node));
-        }
-      }
-      if (nodeCount <= nodeLimit || level == Memtable.LEVEL_COUNT - 1) {
-        return keys.isEmpty() && level > 0
-            ? sampleFirstKey(range, lowerKeys)
-            : new Sample(keys, 1L << (level * Memtable.LEVEL_SHIFT));
-      }
-      lowerKeys = keys;
-    }
-  }
-
-  /** Keeps a sample non-empty if the range has rows, although none was found on a higher level. */
-  private Sample sampleFirstKey(KeyRange range, List<Key> lowerKeys) {
-    MemtableSource source = new MemtableSource(VersionFilter.ALL, this);
-    return lowerKeys.isEmpty() && source.seek(range, false) && source.ensureRow()
-        ? new Sample(List.of(Key.of(source.rows, source.offset)), 1)
-        : new Sample(lowerKeys, 1);
+    KeyRange range = KeyRange.of(interval);
+    return withRuns(
+        Stream.of(runs).map(run -> SortedRows.removeRange(run, range)).toArray(long[][]::new));
   }
 }

@@ -1,22 +1,21 @@
 package org.nunatak.storage;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of one index order. Only the active memtable changes.
  *
- * @param frozen the memtable that a checkpoint is flushing
+ * @param frozen the memtable that a checkpoint is flushing, or else an empty one
  */
-record OrderState(SegmentIndex index, MemtableView active, @Nullable MemtableView frozen) {
+record OrderState(SegmentIndex index, Memtable active, MemtableView frozen) {
   OrderState withIndex(SegmentIndex newIndex) {
     return new OrderState(newIndex, active, frozen);
   }
 
-  /** Returns immutable views of the non-empty memtables. */
+  /** Returns views of the non-empty memtables. */
   List<MemtableView> captureMemtables() {
-    MemtableView current = active.refresh();
-    if (frozen == null) {
+    MemtableView current = active.getView();
+    if (frozen.isEmpty()) {
       return current.isEmpty() ? List.of() : List.of(current);
     }
     return current.isEmpty() ? List.of(frozen) : List.of(current, frozen);
@@ -24,7 +23,6 @@ record OrderState(SegmentIndex index, MemtableView active, @Nullable MemtableVie
 
   /** Returns the timestamp up to which all versions are in segments. */
   long getFlushedTimestamp() {
-    long frozenTimestamp = frozen == null ? Long.MAX_VALUE : frozen.memtable().getMinTimestamp();
-    return Math.min(active.memtable().getMinTimestamp(), frozenTimestamp) - 1;
+    return Math.min(active.getView().minTimestamp(), frozen.minTimestamp()) - 1;
   }
 }

@@ -1,8 +1,7 @@
 package org.nunatak.storage;
 
-import static org.nunatak.storage.SegmentFormat.LONG;
-
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Reads one column of a block in place.
@@ -21,79 +20,117 @@ final class PackedColumn {
   private PackedColumn() {}
 
   static int createDescriptor(int codesOffset, int codeWidth, int deltaWidth) {
-    return codesOffset << 16 | codeWidth << 8 | deltaWidth;
+    return (codesOffset << 16) | (codeWidth << 8) | deltaWidth;
   }
 
-  static long readValue(MemorySegment memory, long blockOffset, int descriptor, int row) {
-    long codesOffset = blockOffset + (descriptor >>> 16);
-    int codeWidth = (descriptor >>> 8) & 0xff;
-    int deltaWidth = descriptor & 0xff;
-    long code = readBits(memory, codesOffset, row * codeWidth) & getMask(codeWidth);
-    return readBase(memory, codesOffset, code >>> deltaWidth) + (code & getMask(deltaWidth));
+  static long readValue(ByteBuffer data, int blockOffset, int descriptor, int row) {
+    int codesOffset = blockOffset + (descriptor >>> 16);
+    int codeWidth = getCodeWidth(descriptor);
+    long code = readBits(data, codesOffset, row * codeWidth) & getMask(codeWidth);
+    return decodeCode(data, codesOffset, code, descriptor & 0xff);
   }
 
-  /** Decodes {@code count} rows to {@code target[offset]}, {@code target[offset + stride]}, etc. */
+  /** Decodes {@code count} rows to {@code target[offset...]}. */
   static void decodeValues(
-      MemorySegment memory,
-      long blockOffset,
+      ByteBuffer data,
+      int blockOffset,
       int descriptor,
       int firstRow,
       int count,
       long[] target,
-      int offset,
-      int stride) {
-    long codesOffset = blockOffset + (descriptor >>> 16);
-    int codeWidth = (descriptor >>> 8) & 0xff;
+      int offset) {
+    int codesOffset = blockOffset + (descriptor >>> 16);
+    int codeWidth = getCodeWidth(descriptor);
     int deltaWidth = descriptor & 0xff;
-    long codeMask = getMask(codeWidth);
-    int bit = firstRow * codeWidth;
     if (codeWidth == 0) {
-      long value = readBase(memory, codesOffset, 0);
-      for (int i = 0; i < count; i++) {
-        target[offset + i * stride] = value;
-      }
+      Arrays.fill(target, offset, offset + count, readBase(data, codesOffset, 0));
     } else if (codeWidth == deltaWidth || codeWidth == Long.SIZE) {
-      long base = readBase(memory, codesOffset, 0);
-      for (int i = 0; i < count; i++, bit += codeWidth) {
-        target[offset + i * stride] = base + (readBits(memory, codesOffset, bit) & codeMask);
-      }
+      long base = readBase(data, codesOffset, 0);
+      unpackCodes(data, codesOffset, codeWidth, firstRow, base, target, offset, offset + count);
     } else {
-      long deltaMask = getMask(deltaWidth);
-      for (int i = 0; i < count; i++, bit += codeWidth) {
-        long code = readBits(memory, codesOffset, bit) & codeMask;
-        target[offset + i * stride] =
-            readBase(memory, codesOffset, code >>> deltaWidth) + (code & deltaMask);
+      unpackCodes(data, codesOffset, codeWidth, firstRow, 0, target, offset, offset + count);
+      for (int i = offset; i < offset + count; i++) {
+        target[i] = decodeCode(data, codesOffset, target[i], deltaWidth);
       }
     }
   }
 
-  /** Returns the first row in [from, to), which is sorted, with at least {@code value}, or to. */
-  static int findValue(
-      MemorySegment memory, long blockOffset, int descriptor, int from, int to, long value) {
+  /**
+   * Returns the first row in [from, to) whose values in two columns are at least the given pair, or
+   * {@code to}. The rows must be sorted by those columns.
+   */
+  static int findPair(
+      ByteBuffer data,
+      int blockOffset,
+      int majorDescriptor,
+      int minorDescriptor,
+      long majorValue,
+      long minorValue,
+      int from,
+      int to) {
     int low = from;
-    int length = to - from;
-    if (length == 0) {
-      return to;
-    }
-    if ((descriptor & 0xff00) == 0) {
-      return readValue(memory, blockOffset, descriptor, 0) < value ? to : from;
-    }
-    while (length > 1) {
+    // There are to - from + 1 possible results. A sign bit selects each half without a branch.
+    for (int length = to - from + 1; length > 1; ) {
       int half = length >>> 1;
-      // The sign of the difference selects the half without an unpredictable branch.
-      long difference = readValue(memory, blockOffset, descriptor, low + half - 1) - value;
+      int row = low + half - 1;
+      long difference = readValue(data, blockOffset, majorDescriptor, row) - majorValue;
+      if (minorValue != 0) {
+        difference += (readValue(data, blockOffset, minorDescriptor, row) - minorValue) >> 63;
+      }
       low += half & (int) (difference >> 63);
       length -= half;
     }
-    return low + (int) ((readValue(memory, blockOffset, descriptor, low) - value) >>> 63);
+    return low;
   }
 
-  private static long readBits(MemorySegment memory, long codesOffset, int bit) {
-    return memory.get(LONG, codesOffset + (bit >>> 3)) >>> (bit & 7);
+  /** Writes {@code base} plus each code, taking as many codes from one read as it contains. */
+  private static void unpackCodes(
+      ByteBuffer data,
+      int codesOffset,
+      int width,
+      int firstRow,
+      long base,
+      long[] target,
+      int start,
+      int end) {
+    long mask = getMask(width);
+    int bit = firstRow * width;
+    int i = start;
+    if (4 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; i < end - 3; i += 4, bit += 4 * width) {
+        long bits = readBits(data, codesOffset, bit);
+        target[i] = base + (bits & mask);
+        target[i + 1] = base + ((bits >>> width) & mask);
+        target[i + 2] = base + ((bits >>> (2 * width)) & mask);
+        target[i + 3] = base + ((bits >>> (3 * width)) & mask);
+      }
+    } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; i < end - 1; i += 2, bit += 2 * width) {
+        long bits = readBits(data, codesOffset, bit);
+        target[i] = base + (bits & mask);
+        target[i + 1] = base + ((bits >>> width) & mask);
+      }
+    }
+    for (; i < end; i++, bit += width) {
+      target[i] = base + (readBits(data, codesOffset, bit) & mask);
+    }
   }
 
-  private static long readBase(MemorySegment memory, long codesOffset, long selector) {
-    return memory.get(LONG, codesOffset - Long.BYTES - selector * Long.BYTES);
+  private static long decodeCode(ByteBuffer data, int codesOffset, long code, int deltaWidth) {
+    return readBase(data, codesOffset, (int) (code >>> deltaWidth))
+        + (code & ((1L << deltaWidth) - 1));
+  }
+
+  private static int getCodeWidth(int descriptor) {
+    return (descriptor >>> 8) & 0xff;
+  }
+
+  private static long readBits(ByteBuffer data, int codesOffset, int bit) {
+    return data.getLong(codesOffset + (bit >>> 3)) >>> (bit & 7);
+  }
+
+  private static long readBase(ByteBuffer data, int codesOffset, int selector) {
+    return data.getLong(codesOffset - Long.BYTES - selector * Long.BYTES);
   }
 
   private static long getMask(int width) {

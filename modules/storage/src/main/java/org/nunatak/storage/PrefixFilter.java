@@ -45,6 +45,10 @@ final class PrefixFilter {
     return (int) (((hash >>> 32) * wordCount) >>> 32);
   }
 
+  static void addPrefix(long[] words, long hash) {
+    words[getWordIndex(hash, words.length)] |= getBits(hash);
+  }
+
   static long getBits(long hash) {
     return 1L << (hash >>> 1)
         | 1L << (hash >>> 7)

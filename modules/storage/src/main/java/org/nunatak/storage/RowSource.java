@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A sorted stream of the versions that pass a filter, read through a buffer of {@link Rows}. */
 abstract class RowSource {
-  private static final long[] NO_ROWS = {};
 
   /** Short reads are the most frequent, so the buffer starts small and doubles with each fill. */
   private static final int INITIAL_FILL_ROW_COUNT = 8;
@@ -12,7 +11,7 @@ abstract class RowSource {
   final VersionFilter filter;
 
   /** The buffer, whose unread rows are at the offsets from {@link #offset} to {@link #limit}. */
-  long[] rows = NO_ROWS;
+  long[] rows = SortedRows.NO_ROWS;
 
   int offset;
   int limit;
@@ -29,7 +28,7 @@ abstract class RowSource {
 
   /**
    * Copies further rows to {@code columns} without buffering them, while they are certainly visible
-   * and below the first row of {@code bound}. Requires an empty buffer. Returns the row count.
+   * and below {@code bound}. Requires an empty buffer. Returns the row count.
    */
   int readUnbuffered(
       long[] @Nullable [] columns, int columnOffset, int rowLimit, @Nullable RowSource bound) {

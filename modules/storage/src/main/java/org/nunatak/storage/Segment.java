@@ -1,17 +1,17 @@
 package org.nunatak.storage;
 
 import static org.nunatak.storage.SegmentFormat.BLOCK_MASK;
-import static org.nunatak.storage.SegmentFormat.BLOCK_ROW_COUNT;
 import static org.nunatak.storage.SegmentFormat.BLOCK_SHIFT;
 import static org.nunatak.storage.SegmentFormat.ENTRY_BYTES;
 import static org.nunatak.storage.SegmentFormat.FOOTER_BYTES;
-import static org.nunatak.storage.SegmentFormat.INT;
-import static org.nunatak.storage.SegmentFormat.LONG;
 import static org.nunatak.storage.SegmentFormat.PREFIX_BYTES;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
@@ -19,70 +19,88 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
 
 /**
- * Searches and decodes a segment in place. The index is verified on construction and each block on
- * its first access. Thread-safe.
+ * Reads a segment in place. The index is verified on construction and each block on its first
+ * access. Thread-safe.
  */
 final class Segment {
-  /** How many exponentially growing steps a search takes before it bisects the remainder. */
-  private static final int GALLOP_STEP_COUNT = 3;
+  /** The heap holds the key prefix of the first block in each group of 2^{@value} blocks. */
+  static final int GROUP_SHIFT = 4;
 
-  private final MemorySegment memory;
-  private final String name;
-  private final Consumer<CorruptDataException> corruptionHandler;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCH_BYTES = 32 * CACHE_LINE_BYTES;
+
+  private final ByteBuffer data;
   private final int rowCount;
   private final int retractionCount;
   private final int shadowedRowCount;
   private final int filterWordCount;
+  private final int prefixesOffset;
+  private final int offsetsOffset;
+  private final int entriesOffset;
+  private final int filterOffset;
   private final long minTimestamp;
   private final long maxTimestamp;
-  private final long collectedTimestamp;
-  private final long prefixesOffset;
-  private final long entriesOffset;
-  private final long filterOffset;
+  private final long[] groupPrefixes;
 
   /** One bit per block. A racing update can lose a bit, which only repeats a verification. */
   private final int[] verifiedBlocks;
 
-  /** Opens a segment whose corruption is reported only by the exception. */
-  Segment(MemorySegment memory, String name) {
-    this(memory, name, failure -> {});
-  }
+  private final String name;
+  private final Consumer<CorruptDataException> corruptionHandler;
 
   /** Opens a segment that passes the failure of a block to the handler before it throws it. */
   Segment(MemorySegment memory, String name, Consumer<CorruptDataException> corruptionHandler) {
-    this.memory = memory;
+    // Buffer reads are profiled per call site, whereas all users of memory segments share a
+    // profile.
+    boolean isBufferCompatible =
+        memory.heapBase().map(base -> base instanceof byte[]).orElse(memory.isNative());
+    data =
+        (isBufferCompatible
+                ? memory.asByteBuffer()
+                : ByteBuffer.wrap(memory.toArray(ValueLayout.JAVA_BYTE)))
+            .order(ByteOrder.LITTLE_ENDIAN);
     this.name = name;
     this.corruptionHandler = corruptionHandler;
-    long footerOffset = memory.byteSize() - FOOTER_BYTES;
+    int footerOffset = data.limit() - FOOTER_BYTES;
     if (footerOffset < FileFormat.HEADER_BYTES) {
-      throw new CorruptDataException("%s has only %d bytes".formatted(name, memory.byteSize()));
+      throw new CorruptDataException("%s has only %d bytes".formatted(name, data.limit()));
     }
-    SegmentFormat.FORMAT.checkHeader(
-        memory.asSlice(0, FileFormat.HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE), name);
-    minTimestamp = memory.get(LONG, footerOffset + 32);
-    maxTimestamp = memory.get(LONG, footerOffset + 40);
-    collectedTimestamp = memory.get(LONG, footerOffset + 48);
-    rowCount = memory.get(INT, footerOffset + 56);
-    retractionCount = memory.get(INT, footerOffset + 60);
-    shadowedRowCount = memory.get(INT, footerOffset + 64);
-    filterWordCount = memory.get(INT, footerOffset + 68);
+    byte[] header = new byte[FileFormat.HEADER_BYTES];
+    data.get(0, header);
+    SegmentFormat.FORMAT.checkHeader(header, name);
+    minTimestamp = data.getLong(footerOffset + 32);
+    maxTimestamp = data.getLong(footerOffset + 40);
+    rowCount = data.getInt(footerOffset + 56);
+    retractionCount = data.getInt(footerOffset + 60);
+    shadowedRowCount = data.getInt(footerOffset + 64);
+    filterWordCount = data.getInt(footerOffset + 68);
     int blockCount = SegmentFormat.getBlockCount(rowCount);
-    filterOffset = footerOffset - (long) filterWordCount * Long.BYTES;
-    entriesOffset = filterOffset - (blockCount + 1L) * ENTRY_BYTES;
-    prefixesOffset = entriesOffset - (long) blockCount * PREFIX_BYTES;
-    if ((rowCount | filterWordCount) < 0 || prefixesOffset < FileFormat.HEADER_BYTES) {
+    filterOffset = footerOffset - Math.clamp(filterWordCount, 0, footerOffset / 8) * Long.BYTES;
+    entriesOffset = filterOffset - (blockCount + 1) * ENTRY_BYTES;
+    offsetsOffset = entriesOffset - (blockCount + 1) * Integer.BYTES;
+    prefixesOffset = offsetsOffset - blockCount * PREFIX_BYTES;
+    if (prefixesOffset < FileFormat.HEADER_BYTES) {
       throw new CorruptDataException(
           "%s cannot hold %d rows and %d filter words".formatted(name, rowCount, filterWordCount));
     }
-    long checksumOffset = memory.byteSize() - Integer.BYTES;
-    verifyChecksum(prefixesOffset, checksumOffset, memory.get(INT, checksumOffset));
+    int checksumOffset = data.limit() - Integer.BYTES;
+    verifyChecksum(prefixesOffset, checksumOffset, data.getInt(checksumOffset));
     verifiedBlocks = new int[blockCount / Integer.SIZE + 1];
+    groupPrefixes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
+    for (int i = 0; i < groupPrefixes.length; i++) {
+      groupPrefixes[i] = readFirstKey((i / 2) << GROUP_SHIFT, i % 2);
+    }
+  }
+
+  /** Opens a segment whose corruption is reported only by the exception. */
+  Segment(MemorySegment memory, String name) {
+    this(memory, name, _ -> {});
   }
 
   /** Opens a segment from another node and verifies all its blocks. */
-  static Segment verifyReceivedBytes(byte[] data) {
+  static Segment verifyReceivedBytes(byte[] bytes) {
     try {
-      Segment segment = new Segment(MemorySegment.ofArray(data), "received segment");
+      Segment segment = new Segment(MemorySegment.ofArray(bytes), "received segment");
       segment.verifyRows(0, segment.rowCount);
       return segment;
     } catch (CorruptDataException | UnsupportedFormatException failure) {
@@ -112,11 +130,11 @@ final class Segment {
   }
 
   long getCollectedTimestamp() {
-    return collectedTimestamp;
+    return data.getLong(data.limit() - FOOTER_BYTES + 48);
   }
 
   long getByteCount() {
-    return memory.byteSize();
+    return data.limit();
   }
 
   /** Returns false only if no key has the prefix that {@link PrefixFilter} hashed. */
@@ -124,9 +142,8 @@ final class Segment {
     if (filterWordCount == 0 || prefixHash == PrefixFilter.NO_PREFIX) {
       return true;
     }
-    long wordIndex = PrefixFilter.getWordIndex(prefixHash, filterWordCount);
-    return (PrefixFilter.getBits(prefixHash) & ~memory.get(LONG, filterOffset + wordIndex * 8))
-        == 0;
+    int wordIndex = PrefixFilter.getWordIndex(prefixHash, filterWordCount);
+    return (PrefixFilter.getBits(prefixHash) & ~data.getLong(filterOffset + wordIndex * 8)) == 0;
   }
 
   /** Returns the key of {@code row}, which for the first and last row reads only the index. */
@@ -134,7 +151,7 @@ final class Segment {
     long[] key = new long[Rows.KEY_WIDTH];
     for (int column = 0; column < key.length; column++) {
       if (row == rowCount - 1) {
-        key[column] = memory.get(LONG, memory.byteSize() - FOOTER_BYTES + column * 8L);
+        key[column] = data.getLong(data.limit() - FOOTER_BYTES + column * Long.BYTES);
       } else if ((row & BLOCK_MASK) == 0) {
         key[column] = readFirstKey(row >>> BLOCK_SHIFT, column);
       } else {
@@ -144,59 +161,59 @@ final class Segment {
     return Key.of(key, 0);
   }
 
-  /** Returns the first row in [fromRow, toRow) whose key is at least {@code key}, or toRow. */
-  int findRow(long[] key, int fromRow, int toRow) {
-    return fromRow >= toRow
-        ? toRow
-        : findRow(key, fromRow, toRow, fromRow >>> BLOCK_SHIFT, (toRow - 1) >>> BLOCK_SHIFT);
+  /**
+   * Returns whether the first key of {@code block} is less than the key at {@code keys[offset]}.
+   */
+  boolean isFirstKeyBelow(int block, long[] keys, int offset) {
+    long first = readFirstKey(block, 0);
+    if (first != keys[offset]) {
+      return first < keys[offset];
+    }
+    long second = readFirstKey(block, 1);
+    if (second != keys[offset + 1] || (keys[offset + 2] | keys[offset + 3]) == 0) {
+      return second < keys[offset + 1];
+    }
+    long third = readFirstKey(block, 2);
+    return third != keys[offset + 2]
+        ? third < keys[offset + 2]
+        : readFirstKey(block, 3) < keys[offset + 3];
   }
 
-  /** Like {@link #findRow}, for a result that is probably in or near the block of fromRow. */
-  int findRowAhead(long[] key, int fromRow, int toRow) {
-    if (fromRow >= toRow) {
-      return toRow;
+  /** Like {@link #isFirstKeyBelow}, for the first block of {@code group}. */
+  boolean isGroupKeyBelow(int group, long[] key) {
+    long first = groupPrefixes[2 * group];
+    if (first != key[0]) {
+      return first < key[0];
     }
-    int lowBlock = fromRow >>> BLOCK_SHIFT;
-    int highBlock = (toRow - 1) >>> BLOCK_SHIFT;
-    for (int i = 0, step = 1; i < GALLOP_STEP_COUNT && lowBlock + step <= highBlock; i++) {
-      if (!isFirstKeyBelow(lowBlock + step, key, 0)) {
-        highBlock = lowBlock + step - 1;
-        break;
-      }
-      lowBlock += step;
-      step *= 4;
-    }
-    return findRow(key, fromRow, toRow, lowBlock, highBlock);
+    long second = groupPrefixes[2 * group + 1];
+    return second != key[1] ? second < key[1] : isFirstKeyBelow(group << GROUP_SHIFT, key, 0);
   }
 
-  /** Like {@link #findRow}, for a result that is probably fromRow or the row after it. */
-  int findAdjacentRow(long[] key, int fromRow, int toRow) {
-    int row = fromRow;
-    for (int scanEnd = Math.min(toRow, fromRow + 2); row < scanEnd; row++) {
-      if (!isRowBelow(row, key)) {
-        return row;
-      }
-    }
-    return findRowAhead(key, row, toRow);
+  /**
+   * Reads the index entries of some blocks with independent loads, so that their cache misses
+   * overlap. The caller must store the result, or the compiler removes the loads.
+   */
+  int prefetchIndex(int firstBlock, int lastBlock) {
+    return prefetchBytes(
+            prefixesOffset + firstBlock * PREFIX_BYTES,
+            prefixesOffset + (lastBlock + 1) * PREFIX_BYTES)
+        + getBlockOffset(firstBlock)
+        + getBlockOffset(lastBlock + 1)
+        + verifiedBlocks[firstBlock >>> 5];
   }
 
-  /** Returns whether the first key of {@code block} is less than the key at the offset. */
-  boolean isFirstKeyBelow(int block, long[] keys, int keyOffset) {
-    for (int column = 0; column < Rows.KEY_WIDTH; column++) {
-      long value = readFirstKey(block, column);
-      if (value != keys[keyOffset + column]) {
-        return value < keys[keyOffset + column];
-      }
-    }
-    return false;
+  /** Like {@link #prefetchIndex}, for the contents of {@code block}. */
+  int prefetchBlock(int block) {
+    int offset = getBlockOffset(block);
+    return prefetchBytes(offset, Math.min(getBlockOffset(block + 1), offset + MAX_PREFETCH_BYTES));
   }
 
   /** Returns the offset of {@code block}, which it verifies on the first call. */
-  long openBlock(int block) {
+  int openBlock(int block) {
     if ((verifiedBlocks[block >>> 5] & (1 << block)) == 0) {
       verifyBlock(block);
     }
-    return readEntry(block, SegmentFormat.ENTRY_BLOCK_OFFSET);
+    return getBlockOffset(block);
   }
 
   /** Verifies the blocks of the rows [fromRow, toRow), which also brings them into memory. */
@@ -206,30 +223,35 @@ final class Segment {
     }
   }
 
-  long getBlockMaxTimestamp(long blockOffset) {
-    return memory.get(LONG, blockOffset) >>> 1;
+  long getBlockMaxTimestamp(int blockOffset) {
+    return data.getLong(blockOffset) >>> 1;
   }
 
-  boolean hasBlockRetraction(long blockOffset) {
-    return (memory.get(LONG, blockOffset) & 1) != 0;
+  boolean hasBlockRetraction(int blockOffset) {
+    return (data.getLong(blockOffset) & 1) != 0;
   }
 
-  long readValue(long blockOffset, int column, int blockRow) {
-    return PackedColumn.readValue(
-        memory, blockOffset, readDescriptor(blockOffset, column), blockRow);
+  long readValue(int blockOffset, int column, int blockRow) {
+    return PackedColumn.readValue(data, blockOffset, readDescriptor(blockOffset, column), blockRow);
   }
 
   void decodeColumn(
-      long blockOffset,
-      int column,
-      int blockRow,
-      int count,
-      long[] target,
-      int offset,
-      int stride) {
+      int blockOffset, int column, int blockRow, int count, long[] target, int offset) {
     int descriptor = readDescriptor(blockOffset, column);
-    PackedColumn.decodeValues(
-        memory, blockOffset, descriptor, blockRow, count, target, offset, stride);
+    PackedColumn.decodeValues(data, blockOffset, descriptor, blockRow, count, target, offset);
+  }
+
+  /** Searches {@code column} and the next one as {@link PackedColumn#findPair} does. */
+  int findPair(int blockOffset, int column, long majorValue, long minorValue, int from, int to) {
+    return PackedColumn.findPair(
+        data,
+        blockOffset,
+        readDescriptor(blockOffset, column),
+        readDescriptor(blockOffset, column + 1),
+        majorValue,
+        minorValue,
+        from,
+        to);
   }
 
   /** Counts the distinct prefixes of one or two columns in the rows [fromRow, toRow). */
@@ -252,7 +274,7 @@ final class Segment {
     long previousFirst = 0;
     long previousSecond = 0;
     for (int row = fromRow - 1; row < toRow; row++) {
-      long blockOffset = openBlock(row >>> BLOCK_SHIFT);
+      int blockOffset = openBlock(row >>> BLOCK_SHIFT);
       long first = readValue(blockOffset, 0, row & BLOCK_MASK);
       long second = prefixLength > 1 ? readValue(blockOffset, 1, row & BLOCK_MASK) : 0;
       if (row >= fromRow && (first != previousFirst || second != previousSecond)) {
@@ -264,78 +286,38 @@ final class Segment {
     return changeCount;
   }
 
-  /** Searches the last block in [firstBlock, lastBlock] that can hold a key below {@code key}. */
-  private int findRow(long[] key, int fromRow, int toRow, int firstBlock, int lastBlock) {
-    int block = firstBlock;
-    for (int high = lastBlock; block < high; ) {
-      int middle = (block + high + 1) >>> 1;
-      if (isFirstKeyBelow(middle, key, 0)) {
-        block = middle;
-      } else {
-        high = middle - 1;
-      }
+  private int prefetchBytes(int startOffset, int endOffset) {
+    int sum = data.get(endOffset - 1);
+    for (int offset = startOffset; offset < endOffset; offset += CACHE_LINE_BYTES) {
+      sum += data.get(offset);
     }
-    int blockStart = block << BLOCK_SHIFT;
-    int low = Math.max(fromRow - blockStart, 0);
-    int high = Math.min(toRow - blockStart, BLOCK_ROW_COUNT);
-    return blockStart + findBlockRow(openBlock(block), key, low, high);
-  }
-
-  private int findBlockRow(long blockOffset, long[] key, int fromRow, int toRow) {
-    int lastColumn = key[3] != 0 ? 3 : key[2] != 0 ? 2 : key[1] != 0 ? 1 : 0;
-    int low = fromRow;
-    int high = toRow;
-    for (int column = 0; ; column++) {
-      int descriptor = readDescriptor(blockOffset, column);
-      long value = key[column];
-      low = PackedColumn.findValue(memory, blockOffset, descriptor, low, high, value);
-      if (column == lastColumn
-          || low == high
-          || PackedColumn.readValue(memory, blockOffset, descriptor, low) != value) {
-        return low;
-      }
-      // Most groups of equal values are short.
-      int probeRow = low + 16;
-      if (probeRow < high
-          && PackedColumn.readValue(memory, blockOffset, descriptor, probeRow) != value) {
-        high = probeRow;
-      }
-      high = PackedColumn.findValue(memory, blockOffset, descriptor, low + 1, high, value + 1);
-    }
-  }
-
-  private boolean isRowBelow(int row, long[] key) {
-    long blockOffset = openBlock(row >>> BLOCK_SHIFT);
-    for (int column = 0; column < Rows.KEY_WIDTH; column++) {
-      long value = readValue(blockOffset, column, row & BLOCK_MASK);
-      if (value != key[column]) {
-        return value < key[column];
-      }
-    }
-    return false;
+    return sum;
   }
 
   private long readFirstKey(int block, int column) {
-    return memory.get(
-        LONG,
+    return data.getLong(
         column < 2
-            ? prefixesOffset + (long) block * PREFIX_BYTES + column * 8L
-            : entriesOffset + (long) block * ENTRY_BYTES + (column - 2) * 8L);
+            ? prefixesOffset + block * PREFIX_BYTES + column * Long.BYTES
+            : entriesOffset + block * ENTRY_BYTES + (column - 2) * Long.BYTES);
+  }
+
+  private int getBlockOffset(int block) {
+    return data.getInt(offsetsOffset + block * Integer.BYTES);
   }
 
   private int readEntry(int block, int field) {
-    return memory.get(INT, entriesOffset + (long) block * ENTRY_BYTES + field);
+    return data.getInt(entriesOffset + block * ENTRY_BYTES + field);
   }
 
-  private int readDescriptor(long blockOffset, int column) {
-    return memory.get(INT, blockOffset + SegmentFormat.BLOCK_DESCRIPTORS + column * 4L);
+  private int readDescriptor(int blockOffset, int column) {
+    return data.getInt(blockOffset + SegmentFormat.BLOCK_DESCRIPTORS + column * Integer.BYTES);
   }
 
   private void verifyBlock(int block) {
     try {
       verifyChecksum(
-          readEntry(block, SegmentFormat.ENTRY_BLOCK_OFFSET),
-          readEntry(block + 1, SegmentFormat.ENTRY_BLOCK_OFFSET),
+          getBlockOffset(block),
+          getBlockOffset(block + 1),
           readEntry(block, SegmentFormat.ENTRY_CHECKSUM));
     } catch (CorruptDataException failure) {
       corruptionHandler.accept(failure);
@@ -344,10 +326,9 @@ final class Segment {
     verifiedBlocks[block >>> 5] |= 1 << block;
   }
 
-  private void verifyChecksum(long startOffset, long endOffset, int expectedChecksum) {
-    byte[] bytes =
-        memory.asSlice(startOffset, endOffset - startOffset).toArray(ValueLayout.JAVA_BYTE);
-    Checksums.verifyChecksum(
-        expectedChecksum, Checksums.computeChecksum(bytes, 0, bytes.length), name, startOffset);
+  private void verifyChecksum(int startOffset, int endOffset, int expectedChecksum) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data.slice(startOffset, endOffset - startOffset));
+    Checksums.verifyChecksum(expectedChecksum, (int) checksum.getValue(), name, startOffset);
   }
 }

@@ -27,6 +27,7 @@ public final class SegmentEncoder {
   private final @Nullable LongArrayList prefixHashes;
   private ByteBuffer output = allocateBuffer(2 * MAX_BLOCK_BYTES);
   private ByteBuffer prefixes = allocateBuffer(SegmentFormat.PREFIX_BYTES);
+  private ByteBuffer offsets = allocateBuffer(Integer.BYTES);
   private ByteBuffer entries = allocateBuffer(SegmentFormat.ENTRY_BYTES);
 
   private final long[] lastKey = new long[Rows.KEY_WIDTH];
@@ -83,9 +84,10 @@ public final class SegmentEncoder {
     appendEntry(0, 0, output.position(), 0);
     long[] filter = createFilter();
     int indexOffset = output.position();
-    int indexBytes = prefixes.position() + entries.position() + filter.length * Long.BYTES;
+    int indexBytes =
+        prefixes.position() + offsets.position() + entries.position() + filter.length * Long.BYTES;
     ByteBuffer segment = allocateBuffer(indexOffset + indexBytes + SegmentFormat.FOOTER_BYTES);
-    segment.put(output.flip()).put(prefixes.flip()).put(entries.flip());
+    segment.put(output.flip()).put(prefixes.flip()).put(offsets.flip()).put(entries.flip());
     for (long word : filter) {
       segment.putLong(word);
     }
@@ -187,7 +189,8 @@ public final class SegmentEncoder {
 
   private void appendEntry(long third, long fourth, int blockOffset, int checksum) {
     entries = reserveBytes(entries, SegmentFormat.ENTRY_BYTES);
-    entries.putLong(third).putLong(fourth).putInt(blockOffset).putInt(checksum);
+    entries.putLong(third).putLong(fourth).putInt(checksum);
+    offsets = reserveBytes(offsets, Integer.BYTES).putInt(blockOffset);
     entries.putInt(encodedFirstPrefixCount).putInt(encodedSecondPrefixCount);
     encodedFirstPrefixCount = firstPrefixCount;
     encodedSecondPrefixCount = secondPrefixCount;
@@ -199,8 +202,7 @@ public final class SegmentEncoder {
     }
     long[] words = new long[PrefixFilter.getWordCount(prefixHashes.size())];
     for (int i = 0; i < prefixHashes.size(); i++) {
-      long hash = prefixHashes.getLong(i);
-      words[PrefixFilter.getWordIndex(hash, words.length)] |= PrefixFilter.getBits(hash);
+      PrefixFilter.addPrefix(words, prefixHashes.getLong(i));
     }
     prefixHashes.clear();
     return words;
@@ -209,6 +211,7 @@ public final class SegmentEncoder {
   private void resetState() {
     output.clear().put(SegmentFormat.FORMAT.createHeader());
     prefixes.clear();
+    offsets.clear();
     entries.clear();
     Arrays.fill(lastKey, -1);
     rowCount = 0;

@@ -201,7 +201,7 @@ final class SegmentIndex {
     }
     for (int row = slice.firstRow(); ; index++) {
       long[] end = getInterval(partitions, index).end().toArray();
-      int endRow = slice.getSegment().findRowAhead(end, row, slice.rowLimit());
+      int endRow = new SegmentSearch().findRowAhead(slice.getSegment(), end, row, slice.rowLimit());
       if (endRow > row) {
         partitions.set(index, partitions.get(index).addSlice(slice.selectRows(row, endRow)));
       }

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions in a key range of some consecutive rows of a segment. */
 final class SegmentSource extends RowSource {
+  private final SegmentSearch search = new SegmentSearch();
   private Segment segment;
+  private long[] values = SortedRows.NO_ROWS;
   private int firstRow;
   private int rowLimit;
 
@@ -63,10 +65,10 @@ final class SegmentSource extends RowSource {
     }
     startRow =
         startRow < 0
-            ? segment.findRow(range.start, firstRow, rowLimit)
-            : segment.findRowAhead(range.start, startRow, rowLimit);
+            ? search.findRow(segment, range.start, firstRow, rowLimit)
+            : search.findRowAhead(segment, range.start, startRow, rowLimit);
     nextRow = startRow;
-    endRow = segment.findAdjacentRow(range.end, startRow, rowLimit);
+    endRow = search.findAdjacentRow(segment, range.end, startRow, rowLimit);
     resetBuffer();
     return nextRow < endRow;
   }
@@ -74,7 +76,7 @@ final class SegmentSource extends RowSource {
   @Override
   boolean fillBuffer() {
     while (nextRow < endRow) {
-      long blockOffset = segment.openBlock(nextRow >>> BLOCK_SHIFT);
+      int blockOffset = segment.openBlock(nextRow >>> BLOCK_SHIFT);
       int blockRowCount = getRemainingBlockRowCount();
       if (!isUnfiltered
           && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.afterTimestamp()) {
@@ -83,9 +85,14 @@ final class SegmentSource extends RowSource {
       }
       int rowCount = prepareBuffer(blockRowCount);
       int decodedLimit = rowCount * Rows.WIDTH;
+      if (values.length < rowCount) {
+        values = new long[SortedRows.getRowCount(rows)];
+      }
       for (int column = 0; column < Rows.WIDTH; column++) {
-        segment.decodeColumn(
-            blockOffset, column, nextRow & BLOCK_MASK, rowCount, rows, column, Rows.WIDTH);
+        segment.decodeColumn(blockOffset, column, nextRow & BLOCK_MASK, rowCount, values, 0);
+        for (int row = 0; row < rowCount; row++) {
+          rows[row * Rows.WIDTH + column] = values[row];
+        }
       }
       nextRow += rowCount;
       if (loadTimestamp != 0) {
@@ -119,7 +126,7 @@ final class SegmentSource extends RowSource {
         break;
       }
       boolean isSegmentVisible = isUnfiltered && segment.getRetractionCount() == 0;
-      long blockOffset = isSegmentVisible && columns.length == 0 ? -1 : segment.openBlock(block);
+      int blockOffset = isSegmentVisible && columns.length == 0 ? -1 : segment.openBlock(block);
       if (!isSegmentVisible && !isBlockVisible(blockOffset)) {
         break;
       }
@@ -131,7 +138,7 @@ final class SegmentSource extends RowSource {
         if (target != null && rowCount == 1) {
           target[targetOffset] = segment.readValue(blockOffset, column, blockRow);
         } else if (target != null) {
-          segment.decodeColumn(blockOffset, column, blockRow, rowCount, target, targetOffset, 1);
+          segment.decodeColumn(blockOffset, column, blockRow, rowCount, target, targetOffset);
         }
       }
       nextRow += rowCount;
@@ -140,7 +147,7 @@ final class SegmentSource extends RowSource {
     return readCount;
   }
 
-  private boolean isBlockVisible(long blockOffset) {
+  private boolean isBlockVisible(int blockOffset) {
     return segment.getShadowedRowCount() == 0
         && !segment.hasBlockRetraction(blockOffset)
         && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.throughTimestamp();

@@ -59,8 +59,9 @@ record Slice(SegmentFile file, int firstRow, int rowLimit, long loadTimestamp) {
     if (!getSegment().mayContainPrefix(range.prefixHash)) {
       return selectRows(firstRow, firstRow);
     }
-    int startRow = getSegment().findRow(range.start, firstRow, rowLimit);
-    return selectRows(startRow, getSegment().findRowAhead(range.end, startRow, rowLimit));
+    SegmentSearch search = new SegmentSearch();
+    int startRow = search.findRow(getSegment(), range.start, firstRow, rowLimit);
+    return selectRows(startRow, search.findRowAhead(getSegment(), range.end, startRow, rowLimit));
   }
 
   /** Returns the non-empty parts before and after {@code removed}, a slice of the same file. */

@@ -13,7 +13,7 @@ final class SourceSelector {
   private final SegmentIndex index;
   private final VersionFilter filter;
   private final long[] boundaries;
-  private final MemtableSource[] memtableSources;
+  private final MemtableSources[] memtableSources;
   private final List<HistorySlice> history;
   private final @Nullable SegmentSource[] historySources;
   private SegmentSource[] sliceSources = {};
@@ -31,9 +31,9 @@ final class SourceSelector {
     this.index = index;
     this.filter = filter;
     boundaries = index.getBoundaries();
-    memtableSources = new MemtableSource[memtables.size()];
+    memtableSources = new MemtableSources[memtables.size()];
     for (int i = 0; i < memtableSources.length; i++) {
-      memtableSources[i] = new MemtableSource(filter, memtables.get(i));
+      memtableSources[i] = new MemtableSources(memtables.get(i), filter);
     }
     history = selectHistory(index.getHistory(), filter);
     historySources = new SegmentSource[history.size()];
@@ -114,10 +114,8 @@ final class SourceSelector {
         heap.addSource(sliceSources[i]);
       }
     }
-    for (MemtableSource source : memtableSources) {
-      if (source.seek(range, isAhead)) {
-        heap.addSource(source);
-      }
+    for (MemtableSources sources : memtableSources) {
+      sources.addSources(range, isAhead, heap);
     }
     if (historySources.length > 0) {
       addHistorySources();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -38,7 +39,7 @@ final class StateManager {
     }
   }
 
-  private final long memtableRowCount;
+  private final Function<MemtableView, Memtable> memtableFactory;
   private final List<Task> tasks = new ArrayList<>();
   private volatile StoreState state;
   private volatile boolean isClosed;
@@ -48,11 +49,16 @@ final class StateManager {
   /** Counts the changes that a checkpoint would make durable, apart from memtable insertions. */
   private long changeCount;
 
-  StateManager(List<SegmentIndex> indexes, long collectedTimestamp, long memtableRowCount) {
-    this.memtableRowCount = memtableRowCount;
+  StateManager(
+      List<SegmentIndex> indexes,
+      long collectedTimestamp,
+      Function<MemtableView, Memtable> memtableFactory) {
+    this.memtableFactory = memtableFactory;
     state =
         new StoreState(
-            indexes.stream().map(index -> new OrderState(index, createMemtable(), null)).toList(),
+            indexes.stream()
+                .map(index -> new OrderState(index, createMemtable(), MemtableView.EMPTY))
+                .toList(),
             collectedTimestamp);
     for (SegmentIndex index : indexes) {
       maxTimestamp = Math.max(maxTimestamp, index.getMaxObsoleteTimestamp());
@@ -93,13 +99,15 @@ final class StateManager {
     return isAdvanced;
   }
 
-  synchronized void addVersions(IndexOrder order, long[] keys, long version) {
-    long timestamp = Rows.getTimestamp(version);
+  /** Adds rows from {@link SortedRows#createRows}. */
+  synchronized void addRows(IndexOrder order, long[] rows) {
+    long timestamp = Rows.getTimestamp(rows[Rows.VERSION_COLUMN]);
     if (timestamp < maxTimestamp) {
-      prepareLateVersions(order, computeBounds(keys), timestamp);
+      Key end = Key.of(rows, rows.length - Rows.WIDTH).getSuccessor();
+      prepareLateVersions(order, new KeyInterval(Key.of(rows, 0), end), timestamp);
     }
     maxTimestamp = Math.max(maxTimestamp, timestamp);
-    state.getOrder(order).active().memtable().addVersions(keys, version);
+    state.getOrder(order).active().addRows(rows);
   }
 
   /** Adds a run as {@link SegmentIndex#addRun} does. */
@@ -111,13 +119,13 @@ final class StateManager {
 
   synchronized void dropInterval(IndexOrder order, KeyInterval interval) {
     OrderState current = state.getOrder(order);
-    MemtableView frozen = current.frozen();
+
     replaceOrder(
         order,
         new OrderState(
             current.index().removeInterval(interval),
-            current.active().dropInterval(interval),
-            frozen == null ? null : frozen.dropInterval(interval)),
+            memtableFactory.apply(current.active().getView().dropInterval(interval)),
+            current.frozen().dropInterval(interval)),
         0);
     tasks.stream()
         .filter(task -> task.order == order)
@@ -138,10 +146,9 @@ final class StateManager {
   synchronized List<Task> beginFlush() {
     List<OrderState> orders = new ArrayList<>();
     for (OrderState current : state.getOrders()) {
-      checkState(current.frozen() == null, "a flush is already running");
-      MemtableView active = current.active().refresh();
-      orders.add(
-          new OrderState(current.index(), createMemtable(), active.isEmpty() ? null : active));
+      checkState(current.frozen().isEmpty(), "a flush is already running");
+
+      orders.add(new OrderState(current.index(), createMemtable(), current.active().getView()));
     }
     replaceState(orders, 0);
     return Stream.of(IndexOrder.values()).map(order -> beginTask(order, Long.MAX_VALUE)).toList();
@@ -155,7 +162,8 @@ final class StateManager {
   synchronized void installFlush(Task task, Rewrite rewrite) {
     OrderState current = state.getOrder(task.order);
     long previousChangeCount = changeCount;
-    installRewrite(task, rewrite, new OrderState(current.index(), current.active(), null));
+    installRewrite(
+        task, rewrite, new OrderState(current.index(), current.active(), MemtableView.EMPTY));
     changeCount = previousChangeCount;
   }
 
@@ -235,22 +243,13 @@ final class StateManager {
     previous.release();
   }
 
-  private MemtableView createMemtable() {
-    return MemtableView.createEmpty(memtableRowCount);
+  private Memtable createMemtable() {
+    return memtableFactory.apply(MemtableView.EMPTY);
   }
 
   private void checkOpen() {
     if (isClosed) {
       throw new StoreException(StoreException.Code.UNAVAILABLE, "the statement store is closed");
     }
-  }
-
-  private static KeyInterval computeBounds(long[] keys) {
-    KeyInterval bounds = new KeyInterval(Key.MAX, Key.MIN);
-    for (int offset = 0; offset < keys.length; offset += Rows.KEY_WIDTH) {
-      Key key = Key.of(keys, offset);
-      bounds = bounds.span(new KeyInterval(key, key.getSuccessor()));
-    }
-    return bounds;
   }
 }

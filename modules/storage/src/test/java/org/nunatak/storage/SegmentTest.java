@@ -35,9 +35,10 @@ class SegmentTest {
       probe[random.nextInt(4)] += random.nextInt(2);
       int index = Collections.binarySearch(keys, Key.of(probe, 0));
       int expectedRow = Math.clamp(index < 0 ? -index - 1 : index, from, to);
-      assertThat(segment.findRow(probe, from, to)).isEqualTo(expectedRow);
-      assertThat(segment.findRowAhead(probe, from, to)).isEqualTo(expectedRow);
-      assertThat(segment.findAdjacentRow(probe, from, to)).isEqualTo(expectedRow);
+      assertThat(new SegmentSearch().findRow(segment, probe, from, to)).isEqualTo(expectedRow);
+      assertThat(new SegmentSearch().findRowAhead(segment, probe, from, to)).isEqualTo(expectedRow);
+      assertThat(new SegmentSearch().findAdjacentRow(segment, probe, from, to))
+          .isEqualTo(expectedRow);
       assertThat(segment.getKey(from)).isEqualTo(keys.get(from));
       assertThat((long) segment.countPrefixes(from, to, 1))
           .isEqualTo(keys.subList(from, to).stream().map(Key::first).distinct().count());

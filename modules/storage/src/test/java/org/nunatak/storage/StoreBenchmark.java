@@ -2,12 +2,14 @@ package org.nunatak.storage;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -117,15 +119,24 @@ public final class StoreBenchmark {
       }
     }
     checkpoint.join();
-    long backgroundNanos =
-        Thread.getAllStackTraces().keySet().stream()
-            .filter(thread -> thread.getName().startsWith("background"))
-            .mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId()))
-            .sum();
+    long backgroundNanos = getBackgroundCpuNanos();
+    // Waits for the required compactions, which keep one thread busy.
+    for (long previousNanos = 0; backgroundNanos - previousNanos > MEASUREMENT_NANOS / 2; ) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(2 * MEASUREMENT_NANOS));
+      previousNanos = backgroundNanos;
+      backgroundNanos = getBackgroundCpuNanos();
+    }
     double rowCount = (double) commitCount * COMMIT_TRIPLE_COUNT * ORDERS.size();
     System.out.printf(
         "commits: %.0f ns/row to apply, %.0f ns/row to flush and compact%n",
         applyNanos / rowCount, backgroundNanos / rowCount);
+  }
+
+  private static long getBackgroundCpuNanos() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("background"))
+        .mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId()))
+        .sum();
   }
 
   private long[] generateCommit() {
