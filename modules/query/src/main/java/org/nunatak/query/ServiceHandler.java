@@ -1,7 +1,6 @@
 package org.nunatak.query;
 
 import java.util.List;
-
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.engine.binding.Binding;

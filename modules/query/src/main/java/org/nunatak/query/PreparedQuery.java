@@ -1,0 +1,47 @@
+package org.nunatak.query;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.planner.PlanCache;
+import org.nunatak.query.planner.Statistics;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/** A translated query with its cached plans. Thread-safe, and valid at every snapshot. */
+public final class PreparedQuery {
+  private final LogicalQuery query;
+  private final PlanCache plans;
+  private final TermBatch fixedTerms;
+
+  /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
+  private volatile long @Nullable [] fixedIds;
+
+  PreparedQuery(LogicalQuery query, Statistics statistics) {
+    this.query = query;
+    this.plans = new PlanCache(query, statistics);
+    this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
+  }
+
+  LogicalQuery getQuery() {
+    return query;
+  }
+
+  PlanCache getPlans() {
+    return plans;
+  }
+
+  /** Returns the IDs of the parameters and then of the other constants. */
+  long[] resolveConstants(long[] parameterIds, QueryTerms terms) {
+    long[] ids = fixedIds;
+    if (ids == null) {
+      ids = terms.resolveTerms(fixedTerms);
+      if (Arrays.stream(ids).noneMatch(TermIds::isLocal)) {
+        fixedIds = ids;
+      }
+    }
+    return Longs.concat(parameterIds, ids);
+  }
+}

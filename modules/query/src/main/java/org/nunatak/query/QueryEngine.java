@@ -1,0 +1,240 @@
+package org.nunatak.query;
+
+import com.google.common.math.LongMath;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.expression.Deadline;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.query.access.ClusterSource;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.access.LocalSource;
+import org.nunatak.query.access.OverlaySource;
+import org.nunatak.query.access.SpanOperations;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.RowWindow;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.planner.Plan;
+import org.nunatak.query.planner.Statistics;
+import org.nunatak.query.schedule.QueryScheduler;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.storage.IndexOrder;
+
+/**
+ * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
+ * Every node needs one from its start. Failures are thrown as {@link StoreException}.
+ */
+public final class QueryEngine implements AutoCloseable {
+  private static final long SPILL_BYTE_LIMIT = 16L << 30;
+
+  /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
+  private static final double PARALLEL_PLAN_COST = 150_000;
+
+  private final Gateway gateway;
+  private final MemoryLimits memoryLimits;
+  private final QueryScheduler scheduler;
+  private final ExecutorService shortReadExecutor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService bulkReadExecutor;
+  private final SpanOperations spanOperations;
+  private final Statistics statistics = new Statistics();
+
+  /** Creates an engine whose queries each hold at most half of {@code pool}. */
+  public QueryEngine(Gateway gateway, MemoryPool pool, Path spillDirectory) {
+    this(
+        gateway,
+        new MemoryLimits(pool, pool.getLimitBytes() / 2, SPILL_BYTE_LIMIT, spillDirectory));
+  }
+
+  public QueryEngine(Gateway gateway, MemoryLimits memoryLimits) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    this.gateway = gateway;
+    this.memoryLimits = memoryLimits;
+    this.scheduler = new QueryScheduler(coreCount);
+    this.bulkReadExecutor =
+        Executors.newFixedThreadPool(
+            Math.max(1, coreCount / 2),
+            Thread.ofPlatform().name("query-read-", 0).daemon().factory());
+    this.spanOperations =
+        new SpanOperations(gateway.getRangeReader(), shortReadExecutor, bulkReadExecutor);
+  }
+
+  /**
+   * Prepares unoptimized SPARQL algebra. Each of {@code parameters} stands for a constant wherever
+   * it occurs, except inside a property path or SERVICE.
+   */
+  public PreparedQuery prepare(Op op, List<Var> resultVariables, List<Var> parameters) {
+    return new PreparedQuery(
+        LogicalQuery.translateQuery(op, resultVariables, parameters), statistics);
+  }
+
+  /** Runs a query on the calling thread and, if it is long, on helper threads. */
+  public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
+    try (RunningQuery running = admitQuery(request);
+        QueryMemory memory = new QueryMemory(memoryLimits)) {
+      Bindings bindings = bindRequest(query, request);
+      Plan plan = query.getPlans().getPlan(bindings);
+      runPlan(query, plan, createExecution(query, request, bindings, running, memory, null), sink);
+    }
+  }
+
+  /** Returns the plan that {@link #execute} would use, with estimated row counts. */
+  public String explain(PreparedQuery query, QueryRequest request) {
+    Bindings bindings = bindRequest(query, request);
+    return new PlanFormatter(query.getQuery().symbols(), bindings, null)
+        .formatPlan(query.getPlans().getPlan(bindings));
+  }
+
+  /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
+  public String analyze(PreparedQuery query, QueryRequest request) {
+    try (RunningQuery running = admitQuery(request);
+        QueryMemory memory = new QueryMemory(memoryLimits)) {
+      Bindings bindings = bindRequest(query, request);
+      Plan plan = query.getPlans().getPlan(bindings);
+      long planningNanos = running.getElapsedNanos();
+      Profile profile = new Profile();
+      long[] rowCount = {0};
+      runPlan(
+          query,
+          plan,
+          createExecution(query, request, bindings, running, memory, profile),
+          (_, count) -> {
+            rowCount[0] += count;
+            return true;
+          });
+      long messageCount =
+          bindings.source() instanceof ClusterSource source ? source.getMessageCount() : 0L;
+      String summary =
+          String.format(
+              Locale.ROOT,
+              "Result rows %d, planning %.3f ms, execution %.3f ms, messages %d, spilled bytes %d\n",
+              rowCount[0],
+              planningNanos / 1e6,
+              (running.getElapsedNanos() - planningNanos) / 1e6,
+              messageCount,
+              memory.getPeakSpillByteCount());
+      return new PlanFormatter(query.getQuery().symbols(), bindings, profile).formatPlan(plan)
+          + summary;
+    }
+  }
+
+  /** Returns the queries that this node coordinates, oldest first. */
+  public List<QueryStatus> getRunningQueries() {
+    return scheduler.getQueries().stream()
+        .map(query ->
+            new QueryStatus(
+                query.getId(),
+                query.getText(),
+                TimeUnit.NANOSECONDS.toMillis(query.getElapsedNanos()),
+                query.getProcessedRowCount(),
+                query.isLong()))
+        .sorted(Comparator.comparingLong(QueryStatus::id))
+        .toList();
+  }
+
+  /** Cancels a running query, and returns false if there is none with {@code id}. */
+  public boolean cancelQuery(long id) {
+    RunningQuery query = scheduler.findQuery(id);
+    if (query != null) {
+      query.getDeadline().cancel();
+    }
+    return query != null;
+  }
+
+  /** Returns the 99th percentile of the run time of recent short queries, or zero if none ran. */
+  public Duration getRecentLatency() {
+    return scheduler.getRecentLatency();
+  }
+
+  private RunningQuery admitQuery(QueryRequest request) {
+    Deadline deadline = request.terms().getDeadline();
+    deadline.checkActive();
+    return scheduler.admitQuery(request.text(), deadline);
+  }
+
+  private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
+    LocalRead read = request.snapshot().getLocalRead();
+    StatementSource source =
+        servesAllStatements(read)
+            ? new LocalSource(read)
+            : new ClusterSource(
+                spanOperations,
+                read,
+                gateway.getClusterState().getRangeMap(),
+                request.terms().getDeadline());
+    if (request.addedQuads().length + request.retractedQuads().length > 0) {
+      source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
+    }
+    return new Bindings(
+        source,
+        request.terms(),
+        query.resolveConstants(request.parameterIds(), request.terms()),
+        GraphSet.of(request.dataset().defaultGraphs(), true),
+        GraphSet.of(request.dataset().namedGraphs(), false));
+  }
+
+  private static boolean servesAllStatements(LocalRead read) {
+    SpanSet spans = read.getServedSpans();
+    return spans.isComplete()
+        || Arrays.stream(IndexOrder.values()).map(Keyspace::of).allMatch(spans::containsAll);
+  }
+
+  private static Execution createExecution(
+      PreparedQuery query,
+      QueryRequest request,
+      Bindings bindings,
+      RunningQuery running,
+      QueryMemory memory,
+      @Nullable Profile profile) {
+    int slotCount = query.getQuery().symbols().getSlotCount();
+    return new Execution(
+        bindings, slotCount, running, memory, request.serviceHandler()::callService, profile);
+  }
+
+  private static void runPlan(
+      PreparedQuery query, Plan plan, Execution execution, ResultSink sink) {
+    if (plan.limit() == 0) {
+      return;
+    }
+    if (plan.cost() >= PARALLEL_PLAN_COST) {
+      execution.enableParallelism();
+    }
+    Operator terminal =
+        new RowWindow(plan.offset(), plan.limit(), sink::acceptRows)
+            .createTerminal(query.getQuery().resultSlots());
+    PipelineRun.runPipeline(
+        plan.pipeline(),
+        execution.createUnitBatch(),
+        new Worker(execution),
+        LongMath.saturatedAdd(plan.offset(), plan.limit()),
+        _ -> terminal);
+  }
+
+  /** Cancels the running queries and stops the engine's threads. */
+  @Override
+  public void close() {
+    scheduler.close();
+    shortReadExecutor.shutdown();
+    bulkReadExecutor.shutdown();
+  }
+}

@@ -1,0 +1,171 @@
+package org.nunatak.query.access;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.Span;
+import org.nunatak.query.access.ClusterSource.SpanResult;
+import org.nunatak.query.access.SpanMessages.Page;
+import org.nunatak.query.access.SpanMessages.Pages;
+import org.nunatak.query.access.SpanMessages.Request;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+import org.nunatak.storage.KeyInterval;
+
+/**
+ * Reads spans in pages, from all their nodes at once, and returns the rows in key order. Each page
+ * names the key at which it ended, so the next one may come from another replica.
+ */
+final class ClusterReader implements RowReader {
+  private static final int FIRST_PAGE_ROW_COUNT = 2048;
+  private static final int MAX_PAGE_ROW_COUNT = 32_768;
+  private static final int MAX_SHORT_PREFIX_COUNT = 1024;
+  private static final int MAX_BUFFERED_ROW_COUNT = 131_072;
+
+  /** A scan reads few ranges ahead, because a LIMIT may end it. */
+  private static final int MAX_SCAN_SPAN_COUNT = 16;
+
+  /** A span whose rows are in {@code page}, or are still to be read if that is null. */
+  private record Piece(Span span, @Nullable Page page) {}
+
+  private final ClusterSource source;
+  private final IndexOrder order;
+  private final Keyspace keyspace;
+  private @Nullable RowReader localReader;
+  private @Nullable RowReader delegate;
+  private ArrayDeque<Piece> pieces = new ArrayDeque<>();
+  private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
+  private int pageOffset;
+  private int pageRowLimit = FIRST_PAGE_ROW_COUNT;
+
+  ClusterReader(ClusterSource source, IndexOrder order) {
+    this.source = source;
+    this.order = order;
+    this.keyspace = Keyspace.of(order);
+  }
+
+  @Override
+  public void seekPrefixes(Prefixes newPrefixes, int firstIndex) {
+    RowReader local = startRead(source.coverPrefixes(keyspace, newPrefixes, firstIndex));
+    if (local != null) {
+      local.seekPrefixes(newPrefixes, firstIndex);
+    } else {
+      // A retry may build its request after the caller has reused the columns.
+      prefixes = newPrefixes.copyRange(0, newPrefixes.count());
+    }
+  }
+
+  @Override
+  public void seekIntervals(List<KeyInterval> intervals) {
+    prefixes = Prefixes.EMPTY_PREFIX;
+    RowReader local = startRead(source.cutIntervals(keyspace, intervals));
+    if (local != null) {
+      local.seekIntervals(intervals);
+    }
+  }
+
+  /** Starts a read of {@code spans}, and returns the local reader if it serves all of them. */
+  private @Nullable RowReader startRead(List<Span> spans) {
+    pieces.clear();
+    pageOffset = 0;
+    delegate = null;
+    if (spans.stream().allMatch(source::servesSpan)) {
+      if (localReader == null) {
+        localReader = source.getLocalSource().openReader(order);
+      }
+      delegate = localReader;
+    } else {
+      spans.forEach(span -> pieces.add(new Piece(span, null)));
+    }
+    return delegate;
+  }
+
+  @Override
+  public int readRows(long[] @Nullable [] columns, int[] prefixIndexes, int limit) {
+    if (delegate != null) {
+      return delegate.readRows(columns, prefixIndexes, limit);
+    }
+    int rowCount = 0;
+    while (rowCount < limit && !pieces.isEmpty()) {
+      Page page = pieces.getFirst().page();
+      if (page == null) {
+        fetchPages(columns);
+        continue;
+      }
+      int count = Math.min(limit - rowCount, page.prefixIndexes().length - pageOffset);
+      System.arraycopy(page.prefixIndexes(), pageOffset, prefixIndexes, rowCount, count);
+      for (int column = 0; column < columns.length; column++) {
+        if (columns[column] != null) {
+          System.arraycopy(page.columns()[column], pageOffset, columns[column], rowCount, count);
+        }
+      }
+      rowCount += count;
+      pageOffset += count;
+      if (pageOffset == page.prefixIndexes().length) {
+        pieces.removeFirst();
+        pageOffset = 0;
+      }
+    }
+    return rowCount;
+  }
+
+  private void fetchPages(long[] @Nullable [] columns) {
+    int columnMask =
+        IntStream.range(0, columns.length).map(i -> columns[i] == null ? 0 : 1 << i).sum();
+    List<Span> spans = selectSpans();
+    Prefixes probes = prefixes;
+    int limit = Math.max(pageRowLimit, 2 * probes.count());
+    boolean isShort = limit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
+    List<SpanResult<Page>> results =
+        source.readSpans(
+            isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
+            SpanHandlers::readPages,
+            spans,
+            group -> Request.create(probes, group, columnMask, limit),
+            Pages::pages);
+    ArrayDeque<Piece> newPieces = new ArrayDeque<>();
+    int next = 0;
+    for (Piece piece : pieces) {
+      int first = next;
+      for (; next < results.size() && piece.page() == null; next++) {
+        if (!piece.span().overlaps(results.get(next).span())) {
+          break;
+        }
+        addPage(results.get(next), newPieces);
+      }
+      if (next == first) {
+        newPieces.add(piece);
+      }
+    }
+    pieces = newPieces;
+  }
+
+  /** Returns the unread spans to request: only the first while many later rows are buffered. */
+  private List<Span> selectSpans() {
+    List<Span> spans = new ArrayList<>();
+    int bufferedRowCount = 0;
+    for (Piece piece : pieces) {
+      if (piece.page() != null) {
+        bufferedRowCount += piece.page().prefixIndexes().length;
+      } else if (prefixes.count() > 1 || spans.size() < MAX_SCAN_SPAN_COUNT) {
+        spans.add(piece.span());
+      }
+    }
+    return bufferedRowCount > MAX_BUFFERED_ROW_COUNT ? List.of(spans.getFirst()) : spans;
+  }
+
+  private void addPage(SpanResult<Page> result, ArrayDeque<Piece> target) {
+    Span span = result.span();
+    if (result.value().prefixIndexes().length > 0) {
+      target.add(new Piece(span, result.value()));
+    }
+    Key resumeKey = result.value().resumeKey();
+    if (resumeKey != null && resumeKey.compareTo(span.getEnd()) < 0) {
+      target.add(new Piece(Span.of(keyspace, resumeKey, span.getEnd()), null));
+      pageRowLimit = Math.min(MAX_PAGE_ROW_COUNT, 4 * pageRowLimit);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package org.nunatak.query.access;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.expression.Deadline;
+import org.nunatak.gateway.RangeReader;
+import org.nunatak.query.access.SpanMessages.Counts;
+import org.nunatak.query.access.SpanMessages.Estimates;
+import org.nunatak.query.access.SpanMessages.Request;
+import org.nunatak.query.access.SpanMessages.Samples;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+import org.nunatak.storage.KeyInterval;
+
+/** Reads the keys that this node serves from its store, and the others from their replicas. */
+public final class ClusterSource implements StatementSource {
+  private static final long CANCELLATION_POLL_MILLIS = 100;
+
+  private final SpanOperations operations;
+  private final LocalRead read;
+  private final LocalSource localSource;
+  private final RangeMap rangeMap;
+  private final Deadline deadline;
+  private final AtomicLong messageCount = new AtomicLong();
+
+  /** The answer for one span. */
+  record SpanResult<T>(Span span, T value) {}
+
+  public ClusterSource(
+      SpanOperations operations, LocalRead read, RangeMap rangeMap, Deadline deadline) {
+    this.operations = operations;
+    this.read = read;
+    this.localSource = new LocalSource(read);
+    this.rangeMap = rangeMap;
+    this.deadline = deadline;
+  }
+
+  /** Returns the number of replies received from other nodes. */
+  public long getMessageCount() {
+    return messageCount.get();
+  }
+
+  @Override
+  public boolean isLocal() {
+    return false;
+  }
+
+  @Override
+  public RowReader openReader(IndexOrder order) {
+    return new ClusterReader(this, order);
+  }
+
+  @Override
+  public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
+    return estimateRowCounts(prefixes, coverPrefixes(Keyspace.of(order), prefixes, 0));
+  }
+
+  @Override
+  public long estimateRowCount(IndexOrder order, List<KeyInterval> intervals) {
+    return estimateRowCounts(Prefixes.EMPTY_PREFIX, cutIntervals(Keyspace.of(order), intervals))[0];
+  }
+
+  @Override
+  public List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count) {
+    List<SpanResult<KeySample>> results =
+        readSpans(
+            operations.sample,
+            SpanHandlers::sampleKeys,
+            cutIntervals(Keyspace.of(order), intervals),
+            _ -> new Request(List.of(), 0, count),
+            Samples::samples);
+    return KeySample.mergeSamples(Lists.transform(results, SpanResult::value), count);
+  }
+
+  private long[] estimateRowCounts(Prefixes prefixes, List<Span> spans) {
+    long[] rowCounts = new long[prefixes.count()];
+    for (SpanResult<Counts> result :
+        readSpans(
+            operations.estimate,
+            SpanHandlers::estimateRowCounts,
+            spans,
+            group -> Request.create(prefixes, group, 0, 0),
+            Estimates::counts)) {
+      Counts counts = result.value();
+      for (int i = 0; i < counts.rowCounts().length; i++) {
+        rowCounts[counts.firstIndex() + i] += counts.rowCounts()[i];
+      }
+    }
+    return rowCounts;
+  }
+
+  SpanOperations getOperations() {
+    return operations;
+  }
+
+  LocalSource getLocalSource() {
+    return localSource;
+  }
+
+  boolean servesSpan(Span span) {
+    return read.getServedSpans().contains(span);
+  }
+
+  /** Returns one span per range that holds keys of the prefixes from {@code firstIndex} on. */
+  List<Span> coverPrefixes(Keyspace keyspace, Prefixes prefixes, int firstIndex) {
+    List<Span> spans = new ArrayList<>();
+    Key position = Key.MIN;
+    for (int index = firstIndex; index < prefixes.count(); ) {
+      Key start = Collections.max(List.of(position, prefixes.getStart(index)));
+      position = rangeMap.findRange(keyspace, start).span().getEnd();
+      Key end = prefixes.getEnd(prefixes.findFirstStartingFrom(position) - 1);
+      spans.add(Span.of(keyspace, start, Collections.min(List.of(position, end))));
+      index = prefixes.findFirstEndingAfter(position);
+    }
+    return spans;
+  }
+
+  /** Returns {@code intervals}, cut at the range boundaries. */
+  List<Span> cutIntervals(Keyspace keyspace, List<KeyInterval> intervals) {
+    List<Span> spans = new ArrayList<>();
+    for (KeyInterval interval : intervals) {
+      Span span = new Span(keyspace, interval);
+      rangeMap.findRanges(span).forEach(range -> spans.add(range.span().intersect(span)));
+    }
+    return spans;
+  }
+
+  /**
+   * Answers sorted, disjoint spans with one message per remote node, and the local ones on this
+   * thread meanwhile. Returns the answers in key order; a span may have been cut into several.
+   */
+  <Q, R, T> List<SpanResult<T>> readSpans(
+      RangeReader.Operation<Q, R> operation,
+      RangeReader.Handler<Q, R> handler,
+      List<Span> spans,
+      Function<List<Span>, Q> createRequest,
+      Function<R, List<T>> getSpanValues) {
+    List<Span> localSpans = new ArrayList<>();
+    List<Span> remoteSpans = new ArrayList<>();
+    spans.forEach(span -> (servesSpan(span) ? localSpans : remoteSpans).add(span));
+    CompletableFuture<List<RangeReader.Part<R>>> replies =
+        remoteSpans.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : operation.read(
+                read.getTimestamp(), remoteSpans, createRequest, deadline.getRemaining());
+    List<RangeReader.Part<R>> parts = new ArrayList<>();
+    if (!localSpans.isEmpty()) {
+      R response = handler.handle(read, localSpans, createRequest.apply(localSpans));
+      parts.add(new RangeReader.Part<>(localSpans, response));
+    }
+    List<RangeReader.Part<R>> remoteParts = awaitResult(replies);
+    messageCount.addAndGet(remoteParts.size());
+    parts.addAll(remoteParts);
+    List<SpanResult<T>> results = new ArrayList<>(spans.size());
+    for (RangeReader.Part<R> part : parts) {
+      List<T> values = getSpanValues.apply(part.response());
+      for (int i = 0; i < part.spans().size(); i++) {
+        results.add(new SpanResult<>(part.spans().get(i), values.get(i)));
+      }
+    }
+    results.sort(Comparator.comparing(result -> result.span().getStart()));
+    return results;
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    while (true) {
+      try {
+        return future.get(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        deadline.checkActive();
+      } catch (ExecutionException e) {
+        deadline.checkActive();
+        throw StoreException.from(e);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new StoreException(StoreException.Code.CANCELLED, "the query was interrupted");
+      }
+    }
+  }
+}

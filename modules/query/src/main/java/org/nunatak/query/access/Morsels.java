@@ -1,0 +1,40 @@
+package org.nunatak.query.access;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+import org.nunatak.storage.KeyInterval;
+
+/** Splits a scan into parts of about equal size for several threads. */
+public final class Morsels {
+  private Morsels() {}
+
+  /** Splits sorted, disjoint intervals, but not between the graphs of one triple. */
+  public static List<List<KeyInterval>> splitIntervals(
+      StatementSource source,
+      IndexOrder order,
+      List<KeyInterval> intervals,
+      int minRowCount,
+      int maxMorselCount) {
+    int morselCount =
+        Math.clamp(source.estimateRowCount(order, intervals) / minRowCount, 1, maxMorselCount);
+    List<Key> boundaries = new ArrayList<>();
+    if (morselCount > 1) {
+      for (Key key : source.sampleKeys(order, intervals, morselCount - 1)) {
+        boundaries.add(new Key(key.first(), key.second(), key.third(), 0));
+      }
+    }
+    boundaries.add(Key.MAX);
+    List<List<KeyInterval>> morsels = new ArrayList<>();
+    Key start = Key.MIN;
+    for (Key end : boundaries) {
+      if (start.compareTo(end) < 0) {
+        KeyInterval part = new KeyInterval(start, end);
+        morsels.add(intervals.stream().filter(part::overlaps).map(part::intersect).toList());
+        start = end;
+      }
+    }
+    return morsels;
+  }
+}

@@ -1,0 +1,41 @@
+package org.nunatak.query.access;
+
+import java.util.concurrent.Executor;
+import org.nunatak.gateway.RangeReader;
+import org.nunatak.query.access.SpanMessages.Estimates;
+import org.nunatak.query.access.SpanMessages.Pages;
+import org.nunatak.query.access.SpanMessages.Request;
+import org.nunatak.query.access.SpanMessages.Samples;
+import org.nunatak.rpc.RpcMethod;
+
+/** The kinds of range reads that queries send and that this node answers. */
+public final class SpanOperations {
+  final RangeReader.Operation<Request, Pages> shortRead;
+  final RangeReader.Operation<Request, Pages> bulkRead;
+  final RangeReader.Operation<Request, Estimates> estimate;
+  final RangeReader.Operation<Request, Samples> sample;
+
+  /** Registers the handlers. Those of long queries run on {@code bulkExecutor}. */
+  public SpanOperations(RangeReader reader, Executor shortExecutor, Executor bulkExecutor) {
+    shortRead =
+        reader.register(
+            RpcMethod.of("query.read", Request.class, Pages.class),
+            shortExecutor,
+            SpanHandlers::readPages);
+    bulkRead =
+        reader.register(
+            RpcMethod.ofBulk("query.readBulk", Request.class, Pages.class),
+            bulkExecutor,
+            SpanHandlers::readPages);
+    estimate =
+        reader.register(
+            RpcMethod.of("query.estimate", Request.class, Estimates.class),
+            shortExecutor,
+            SpanHandlers::estimateRowCounts);
+    sample =
+        reader.register(
+            RpcMethod.of("query.sample", Request.class, Samples.class),
+            shortExecutor,
+            SpanHandlers::sampleKeys);
+  }
+}

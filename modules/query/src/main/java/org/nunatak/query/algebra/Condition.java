@@ -1,0 +1,43 @@
+package org.nunatak.query.algebra;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.SlotSet;
+
+/** One conjunct of a filter. */
+public sealed interface Condition {
+  /** Returns the slots that the condition reads. */
+  SlotSet getSlots();
+
+  /** Returns whether it may be evaluated once for several rows with equal values. */
+  boolean isDeterministic();
+
+  /**
+   * Keeps the rows for which an expression is true.
+   *
+   * @param restriction a necessary condition that an index can evaluate
+   */
+  record Computed(Formula formula, @Nullable Restriction restriction) implements Condition {
+    @Override
+    public SlotSet getSlots() {
+      return formula.slots();
+    }
+
+    @Override
+    public boolean isDeterministic() {
+      return formula.expression().isDeterministic();
+    }
+  }
+
+  /** Keeps the rows for which a test succeeds or, if it is negated, fails. */
+  record Existence(PatternTest test, boolean isNegated) implements Condition {
+    @Override
+    public SlotSet getSlots() {
+      return test.correlatedSlots();
+    }
+
+    @Override
+    public boolean isDeterministic() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package org.nunatak.query.algebra;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_Exists;
+import org.apache.jena.sparql.expr.E_LogicalAnd;
+import org.apache.jena.sparql.expr.E_LogicalNot;
+import org.apache.jena.sparql.expr.E_LogicalOr;
+import org.apache.jena.sparql.expr.E_NotExists;
+import org.apache.jena.sparql.expr.E_OneOf;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunction;
+import org.apache.jena.sparql.expr.ExprFunction1;
+import org.apache.jena.sparql.expr.ExprFunction2;
+import org.apache.jena.sparql.expr.ExprFunction3;
+import org.apache.jena.sparql.expr.ExprFunctionN;
+import org.apache.jena.sparql.expr.ExprFunctionOp;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.ExprVars;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Comparison;
+import org.nunatak.expression.Expression;
+import org.nunatak.query.table.SlotSet;
+
+/** Translates expressions to formulas and conditions. */
+final class ExpressionTranslator {
+  private static final int ID_ROW_COST = 3;
+  private static final int TEXT_ROW_COST = 40;
+
+  /** The functions that usually need no dictionary lookup. Operators do not either. */
+  private static final Set<String> ID_FUNCTIONS =
+      Set.of(
+          "bound",
+          "in",
+          "notin",
+          "sameterm",
+          "isiri",
+          "isuri",
+          "isblank",
+          "isliteral",
+          "if",
+          "coalesce",
+          "year");
+
+  private final Namespace names;
+  private final Function<Op, Pattern> patternTranslator;
+
+  ExpressionTranslator(Namespace names, Function<Op, Pattern> patternTranslator) {
+    this.names = names;
+    this.patternTranslator = patternTranslator;
+  }
+
+  List<Condition> translateConditions(@Nullable ExprList expressions) {
+    List<Condition> conditions = new ArrayList<>();
+    if (expressions != null) {
+      expressions.forEach(expression -> addConjuncts(expression, conditions));
+    }
+    return conditions;
+  }
+
+  Formula translateFormula(Expr expression) {
+    Map<Var, PatternTest> tests = new LinkedHashMap<>();
+    Expr source = extractTests(expression, tests);
+    Set<Var> mentioned = new LinkedHashSet<>();
+    ExprVars.varsMentioned(mentioned, source);
+    List<Var> variables = List.copyOf(mentioned);
+    int[] operands = new int[variables.size()];
+    SlotSet slots = SlotSet.EMPTY;
+    for (int i = 0; i < operands.length; i++) {
+      PatternTest test = tests.get(variables.get(i));
+      operands[i] = test == null ? names.getOperand(variables.get(i)) : test.resultSlot();
+      slots = test == null ? slots.add(operands[i]) : slots.union(test.correlatedSlots());
+    }
+    return new Formula(
+        source,
+        Expression.compile(source, variables::indexOf),
+        variables,
+        operands,
+        List.copyOf(tests.values()),
+        slots,
+        readsText(source) ? TEXT_ROW_COST : ID_ROW_COST);
+  }
+
+  private static boolean readsText(Expr expression) {
+    if (!(expression instanceof ExprFunction function)) {
+      return false;
+    }
+    String name = function.getFunctionSymbol().getSymbol().toLowerCase(Locale.ROOT);
+    return (function.getOpName() == null && !ID_FUNCTIONS.contains(name))
+        || function.getArgs().stream().anyMatch(ExpressionTranslator::readsText);
+  }
+
+  private void addConjuncts(Expr expression, List<Condition> conditions) {
+    switch (expression) {
+      case E_LogicalAnd and -> {
+        addConjuncts(and.getArg1(), conditions);
+        addConjuncts(and.getArg2(), conditions);
+      }
+      case ExprFunctionOp test ->
+          conditions.add(new Condition.Existence(translateTest(test), test instanceof E_NotExists));
+      case E_LogicalNot not when not.getArg() instanceof ExprFunctionOp test ->
+          conditions.add(new Condition.Existence(translateTest(test), test instanceof E_Exists));
+      default ->
+          conditions.add(
+              new Condition.Computed(translateFormula(expression), findRestriction(expression)));
+    }
+  }
+
+  private PatternTest translateTest(ExprFunctionOp test) {
+    Pattern pattern = patternTranslator.apply(test.getGraphPattern());
+    return new PatternTest(
+        pattern, pattern.scope().mentioned(), null, names.symbols().createHiddenSlot());
+  }
+
+  /** Returns {@code expression} with each EXISTS replaced by a variable that maps to its test. */
+  private Expr extractTests(Expr expression, Map<Var, PatternTest> tests) {
+    if (expression instanceof ExprFunctionOp test) {
+      Var variable = Var.alloc("exists." + tests.size());
+      tests.put(variable, translateTest(test));
+      Expr result = new ExprVar(variable);
+      return test instanceof E_NotExists ? new E_LogicalNot(result) : result;
+    }
+    if (!expression.isFunction()) {
+      return expression;
+    }
+    int testCount = tests.size();
+    List<Expr> arguments = new ArrayList<>();
+    for (Expr argument : expression.getFunction().getArgs()) {
+      arguments.add(extractTests(argument, tests));
+    }
+    return switch (expression) {
+      case Expr _ when tests.size() == testCount -> expression;
+      case ExprFunction1 function -> function.copy(arguments.get(0));
+      case ExprFunction2 function -> function.copy(arguments.get(0), arguments.get(1));
+      case ExprFunction3 function ->
+          function.copy(arguments.get(0), arguments.get(1), arguments.get(2));
+      default -> ((ExprFunctionN) expression).copy(new ExprList(arguments));
+    };
+  }
+
+  private @Nullable Restriction findRestriction(Expr expression) {
+    if (expression instanceof E_LogicalOr or) {
+      return uniteRestrictions(
+          Arrays.asList(findRestriction(or.getArg1()), findRestriction(or.getArg2())));
+    }
+    if (expression instanceof E_OneOf in && !in.getRHS().isEmpty()) {
+      List<@Nullable Restriction> alternatives = new ArrayList<>();
+      for (Expr member : in.getRHS()) {
+        alternatives.add(createRestriction(in.getLHS(), Comparison.EQUAL, member));
+      }
+      return uniteRestrictions(alternatives);
+    }
+    Comparison comparison = Comparison.fromExpr(expression);
+    if (comparison == null || !(expression instanceof ExprFunction2 function)) {
+      return null;
+    }
+    Restriction restriction = createRestriction(function.getArg1(), comparison, function.getArg2());
+    return restriction != null
+        ? restriction
+        : createRestriction(function.getArg2(), comparison.swapOperands(), function.getArg1());
+  }
+
+  private @Nullable Restriction createRestriction(Expr left, Comparison comparison, Expr right) {
+    Symbols symbols = names.symbols();
+    if (!left.isVariable() || symbols.isConstant(left.asVar())) {
+      return null;
+    }
+    if (!right.isConstant() && !(right.isVariable() && symbols.isConstant(right.asVar()))) {
+      return null;
+    }
+    int operand =
+        symbols.getConstantOperand(
+            right.isConstant() ? right.getConstant().asNode() : right.asVar());
+    return new Restriction(
+        names.getSlot(left.asVar()), List.of(new Restriction.Bound(comparison, operand)));
+  }
+
+  private static @Nullable Restriction uniteRestrictions(List<@Nullable Restriction> restrictions) {
+    List<Restriction.Bound> bounds = new ArrayList<>();
+    int slot = -1;
+    for (Restriction restriction : restrictions) {
+      if (restriction == null || (slot >= 0 && restriction.slot() != slot)) {
+        return null;
+      }
+      slot = restriction.slot();
+      bounds.addAll(restriction.alternatives());
+    }
+    return new Restriction(slot, List.copyOf(bounds));
+  }
+}

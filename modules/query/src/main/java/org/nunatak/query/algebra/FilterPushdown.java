@@ -1,0 +1,114 @@
+package org.nunatak.query.algebra;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nunatak.query.algebra.Pattern.Extend;
+import org.nunatak.query.algebra.Pattern.Join;
+import org.nunatak.query.algebra.Pattern.LeftJoin;
+import org.nunatak.query.algebra.Pattern.Quad;
+import org.nunatak.query.algebra.Pattern.Union;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Moves each condition to the deepest pattern at which its variables have their final values, and
+ * gives its restriction to the triple patterns there.
+ *
+ * <pre>
+ * Filter(LeftJoin(A, B), c)  =>  LeftJoin(Filter(A, c), B)
+ * </pre>
+ */
+final class FilterPushdown {
+  private FilterPushdown() {}
+
+  static Pattern filterPattern(Pattern pattern, List<Condition> conditions) {
+    Pattern result = pattern;
+    for (Condition condition : conditions) {
+      result = pushCondition(result, condition);
+    }
+    return result;
+  }
+
+  /** Creates an OPTIONAL, and moves the conditions that read only its right side into that. */
+  static Pattern createLeftJoin(Pattern left, Pattern right, List<Condition> conditions) {
+    Pattern filteredRight = right;
+    List<Condition> remaining = new ArrayList<>();
+    for (Condition condition : conditions) {
+      if (condition.isDeterministic()
+          && right.scope().certain().containsAll(condition.getSlots())) {
+        filteredRight = pushCondition(filteredRight, condition);
+      } else {
+        remaining.add(condition);
+      }
+    }
+    return Patterns.createLeftJoin(left, filteredRight, remaining);
+  }
+
+  private static Pattern pushCondition(Pattern pattern, Condition condition) {
+    SlotSet slots = condition.getSlots();
+    return switch (pattern) {
+      case Pattern _ when !condition.isDeterministic() ->
+          Patterns.createJoin(List.of(pattern), List.of(condition));
+      case LeftJoin join when isFinal(slots, join.left(), join.right().scope().possible()) ->
+          Patterns.createLeftJoin(
+              pushCondition(join.left(), condition), join.right(), join.conditions());
+      case Extend extend when !slots.contains(extend.slot()) ->
+          Patterns.createExtend(
+              pushCondition(extend.input(), condition), extend.slot(), extend.formula());
+      case Union union when !hasTests(condition) ->
+          Patterns.createUnion(
+              union.branches().stream().map(branch -> pushCondition(branch, condition)).toList());
+      case Join join -> addCondition(join.items(), join.conditions(), condition);
+      default -> addCondition(List.of(pattern), List.of(), condition);
+    };
+  }
+
+  private static Pattern addCondition(
+      List<Pattern> items, List<Condition> conditions, Condition condition) {
+    List<Pattern> newItems = new ArrayList<>(items);
+    int[] binders =
+        IntStream.range(0, items.size())
+            .filter(i -> items.get(i).scope().possible().intersects(condition.getSlots()))
+            .toArray();
+    if (items.size() > 1 && binders.length == 1 && isComposite(items.get(binders[0]))) {
+      newItems.set(binders[0], pushCondition(items.get(binders[0]), condition));
+      return Patterns.createJoin(newItems, conditions);
+    }
+    if (condition instanceof Condition.Computed(_, Restriction restriction)
+        && restriction != null) {
+      newItems.replaceAll(
+          item -> item instanceof Quad quad ? restrictQuad(quad, restriction) : item);
+    }
+    List<Condition> newConditions = new ArrayList<>(conditions);
+    newConditions.add(condition);
+    return Patterns.createJoin(newItems, newConditions);
+  }
+
+  private static Quad restrictQuad(Quad quad, Restriction restriction) {
+    if (!quad.scope().certain().contains(restriction.slot())
+        || quad.restrictions().contains(restriction)) {
+      return quad;
+    }
+    List<Restriction> restrictions = new ArrayList<>(quad.restrictions());
+    restrictions.add(restriction);
+    return new Quad(quad.operands(), List.copyOf(restrictions), quad.scope());
+  }
+
+  /** Returns whether a join of {@code input} with bindings of {@code otherSlots} keeps slots. */
+  private static boolean isFinal(SlotSet slots, Pattern input, SlotSet otherSlots) {
+    return input.scope().certain().containsAll(slots.intersect(otherSlots));
+  }
+
+  private static boolean isComposite(Pattern pattern) {
+    return pattern instanceof Union
+        || pattern instanceof LeftJoin
+        || pattern instanceof Extend
+        || pattern instanceof Join;
+  }
+
+  /** A pattern test is not copied into branches, where each copy would build its own hash table. */
+  private static boolean hasTests(Condition condition) {
+    return !(condition instanceof Condition.Computed computed)
+        || !computed.formula().tests().isEmpty();
+  }
+}

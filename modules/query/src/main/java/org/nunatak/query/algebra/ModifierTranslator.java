@@ -1,0 +1,164 @@
+package org.nunatak.query.algebra;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.SortCondition;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.op.OpDistinct;
+import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpOrder;
+import org.apache.jena.sparql.algebra.op.OpProject;
+import org.apache.jena.sparql.algebra.op.OpReduced;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprAggregator;
+import org.apache.jena.sparql.expr.aggregate.AggAvgDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggCount;
+import org.apache.jena.sparql.expr.aggregate.AggCountDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggCountVar;
+import org.apache.jena.sparql.expr.aggregate.AggCountVarDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggGroupConcatDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggSumDistinct;
+import org.apache.jena.sparql.expr.aggregate.Aggregator;
+import org.nunatak.expression.Aggregate;
+import org.nunatak.query.algebra.Pattern.AggregateCall;
+import org.nunatak.query.algebra.Pattern.SortKey;
+import org.nunatak.query.table.SlotSet;
+
+/** Translates the grouping and the solution modifiers of one query or subquery. */
+final class ModifierTranslator {
+  private Namespace names;
+  private Pattern pattern = Patterns.UNIT;
+
+  ModifierTranslator(Namespace names) {
+    this.names = names;
+  }
+
+  /** Translates a nest of slice, distinct, project and order operators, each of them optional. */
+  Pattern translateSelect(Op select) {
+    Op op = select;
+    long offset = 0;
+    long limit = Long.MAX_VALUE;
+    if (op instanceof OpSlice slice) {
+      offset = Math.max(0, slice.getStart());
+      limit = slice.getLength() < 0 ? Long.MAX_VALUE : slice.getLength();
+      op = slice.getSubOp();
+    }
+    boolean isDistinct = op instanceof OpDistinct;
+    op = op instanceof OpDistinct distinct ? distinct.getSubOp() : op;
+    op = op instanceof OpReduced reduced ? reduced.getSubOp() : op;
+    SlotSet projectedSlots = null;
+    if (op instanceof OpProject project) {
+      projectedSlots = SlotSet.of(project.getVars().stream().mapToInt(names::getSlot).toArray());
+      names = names.enterSubquery(project.getVars());
+      op = project.getSubOp();
+    }
+    List<SortCondition> order = op instanceof OpOrder sort ? sort.getConditions() : List.of();
+    pattern =
+        new PatternTranslator(names)
+            .translateInGraph(op instanceof OpOrder sort ? sort.getSubOp() : op);
+    if (isDistinct) {
+      SlotSet slots = projectedSlots == null ? names.getVisibleSlots(pattern) : projectedSlots;
+      Arrays.stream(slots.toArray()).forEach(names.symbols()::recordUse);
+      if (!readsOnly(order, slots)) {
+        addSlice(order, 0, Long.MAX_VALUE);
+        order = List.of();
+      }
+      pattern = Patterns.createDistinct(pattern, slots.add(names.graph()));
+    }
+    boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
+    if (isSliced || !order.isEmpty()) {
+      addSlice(order, offset, limit);
+    }
+    return isSliced ? repeatPerGraph(pattern) : pattern;
+  }
+
+  Pattern translateGroup(OpGroup group) {
+    PatternTranslator translator = new PatternTranslator(names);
+    pattern = translator.translateInGraph(group.getSubOp());
+    SlotSet visibleSlots = names.getVisibleSlots(pattern);
+    IntArrayList keySlots = new IntArrayList();
+    for (Var variable : group.getGroupVars().getVars()) {
+      keySlots.add(names.getOperand(variable));
+      Expr expression = group.getGroupVars().getExpr(variable);
+      if (expression != null) {
+        pattern = translator.extendPattern(pattern, names.getSlot(variable), expression);
+      }
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    for (ExprAggregator aggregator : group.getAggregators()) {
+      calls.add(translateAggregate(aggregator, visibleSlots));
+    }
+    if (keySlots.isEmpty()) {
+      return repeatPerGraph(Patterns.createGroup(pattern, new int[0], calls));
+    }
+    keySlots.add(names.graph());
+    return Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
+  }
+
+  private AggregateCall translateAggregate(ExprAggregator call, SlotSet visibleSlots) {
+    Aggregator aggregator = call.getAggregator();
+    int resultSlot = names.getOperand(call.getVar());
+    if (aggregator instanceof AggCount) {
+      return new AggregateCall(resultSlot, null, new int[0], false, true);
+    }
+    if (aggregator instanceof AggCountDistinct) {
+      Arrays.stream(visibleSlots.toArray()).forEach(names.symbols()::recordUse);
+      return new AggregateCall(resultSlot, null, visibleSlots.toArray(), true, true);
+    }
+    boolean isCount =
+        aggregator instanceof AggCountVar || aggregator instanceof AggCountVarDistinct;
+    boolean isDistinct =
+        aggregator instanceof AggCountVarDistinct
+            || aggregator instanceof AggSumDistinct
+            || aggregator instanceof AggAvgDistinct
+            || aggregator instanceof AggGroupConcatDistinct;
+    Aggregate function = isCount ? null : Aggregate.compile(aggregator);
+    int slot = names.symbols().recordUse(evaluateInSlot(aggregator.getExprList().get(0)));
+    if (isCount && !isDistinct && pattern.scope().certain().contains(slot)) {
+      return new AggregateCall(resultSlot, null, new int[0], false, true);
+    }
+    return new AggregateCall(resultSlot, function, new int[] {slot}, isDistinct, false);
+  }
+
+  private void addSlice(List<SortCondition> order, long offset, long limit) {
+    List<SortKey> keys = new ArrayList<>();
+    for (SortCondition condition : order) {
+      boolean isDescending = condition.getDirection() == Query.ORDER_DESCENDING;
+      keys.add(new SortKey(evaluateInSlot(condition.getExpression()), isDescending));
+    }
+    pattern = Patterns.createSlice(pattern, keys, offset, limit);
+  }
+
+  /** Returns a slot that holds the value of {@code expression}, extending the pattern if needed. */
+  private int evaluateInSlot(Expr expression) {
+    if (expression.isVariable() && !names.symbols().isConstant(expression.asVar())) {
+      return names.getSlot(expression.asVar());
+    }
+    int slot = names.symbols().createHiddenSlot();
+    pattern = new PatternTranslator(names).extendPattern(pattern, slot, expression);
+    return slot;
+  }
+
+  private boolean readsOnly(List<SortCondition> order, SlotSet slots) {
+    Set<Var> variables = new HashSet<>();
+    order.forEach(key -> MentionedVariables.collectVariables(key.getExpression(), variables));
+    return variables.stream()
+        .allMatch(v -> names.symbols().isConstant(v) || slots.contains(names.getSlot(v)));
+  }
+
+  private Pattern repeatPerGraph(Pattern input) {
+    if (!Operands.isVariable(names.graph())) {
+      return input;
+    }
+    SlotSet graph = SlotSet.of(names.graph());
+    Scope scope = input.scope().joinScope(Scope.ofLeaf(graph, graph));
+    return new Pattern.PerGraph(input, names.graph(), scope.projectSlots(scope.possible(), graph));
+  }
+}

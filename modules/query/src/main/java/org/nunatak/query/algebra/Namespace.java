@@ -1,0 +1,50 @@
+package org.nunatak.query.algebra;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+import org.nunatak.query.table.SlotSet;
+
+/** The variables of one query or subquery, and the active graph. */
+record Namespace(Symbols symbols, Map<Var, Integer> slots, int graph) {
+  int getSlot(Var variable) {
+    return slots.computeIfAbsent(variable, _ -> symbols.createSlot("?" + variable.getVarName()));
+  }
+
+  /** Returns the operand of a term or variable and records its use. */
+  int getOperand(Node node) {
+    return symbols.isConstant(node)
+        ? symbols.getConstantOperand(node)
+        : symbols.recordUse(getSlot(Var.alloc(node)));
+  }
+
+  /** Returns the slots that {@code SELECT *} returns from {@code pattern}. */
+  SlotSet getVisibleSlots(Pattern pattern) {
+    int[] namedSlots =
+        slots.entrySet().stream()
+            .filter(entry -> Var.isNamedVar(entry.getKey()))
+            .mapToInt(Map.Entry::getValue)
+            .toArray();
+    return SlotSet.of(namedSlots).intersect(pattern.scope().possible());
+  }
+
+  Namespace withGraph(int newGraph) {
+    return new Namespace(symbols, slots, newGraph);
+  }
+
+  /** Returns the namespace of a subquery that shares only {@code projectedVariables}. */
+  Namespace enterSubquery(List<Var> projectedVariables) {
+    Map<Var, Integer> innerSlots = new LinkedHashMap<>();
+    projectedVariables.forEach(variable -> innerSlots.put(variable, getSlot(variable)));
+    return new Namespace(symbols, innerSlots, graph);
+  }
+
+  /** Makes {@code pattern} bind the graph variable, if the active graph is a variable. */
+  Pattern bindGraph(Pattern pattern) {
+    return Operands.isVariable(graph) && !pattern.scope().certain().contains(graph)
+        ? JoinFlattening.joinPatterns(pattern, Patterns.createGraphName(graph))
+        : pattern;
+  }
+}

@@ -1,0 +1,33 @@
+package org.nunatak.query.algebra;
+
+/**
+ * An operand is an int that names a term in a pattern: a variable slot if it is not negative, and
+ * otherwise an index in the constants of one execution.
+ */
+public final class Operands {
+  /** The default graph in the graph position, and UNDEF in a VALUES row. */
+  public static final int NONE = Integer.MIN_VALUE;
+
+  private Operands() {}
+
+  public static int ofConstant(int constantIndex) {
+    return ~constantIndex;
+  }
+
+  public static boolean isVariable(int operand) {
+    return operand >= 0;
+  }
+
+  public static boolean isConstant(int operand) {
+    return operand < 0 && operand != NONE;
+  }
+
+  public static int getConstantIndex(int operand) {
+    return ~operand;
+  }
+
+  /** Returns the term ID of a constant operand, or 0 for {@link #NONE}. */
+  public static long getValue(int operand, long[] constants) {
+    return operand == NONE ? 0 : constants[~operand];
+  }
+}

@@ -1,0 +1,167 @@
+package org.nunatak.query.algebra;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_NotOneOf;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.path.P_Alt;
+import org.apache.jena.sparql.path.P_Inverse;
+import org.apache.jena.sparql.path.P_Link;
+import org.apache.jena.sparql.path.P_NegPropSet;
+import org.apache.jena.sparql.path.P_OneOrMore1;
+import org.apache.jena.sparql.path.P_ReverseLink;
+import org.apache.jena.sparql.path.P_Seq;
+import org.apache.jena.sparql.path.P_ZeroOrMore1;
+import org.apache.jena.sparql.path.P_ZeroOrOne;
+import org.apache.jena.sparql.path.Path;
+import org.nunatak.query.table.SlotSet;
+import org.nunatak.runtime.StoreException;
+
+/** Translates property paths to joins, unions and closures. */
+final class PathTranslator {
+  private final Symbols symbols;
+  private final int graph;
+
+  PathTranslator(Namespace names) {
+    this.symbols = names.symbols();
+    this.graph = names.graph();
+  }
+
+  Pattern translatePath(int start, Path path, int end) {
+    return translatePath(start, path, end, Operands.isVariable(start) && Operands.isVariable(end));
+  }
+
+  /**
+   * Translates a path between two operands. If {@code needsGraphNodes}, a zero-length path matches
+   * only the nodes of the graph; otherwise it also matches the constant at which it starts.
+   */
+  private Pattern translatePath(int start, Path path, int end, boolean needsGraphNodes) {
+    return switch (path) {
+      case P_Link link -> createQuad(start, link.getNode(), end);
+      case P_ReverseLink link -> createQuad(end, link.getNode(), start);
+      case P_Inverse inverse -> translatePath(end, inverse.getSubPath(), start, needsGraphNodes);
+      case P_Seq sequence -> {
+        int middle = symbols.createHiddenSlot();
+        yield JoinFlattening.joinPatterns(
+            translatePath(start, sequence.getLeft(), middle, needsGraphNodes),
+            translatePath(middle, sequence.getRight(), end, needsGraphNodes));
+      }
+      case P_Alt alternative ->
+          Patterns.createUnion(
+              List.of(
+                  translatePath(start, alternative.getLeft(), end, needsGraphNodes),
+                  translatePath(start, alternative.getRight(), end, needsGraphNodes)));
+      case P_NegPropSet set -> translateNegatedSet(start, set, end);
+      case P_ZeroOrOne closure ->
+          createClosure(start, closure.getSubPath(), end, true, false, needsGraphNodes);
+      case P_ZeroOrMore1 closure ->
+          createClosure(start, closure.getSubPath(), end, true, true, needsGraphNodes);
+      case P_OneOrMore1 closure ->
+          createClosure(start, closure.getSubPath(), end, false, true, needsGraphNodes);
+      default ->
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT, "the path " + path + " is not SPARQL 1.1");
+    };
+  }
+
+  private Pattern createQuad(int subject, Node predicate, int object) {
+    return Patterns.createQuad(subject, symbols.getConstantOperand(predicate), object, graph);
+  }
+
+  private Pattern translateNegatedSet(int start, P_NegPropSet set, int end) {
+    List<Pattern> directions = new ArrayList<>();
+    if (!set.getFwdNodes().isEmpty() || set.getBwdNodes().isEmpty()) {
+      directions.add(excludePredicates(start, set.getFwdNodes(), end));
+    }
+    if (!set.getBwdNodes().isEmpty()) {
+      directions.add(excludePredicates(end, set.getBwdNodes(), start));
+    }
+    return directions.size() == 1 ? directions.getFirst() : Patterns.createUnion(directions);
+  }
+
+  private Pattern excludePredicates(int subject, List<Node> predicates, int object) {
+    Namespace names = new Namespace(symbols, new HashMap<>(), graph);
+    Var predicate = Var.alloc("predicate");
+    ExprList excluded = new ExprList();
+    predicates.forEach(node -> excluded.add(NodeValue.makeNode(node)));
+    List<Condition> conditions =
+        new ExpressionTranslator(names, _ -> Patterns.UNIT)
+            .translateConditions(new ExprList(new E_NotOneOf(new ExprVar(predicate), excluded)));
+    return FilterPushdown.filterPattern(
+        Patterns.createQuad(subject, names.getSlot(predicate), object, graph), conditions);
+  }
+
+  private Pattern createClosure(
+      int start,
+      Path step,
+      int end,
+      boolean allowsZeroLength,
+      boolean allowsRepetition,
+      boolean needsGraphNodes) {
+    int fromSlot = symbols.createHiddenSlot();
+    int toSlot = symbols.createHiddenSlot();
+    Pattern edge = translatePath(fromSlot, step, toSlot, false);
+    boolean hasVariableEnds = Operands.isVariable(start) && Operands.isVariable(end);
+    boolean matchesEveryNode = allowsZeroLength || matchesEmptyPath(step);
+    Pattern startNodes = null;
+    Pattern firstEdge = null;
+    if (hasVariableEnds) {
+      Pattern candidates =
+          matchesEveryNode || !(edge instanceof Pattern.Quad quad)
+              ? createNodePattern(start)
+              : replaceSlot(replaceSlot(quad, fromSlot, start), toSlot, symbols.createHiddenSlot());
+      startNodes = Patterns.createDistinct(candidates, SlotSet.of(start, graph));
+    } else if (edge instanceof Pattern.Quad quad) {
+      firstEdge =
+          Operands.isConstant(start)
+              ? replaceSlot(quad, fromSlot, start)
+              : replaceSlot(quad, toSlot, end);
+    }
+    SlotSet slots = SlotSet.of(start, end, graph);
+    return new Pattern.Closure(
+        start,
+        end,
+        graph,
+        edge,
+        fromSlot,
+        toSlot,
+        allowsZeroLength,
+        allowsRepetition,
+        startNodes,
+        needsGraphNodes && matchesEveryNode ? createNodePattern(start) : null,
+        firstEdge,
+        Scope.ofLeaf(slots, slots));
+  }
+
+  private static Pattern.Quad replaceSlot(Pattern.Quad quad, int slot, int replacement) {
+    int[] operands = Arrays.stream(quad.operands()).map(o -> o == slot ? replacement : o).toArray();
+    return Patterns.createQuad(operands[0], operands[1], operands[2], operands[3]);
+  }
+
+  /** Returns a pattern that binds {@code slot} to each subject and object of the graph. */
+  private Pattern createNodePattern(int slot) {
+    int predicate = symbols.createHiddenSlot();
+    int neighbor = symbols.createHiddenSlot();
+    return Patterns.createUnion(
+        List.of(
+            Patterns.createQuad(slot, predicate, neighbor, graph),
+            Patterns.createQuad(neighbor, predicate, slot, graph)));
+  }
+
+  private static boolean matchesEmptyPath(Path path) {
+    return switch (path) {
+      case P_ZeroOrOne _, P_ZeroOrMore1 _ -> true;
+      case P_OneOrMore1 closure -> matchesEmptyPath(closure.getSubPath());
+      case P_Inverse inverse -> matchesEmptyPath(inverse.getSubPath());
+      case P_Seq pair -> matchesEmptyPath(pair.getLeft()) && matchesEmptyPath(pair.getRight());
+      case P_Alt pair -> matchesEmptyPath(pair.getLeft()) || matchesEmptyPath(pair.getRight());
+      default -> false;
+    };
+  }
+}

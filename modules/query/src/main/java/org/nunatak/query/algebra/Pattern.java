@@ -1,0 +1,116 @@
+package org.nunatak.query.algebra;
+
+import java.util.List;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Aggregate;
+
+/**
+ * A node of the logical algebra, over {@link Operands}. {@link Patterns} creates the nodes. There
+ * is no projection, because the private variables of a subquery have slots of their own.
+ */
+public sealed interface Pattern {
+  Scope scope();
+
+  /**
+   * A triple pattern in a graph.
+   *
+   * @param operands the subject, predicate, object and graph
+   * @param restrictions conditions that an enclosing filter also applies
+   */
+  record Quad(int[] operands, List<Restriction> restrictions, Scope scope) implements Pattern {
+    public static final int SUBJECT = 0;
+    public static final int PREDICATE = 1;
+    public static final int OBJECT = 2;
+    public static final int GRAPH = 3;
+  }
+
+  /** The join of any number of patterns, filtered. With no items it has one empty solution. */
+  record Join(List<Pattern> items, List<Condition> conditions, Scope scope) implements Pattern {}
+
+  /** OPTIONAL. */
+  record LeftJoin(Pattern left, Pattern right, List<Condition> conditions, Scope scope)
+      implements Pattern {}
+
+  /** UNION. */
+  record Union(List<Pattern> branches, Scope scope) implements Pattern {}
+
+  /** BIND. */
+  record Extend(Pattern input, int slot, Formula formula, Scope scope) implements Pattern {}
+
+  /** VALUES, with one operand per slot in each row. */
+  record Values(int[] slots, List<int[]> rows, Scope scope) implements Pattern {}
+
+  /** Matches each named graph of the dataset. */
+  record GraphName(int operand, Scope scope) implements Pattern {}
+
+  /**
+   * A property path under {@code *}, {@code +} or {@code ?}.
+   *
+   * @param edge one repetition, from {@code fromSlot} to {@code toSlot}
+   * @param startNodes binds {@code start} to every node at which a path can begin; null unless both
+   *     ends are variables
+   * @param nodeTest matches if {@code start} is a node of the graph; null if a zero-length path
+   *     matches any term
+   * @param firstEdge the first repetition from a constant end, for estimates
+   */
+  record Closure(
+      int start,
+      int end,
+      int graph,
+      Pattern edge,
+      int fromSlot,
+      int toSlot,
+      boolean allowsZeroLength,
+      boolean allowsRepetition,
+      @Nullable Pattern startNodes,
+      @Nullable Pattern nodeTest,
+      @Nullable Pattern firstEdge,
+      Scope scope)
+      implements Pattern {}
+
+  /** SERVICE, with the slot of each of its {@code variables}. */
+  record Service(OpService op, int endpoint, List<Var> variables, int[] slots, Scope scope)
+      implements Pattern {}
+
+  /** Evaluates {@code input} once for each named graph, with {@code graphSlot} substituted. */
+  record PerGraph(Pattern input, int graphSlot, Scope scope) implements Pattern {}
+
+  /** An operator that needs all solutions of its input, and so ends a subquery. */
+  sealed interface Modifier extends Pattern {
+    Pattern input();
+  }
+
+  /** GROUP BY and aggregates. */
+  record Group(Pattern input, int[] keySlots, List<AggregateCall> calls, Scope scope)
+      implements Modifier {}
+
+  /** DISTINCT. */
+  record Distinct(Pattern input, int[] slots, Scope scope) implements Modifier {}
+
+  /**
+   * ORDER BY, OFFSET and LIMIT.
+   *
+   * @param keys empty if the order is unspecified
+   * @param limit {@code Long.MAX_VALUE} if there is none
+   */
+  record Slice(Pattern input, List<SortKey> keys, long offset, long limit, Scope scope)
+      implements Modifier {}
+
+  /** One ORDER BY condition. */
+  record SortKey(int slot, boolean isDescending) {}
+
+  /**
+   * One aggregate.
+   *
+   * @param function null for COUNT
+   * @param argumentSlots one slot or, if {@code countsRows}, those that make a row distinct
+   */
+  record AggregateCall(
+      int resultSlot,
+      @Nullable Aggregate function,
+      int[] argumentSlots,
+      boolean isDistinct,
+      boolean countsRows) {}
+}

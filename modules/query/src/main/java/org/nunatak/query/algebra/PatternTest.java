@@ -1,0 +1,15 @@
+package org.nunatak.query.algebra;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * A test of whether a pattern has a solution for the current row: EXISTS, or the right of a MINUS.
+ *
+ * @param correlatedSlots the slots of the row that the pattern sees
+ * @param overlapSlots null for EXISTS, which substitutes the row into the pattern. For MINUS, the
+ *     slots of which a compatible solution must share at least one with the row
+ * @param resultSlot receives the boolean result if an expression reads it
+ */
+public record PatternTest(
+    Pattern pattern, SlotSet correlatedSlots, @Nullable SlotSet overlapSlots, int resultSlot) {}

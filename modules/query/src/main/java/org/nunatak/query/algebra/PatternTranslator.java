@@ -1,0 +1,203 @@
+package org.nunatak.query.algebra;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.sparql.ARQConstants;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.OpVars;
+import org.apache.jena.sparql.algebra.Table;
+import org.apache.jena.sparql.algebra.op.OpBGP;
+import org.apache.jena.sparql.algebra.op.OpExtend;
+import org.apache.jena.sparql.algebra.op.OpFilter;
+import org.apache.jena.sparql.algebra.op.OpGraph;
+import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpLeftJoin;
+import org.apache.jena.sparql.algebra.op.OpMinus;
+import org.apache.jena.sparql.algebra.op.OpModifier;
+import org.apache.jena.sparql.algebra.op.OpNull;
+import org.apache.jena.sparql.algebra.op.OpPath;
+import org.apache.jena.sparql.algebra.op.OpSequence;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.algebra.op.OpTable;
+import org.apache.jena.sparql.algebra.op.OpUnion;
+import org.apache.jena.sparql.core.TriplePath;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.nunatak.query.table.SlotSet;
+import org.nunatak.runtime.StoreException;
+
+/** Translates the graph patterns of Jena's algebra within one namespace. */
+final class PatternTranslator {
+  private final Namespace names;
+  private final ExpressionTranslator expressions;
+
+  PatternTranslator(Namespace names) {
+    this.names = names;
+    this.expressions = new ExpressionTranslator(names, this::translatePattern);
+  }
+
+  Pattern translatePattern(Op op) {
+    return switch (op) {
+      case OpBGP bgp ->
+          Patterns.createJoin(
+              bgp.getPattern().getList().stream().map(this::translateTriple).toList(), List.of());
+      case OpPath path -> translatePath(path.getTriplePath());
+      case OpJoin join -> translateJoin(List.of(join.getLeft(), join.getRight()));
+      case OpSequence sequence -> translateJoin(sequence.getElements());
+      case OpLeftJoin join ->
+          FilterPushdown.createLeftJoin(
+              translateInGraph(join.getLeft()),
+              translatePattern(join.getRight()),
+              expressions.translateConditions(join.getExprs()));
+      case OpUnion union ->
+          Patterns.createUnion(
+              List.of(translatePattern(union.getLeft()), translatePattern(union.getRight())));
+      case OpFilter filter ->
+          FilterPushdown.filterPattern(
+              translateInGraph(filter.getSubOp()),
+              expressions.translateConditions(filter.getExprs()));
+      case OpMinus minus -> translateMinus(minus);
+      case OpExtend extend -> translateExtend(extend);
+      case OpTable table -> translateTable(table.getTable());
+      case OpGraph graph -> translateGraph(graph);
+      case OpService service -> translateService(service);
+      case OpGroup group -> new ModifierTranslator(names).translateGroup(group);
+      case OpModifier modifier -> new ModifierTranslator(names).translateSelect(modifier);
+      case OpNull _ -> Patterns.createValues(new int[0], List.of());
+      default ->
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT,
+              "the operator '" + op.getName() + "' is not SPARQL 1.1");
+    };
+  }
+
+  /** Translates the input of an operator whose result can depend on the active graph. */
+  Pattern translateInGraph(Op op) {
+    return names.bindGraph(translatePattern(op));
+  }
+
+  /** Returns {@code input} with the value of {@code expression} in {@code slot}. */
+  Pattern extendPattern(Pattern input, int slot, Expr expression) {
+    return Patterns.createExtend(
+        input, names.symbols().recordUse(slot), expressions.translateFormula(expression));
+  }
+
+  private Pattern translateTriple(Triple triple) {
+    return Patterns.createQuad(
+        names.getOperand(triple.getSubject()),
+        names.getOperand(triple.getPredicate()),
+        names.getOperand(triple.getObject()),
+        names.graph());
+  }
+
+  private Pattern translatePath(TriplePath path) {
+    return path.isTriple()
+        ? translateTriple(path.asTriple())
+        : new PathTranslator(names)
+            .translatePath(
+                names.getOperand(path.getSubject()),
+                path.getPath(),
+                names.getOperand(path.getObject()));
+  }
+
+  private Pattern translateJoin(List<Op> operands) {
+    Pattern result = Patterns.UNIT;
+    for (Op operand : operands) {
+      result = JoinFlattening.joinPatterns(result, translatePattern(operand));
+    }
+    return result;
+  }
+
+  private Pattern translateMinus(OpMinus minus) {
+    Pattern left = translateInGraph(minus.getLeft());
+    Pattern right = translatePattern(minus.getRight());
+    SlotSet sharedSlots = left.scope().possible().intersect(right.scope().possible());
+    SlotSet overlapSlots = sharedSlots.subtract(SlotSet.of(names.graph()));
+    if (overlapSlots.isEmpty()) {
+      return left;
+    }
+    PatternTest test = new PatternTest(right, sharedSlots, overlapSlots, Operands.NONE);
+    return FilterPushdown.filterPattern(left, List.of(new Condition.Existence(test, true)));
+  }
+
+  private Pattern translateExtend(OpExtend extend) {
+    Pattern result = translateInGraph(extend.getSubOp());
+    for (Var variable : extend.getVarExprList().getVars()) {
+      Expr expression = extend.getVarExprList().getExpr(variable);
+      result = extendPattern(result, names.getSlot(variable), expression);
+    }
+    return result;
+  }
+
+  private Pattern translateTable(Table table) {
+    List<Var> variables = List.copyOf(new LinkedHashSet<>(table.getVars()));
+    List<int[]> rows = new ArrayList<>();
+    table
+        .rows()
+        .forEachRemaining(binding ->
+            rows.add(
+                variables.stream()
+                    .map(binding::get)
+                    .mapToInt(node -> node == null ? Operands.NONE : names.getOperand(node))
+                    .toArray()));
+    if (variables.isEmpty() && rows.size() == 1) {
+      return Patterns.UNIT;
+    }
+    return Patterns.createValues(variables.stream().mapToInt(names::getOperand).toArray(), rows);
+  }
+
+  /**
+   * The graph variable is not in scope inside its own pattern. Unless the pattern only joins on it,
+   * the active graph therefore gets a slot of its own, which is joined with the variable at the
+   * end.
+   */
+  private Pattern translateGraph(OpGraph op) {
+    int graph = names.getOperand(op.getNode());
+    if (Operands.isVariable(graph) && !(op.getSubOp() instanceof OpBGP) && mentionsName(op)) {
+      Var alias = Var.alloc(ARQConstants.allocVarMarker + "graph" + names.symbols().getSlotCount());
+      Namespace inner = names.withGraph(names.getSlot(alias));
+      return extendPattern(
+          new PatternTranslator(inner).translateInGraph(op.getSubOp()), graph, new ExprVar(alias));
+    }
+    Pattern pattern = new PatternTranslator(names.withGraph(graph)).translateInGraph(op.getSubOp());
+    return Operands.isVariable(graph) || needsStatement(pattern, graph)
+        ? pattern
+        : JoinFlattening.joinPatterns(pattern, Patterns.createGraphName(graph));
+  }
+
+  private static boolean mentionsName(OpGraph op) {
+    Set<Var> variables = new HashSet<>();
+    MentionedVariables.collectVariables(op.getSubOp(), variables);
+    return variables.contains(Var.alloc(op.getNode()));
+  }
+
+  /** Returns whether {@code pattern} has solutions only if {@code graph} has a statement. */
+  private static boolean needsStatement(Pattern pattern, int graph) {
+    return switch (pattern) {
+      case Pattern.Quad quad -> quad.operands()[Pattern.Quad.GRAPH] == graph;
+      case Pattern.Join join -> join.items().stream().anyMatch(item -> needsStatement(item, graph));
+      case Pattern.LeftJoin join -> needsStatement(join.left(), graph);
+      case Pattern.Extend extend -> needsStatement(extend.input(), graph);
+      default -> false;
+    };
+  }
+
+  private Pattern translateService(OpService service) {
+    List<Var> variables =
+        OpVars.visibleVars(service.getSubOp()).stream().filter(v -> Var.isNamedVar(v)).toList();
+    int[] slots = variables.stream().mapToInt(names::getOperand).toArray();
+    int endpoint = names.getOperand(service.getService());
+    return new Pattern.Service(
+        service,
+        endpoint,
+        variables,
+        slots,
+        Scope.ofLeaf(SlotSet.EMPTY, SlotSet.of(slots).add(endpoint)));
+  }
+}

@@ -1,0 +1,175 @@
+package org.nunatak.query.algebra;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Pattern.AggregateCall;
+import org.nunatak.query.algebra.Pattern.Distinct;
+import org.nunatak.query.algebra.Pattern.Extend;
+import org.nunatak.query.algebra.Pattern.GraphName;
+import org.nunatak.query.algebra.Pattern.Group;
+import org.nunatak.query.algebra.Pattern.Join;
+import org.nunatak.query.algebra.Pattern.LeftJoin;
+import org.nunatak.query.algebra.Pattern.Quad;
+import org.nunatak.query.algebra.Pattern.Slice;
+import org.nunatak.query.algebra.Pattern.SortKey;
+import org.nunatak.query.algebra.Pattern.Union;
+import org.nunatak.query.algebra.Pattern.Values;
+import org.nunatak.query.table.SlotSet;
+
+/** Creates patterns with their scopes, without rewriting them. */
+public final class Patterns {
+  /** The pattern with one solution that binds nothing. */
+  static final Pattern UNIT = new Join(List.of(), List.of(), Scope.EMPTY);
+
+  private Patterns() {}
+
+  static Quad createQuad(int subject, int predicate, int object, int graph) {
+    SlotSet slots = SlotSet.of(subject, predicate, object, graph);
+    return new Quad(
+        new int[] {subject, predicate, object, graph}, List.of(), Scope.ofLeaf(slots, slots));
+  }
+
+  public static Pattern createJoin(List<Pattern> items, List<Condition> conditions) {
+    if (items.size() == 1 && conditions.isEmpty()) {
+      return items.getFirst();
+    }
+    Scope scope = Scope.EMPTY;
+    for (Pattern item : items) {
+      scope = scope.joinScope(item.scope());
+    }
+    return new Join(
+        List.copyOf(items), List.copyOf(conditions), scope.readSlots(getSlots(conditions)));
+  }
+
+  static LeftJoin createLeftJoin(Pattern left, Pattern right, List<Condition> conditions) {
+    Scope scope =
+        left.scope()
+            .combineScope(right.scope(), left.scope().certain())
+            .readSlots(right.scope().possible().union(getSlots(conditions)));
+    return new LeftJoin(left, right, List.copyOf(conditions), scope);
+  }
+
+  static Union createUnion(List<Pattern> alternatives) {
+    List<Pattern> branches = new ArrayList<>();
+    Scope scope = alternatives.getFirst().scope();
+    for (Pattern alternative : alternatives) {
+      branches.addAll(alternative instanceof Union union ? union.branches() : List.of(alternative));
+      Scope other = alternative.scope();
+      scope = scope.combineScope(other, scope.certain().intersect(other.certain()));
+    }
+    return new Union(List.copyOf(branches), scope);
+  }
+
+  static Extend createExtend(Pattern input, int slot, Formula formula) {
+    SlotSet target = SlotSet.of(slot);
+    boolean isAlwaysBound =
+        formula.source().isConstant()
+            || (formula.source().isVariable()
+                && input.scope().certain().containsAll(formula.slots()));
+    Scope scope = input.scope().joinScope(Scope.ofLeaf(SlotSet.EMPTY, target));
+    scope = scope.readSlots(formula.slots());
+    if (isAlwaysBound) {
+      scope =
+          new Scope(
+              scope.certain().union(target),
+              scope.possible(),
+              scope.mentioned(),
+              scope.hidden(),
+              scope.sensitive());
+    }
+    return new Extend(input, slot, formula, scope);
+  }
+
+  static Values createValues(int[] slots, List<int[]> rows) {
+    int[] certainSlots =
+        IntStream.range(0, slots.length)
+            .filter(column -> rows.stream().allMatch(row -> row[column] != Operands.NONE))
+            .map(column -> slots[column])
+            .toArray();
+    return new Values(slots, rows, Scope.ofLeaf(SlotSet.of(certainSlots), SlotSet.of(slots)));
+  }
+
+  public static GraphName createGraphName(int operand) {
+    return new GraphName(operand, Scope.ofLeaf(SlotSet.of(operand), SlotSet.of(operand)));
+  }
+
+  static Group createGroup(Pattern input, int[] keySlots, List<AggregateCall> calls) {
+    SlotSet keys = SlotSet.of(keySlots);
+    SlotSet output = keys.add(calls.stream().mapToInt(AggregateCall::resultSlot).toArray());
+    SlotSet arguments = SlotSet.EMPTY;
+    for (AggregateCall call : calls) {
+      arguments = arguments.add(call.argumentSlots());
+    }
+    Scope scope = input.scope().readSlots(arguments).projectSlots(output, keys);
+    return new Group(input, keys.toArray(), List.copyOf(calls), scope);
+  }
+
+  static Distinct createDistinct(Pattern input, SlotSet slots) {
+    SlotSet output = slots.intersect(input.scope().possible());
+    return new Distinct(input, output.toArray(), input.scope().projectSlots(output, output));
+  }
+
+  static Slice createSlice(Pattern input, List<SortKey> keys, long offset, long limit) {
+    SlotSet keySlots = SlotSet.of(keys.stream().mapToInt(SortKey::slot).toArray());
+    Scope scope =
+        input.scope().readSlots(keySlots).projectSlots(input.scope().possible(), SlotSet.EMPTY);
+    return new Slice(input, List.copyOf(keys), offset, limit, scope);
+  }
+
+  /** Returns the slots that {@code conditions} read. */
+  public static SlotSet getSlots(List<Condition> conditions) {
+    SlotSet slots = SlotSet.EMPTY;
+    for (Condition condition : conditions) {
+      slots = slots.union(condition.getSlots());
+    }
+    return slots;
+  }
+
+  /** Passes every triple pattern in {@code pattern} to {@code consumer}. */
+  public static void visitQuads(Pattern pattern, Consumer<Quad> consumer) {
+    List<@Nullable Pattern> children = new ArrayList<>();
+    List<Condition> conditions = List.of();
+    switch (pattern) {
+      case Quad quad -> consumer.accept(quad);
+      case Join join -> {
+        children.addAll(join.items());
+        conditions = join.conditions();
+      }
+      case LeftJoin join -> {
+        children.addAll(List.of(join.left(), join.right()));
+        conditions = join.conditions();
+      }
+      case Union union -> children.addAll(union.branches());
+      case Extend extend -> {
+        children.add(extend.input());
+        extend.formula().tests().forEach(test -> children.add(test.pattern()));
+      }
+      case Pattern.Closure closure ->
+          Collections.addAll(
+              children,
+              closure.edge(),
+              closure.startNodes(),
+              closure.nodeTest(),
+              closure.firstEdge());
+      case Pattern.PerGraph perGraph -> children.add(perGraph.input());
+      case Pattern.Modifier modifier -> children.add(modifier.input());
+      case Values _, GraphName _, Pattern.Service _ -> {}
+    }
+    for (Condition condition : conditions) {
+      switch (condition) {
+        case Condition.Computed computed ->
+            computed.formula().tests().forEach(test -> children.add(test.pattern()));
+        case Condition.Existence existence -> children.add(existence.test().pattern());
+      }
+    }
+    for (Pattern child : children) {
+      if (child != null) {
+        visitQuads(child, consumer);
+      }
+    }
+  }
+}

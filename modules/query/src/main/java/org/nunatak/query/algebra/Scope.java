@@ -1,0 +1,58 @@
+package org.nunatak.query.algebra;
+
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * The variables of a pattern.
+ *
+ * @param certain the slots that every solution binds
+ * @param possible the slots that some solution may bind
+ * @param mentioned the slots that occur anywhere in the pattern
+ * @param hidden the slots that the pattern's own operator must not see from outside, because a
+ *     binding would change its result by more than a join does
+ * @param sensitive the hidden slots of the pattern and of all patterns in it
+ */
+public record Scope(
+    SlotSet certain, SlotSet possible, SlotSet mentioned, SlotSet hidden, SlotSet sensitive) {
+  static final Scope EMPTY = ofLeaf(SlotSet.EMPTY, SlotSet.EMPTY);
+
+  static Scope ofLeaf(SlotSet certain, SlotSet possible) {
+    return new Scope(certain, possible, possible, SlotSet.EMPTY, SlotSet.EMPTY);
+  }
+
+  /** Returns the scope of a join of two patterns. */
+  Scope joinScope(Scope other) {
+    return combineScope(other, certain.union(other.certain));
+  }
+
+  /** Returns the scope of an operator over two patterns that certainly binds {@code newCertain}. */
+  Scope combineScope(Scope other, SlotSet newCertain) {
+    return new Scope(
+        newCertain,
+        possible.union(other.possible),
+        mentioned.union(other.mentioned),
+        SlotSet.EMPTY,
+        sensitive.union(other.sensitive));
+  }
+
+  /** Returns this scope for an operator that also tests or reads {@code slots}. */
+  Scope readSlots(SlotSet slots) {
+    SlotSet uncertain = slots.subtract(certain);
+    return new Scope(
+        certain,
+        possible,
+        mentioned.union(slots),
+        hidden.union(uncertain),
+        sensitive.union(uncertain));
+  }
+
+  /**
+   * Returns the scope of a subquery that returns {@code output} and commutes with a join on keys.
+   */
+  Scope projectSlots(SlotSet output, SlotSet keys) {
+    SlotSet newMentioned = mentioned.union(output);
+    SlotSet newHidden = newMentioned.subtract(keys.intersect(certain));
+    return new Scope(
+        certain.intersect(output), output, newMentioned, newHidden, sensitive.union(newHidden));
+  }
+}

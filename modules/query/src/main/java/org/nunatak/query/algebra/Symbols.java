@@ -1,0 +1,79 @@
+package org.nunatak.query.algebra;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+import org.nunatak.query.table.Batch;
+
+/** Numbers the variables and constants of a query. The parameters are the first constants. */
+public final class Symbols {
+  private final List<Node> constants = new ArrayList<>();
+  private final Map<Node, Integer> constantIndexes = new HashMap<>();
+  private final List<String> slotNames = new ArrayList<>();
+  private final IntArrayList useCounts = new IntArrayList();
+  private final int parameterCount;
+
+  Symbols(List<Var> parameters) {
+    parameters.forEach(this::getConstantOperand);
+    parameterCount = parameters.size();
+    checkState(createHiddenSlot() == Batch.ROW_NUMBER_SLOT);
+  }
+
+  public int getSlotCount() {
+    return slotNames.size();
+  }
+
+  /** Returns the constants that follow the parameters. */
+  public List<Node> getFixedConstants() {
+    return constants.subList(parameterCount, constants.size());
+  }
+
+  public String getSlotName(int slot) {
+    return slotNames.get(slot);
+  }
+
+  public boolean isParameter(int operand) {
+    return Operands.isConstant(operand) && Operands.getConstantIndex(operand) < parameterCount;
+  }
+
+  /** Returns whether the term in a slot is compared by ID with terms from elsewhere. */
+  public boolean needsStoreIds(int slot) {
+    return useCounts.getInt(slot) > 1;
+  }
+
+  boolean isConstant(Node node) {
+    return !node.isVariable() || constantIndexes.containsKey(Var.alloc(node));
+  }
+
+  int getConstantOperand(Node node) {
+    return Operands.ofConstant(
+        constantIndexes.computeIfAbsent(
+            node.isVariable() ? Var.alloc(node) : node,
+            key -> {
+              constants.add(key);
+              return constants.size() - 1;
+            }));
+  }
+
+  int createSlot(String name) {
+    slotNames.add(name);
+    useCounts.add(0);
+    return slotNames.size() - 1;
+  }
+
+  int createHiddenSlot() {
+    return createSlot("?_" + slotNames.size());
+  }
+
+  /** Records that {@code slot} is bound or compared by one more operator, and returns it. */
+  int recordUse(int slot) {
+    useCounts.set(slot, useCounts.getInt(slot) + 1);
+    return slot;
+  }
+}

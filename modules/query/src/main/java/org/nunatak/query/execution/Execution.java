@@ -1,0 +1,123 @@
+package org.nunatak.query.execution;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.StoreException;
+
+/** The state that all threads of one query share. */
+public final class Execution {
+  /** The processed rows, about 1 ms of work, after which a query may use several threads. */
+  private static final long PARALLEL_ROW_COUNT = 48_000;
+
+  private static final long TERM_ACCOUNTING_BYTES = 1 << 20;
+
+  private final Bindings bindings;
+  private final int slotCount;
+  private final RunningQuery query;
+  private final QueryMemory memory;
+  private final ServiceCaller serviceCaller;
+  private final @Nullable Profile profile;
+  private final SharedValues sharedValues = new SharedValues();
+  private long accountedTermBytes;
+  private volatile boolean isParallel;
+  private volatile @Nullable Throwable failure;
+
+  public Execution(
+      Bindings bindings,
+      int slotCount,
+      RunningQuery query,
+      QueryMemory memory,
+      ServiceCaller serviceCaller,
+      @Nullable Profile profile) {
+    this.bindings = bindings;
+    this.slotCount = slotCount;
+    this.query = query;
+    this.memory = memory;
+    this.serviceCaller = serviceCaller;
+    this.profile = profile;
+  }
+
+  public Bindings getBindings() {
+    return bindings;
+  }
+
+  public QueryTerms getTerms() {
+    return bindings.terms();
+  }
+
+  public QueryMemory getMemory() {
+    return memory;
+  }
+
+  public ServiceCaller getServiceCaller() {
+    return serviceCaller;
+  }
+
+  /** Returns the values that are computed once per query, such as hash tables. */
+  public SharedValues getSharedValues() {
+    return sharedValues;
+  }
+
+  public Batch createBatch() {
+    return new Batch(slotCount);
+  }
+
+  public Batch createUnitBatch() {
+    return Batch.createUnit(slotCount);
+  }
+
+  /** Charges the query for the terms that it has computed since the last call. */
+  public synchronized void accountForTerms() {
+    long byteCount = getTerms().getSizeInBytes() - accountedTermBytes;
+    if (byteCount >= TERM_ACCOUNTING_BYTES) {
+      memory.reserveBytes(byteCount);
+      accountedTermBytes += byteCount;
+    }
+  }
+
+  /** Lets the query use several threads from the start, because it is expected to be long. */
+  public void enableParallelism() {
+    isParallel = true;
+  }
+
+  boolean isParallel() {
+    return isParallel;
+  }
+
+  RunningQuery getQuery() {
+    return query;
+  }
+
+  @Nullable Profile getProfile() {
+    return profile;
+  }
+
+  /** Makes all threads of the query fail at the end of their slices. */
+  synchronized void recordFailure(Throwable cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+  }
+
+  void throwIfFailed() {
+    Throwable cause = failure;
+    if (cause instanceof RuntimeException exception) {
+      throw exception;
+    }
+    if (cause != null) {
+      throw StoreException.from(cause);
+    }
+  }
+
+  long finishSlice(long rowCount, long sliceStartNanos) {
+    throwIfFailed();
+    long nextStartNanos = query.finishSlice(rowCount, sliceStartNanos);
+    if (!isParallel && query.getProcessedRowCount() >= PARALLEL_ROW_COUNT) {
+      isParallel = true;
+    }
+    return nextStartNanos;
+  }
+}

@@ -1,0 +1,134 @@
+package org.nunatak.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.Batch;
+
+/**
+ * One thread's operators for a pipeline run. Every lane of a run creates the same operators in the
+ * same order, so work that one lane defers can continue at the same operator of another.
+ */
+public final class Lane {
+  private static final int MIN_FORKED_ROW_COUNT = 512;
+
+  private final Worker worker;
+  private final int firstBatchRowCount;
+
+  /** Null in a nested pipeline, whose caller needs all output before the push returns. */
+  private final @Nullable PipelineRun run;
+
+  private final List<Object> entryPoints = new ArrayList<>();
+
+  Lane(Worker worker, int firstBatchRowCount, @Nullable PipelineRun run) {
+    this.worker = worker;
+    this.firstBatchRowCount = firstBatchRowCount;
+    this.run = run;
+  }
+
+  public Worker getWorker() {
+    return worker;
+  }
+
+  public Execution getExecution() {
+    return worker.getExecution();
+  }
+
+  public Bindings getBindings() {
+    return getExecution().getBindings();
+  }
+
+  /** Returns the size of an operator's first output batch, which is small under a LIMIT. */
+  public int getFirstBatchRowCount() {
+    return firstBatchRowCount;
+  }
+
+  /** Creates the operators of a pipeline that continues in {@code next}, in this lane. */
+  public Operator createChain(Pipeline pipeline, Operator next) {
+    Profile profile = getExecution().getProfile();
+    Operator operator = next;
+    for (Step step : pipeline.steps().reversed()) {
+      Operator link = new Link(operator);
+      if (profile == null) {
+        operator = step.createOperator(this, link);
+      } else {
+        Profile.Counters counters = profile.getCounters(step);
+        operator = counters.measureInput(step.createOperator(this, counters.measureOutput(link)));
+      }
+    }
+    return operator;
+  }
+
+  /** Creates the operators of a pipeline that delivers all output before each push returns. */
+  public Operator createNestedChain(Pipeline pipeline, Operator terminal) {
+    return (run == null ? this : new Lane(worker, firstBatchRowCount, null))
+        .createChain(pipeline, terminal);
+  }
+
+  /** Returns the values that the lanes of the run share, or null in a nested pipeline. */
+  public @Nullable SharedValues findRunValues() {
+    return run == null ? null : run.getSharedValues();
+  }
+
+  /** Keeps the rest of the run on this thread, so that rows stay in order. */
+  public void preserveOrder() {
+    if (run != null) {
+      run.preserveOrder();
+    }
+  }
+
+  /** Returns the number of threads that may take deferred work now; 1 if none may be deferred. */
+  public int getParallelism() {
+    return run == null ? 1 : run.getParallelism();
+  }
+
+  /** Registers an operator at which deferred work can continue, and returns its index. */
+  public int addEntryPoint(Object operator) {
+    if (run != null) {
+      entryPoints.add(operator);
+    }
+    return entryPoints.size() - 1;
+  }
+
+  /** Queues {@code action} of {@code step} for the entry point {@code index} of any lane. */
+  public <T> void deferWork(@Nullable Step step, int index, Class<T> type, Predicate<T> action) {
+    Profile profile = getExecution().getProfile();
+    requireNonNull(run)
+        .submitTask(lane -> {
+          T operator = type.cast(lane.entryPoints.get(index));
+          return (profile == null || step == null)
+              ? action.test(operator)
+              : profile.getCounters(step).measureTime(() -> action.test(operator), 1);
+        });
+  }
+
+  /** Connects two operators, and hands a large batch to another thread if one is idle. */
+  private final class Link implements Operator {
+    private final Operator next;
+    private final int index = addEntryPoint(this);
+
+    Link(Operator next) {
+      this.next = next;
+    }
+
+    @Override
+    public boolean pushBatch(Batch batch) {
+      int rowCount = batch.getRowCount();
+      worker.addWork(rowCount);
+      if (run != null) {
+        if (run.isStopped()) {
+          return false;
+        }
+        if (rowCount >= MIN_FORKED_ROW_COUNT && run.needsTasks(next)) {
+          Batch copy = batch.copyRows();
+          deferWork(null, index, Link.class, link -> link.next.pushBatch(copy));
+          return true;
+        }
+      }
+      return next.pushBatch(batch);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package org.nunatak.query.execution;
+
+import java.util.List;
+import org.nunatak.query.table.SlotSet;
+
+/** Steps through which rows flow in order. */
+public record Pipeline(List<Step> steps) {
+  /** Tells each step which columns to produce, and returns the demand on the pipeline's input. */
+  public Demand applyDemand(Demand outputDemand) {
+    Demand demand = outputDemand;
+    for (Step step : steps.reversed()) {
+      demand = step.applyDemand(demand);
+    }
+    return demand;
+  }
+
+  /** Applies {@code demand} to pipelines that share their input, and returns the demand on that. */
+  public static Demand applyDemand(List<Pipeline> pipelines, Demand demand) {
+    SlotSet slots = SlotSet.EMPTY;
+    boolean ignoresDuplicates = true;
+    for (Pipeline pipeline : pipelines) {
+      Demand inputDemand = pipeline.applyDemand(demand);
+      slots = slots.union(inputDemand.slots());
+      ignoresDuplicates &= inputDemand.ignoresDuplicates();
+    }
+    return Demand.of(slots, ignoresDuplicates);
+  }
+}

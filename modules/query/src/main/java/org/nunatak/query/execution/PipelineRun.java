@@ -1,0 +1,117 @@
+package org.nunatak.query.execution;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.Batch;
+
+/**
+ * One run of a pipeline from a seed batch into terminal operators. It starts on the calling thread.
+ * Once the query has proved long, scans are split and large batches are handed to helper threads,
+ * each of which has a lane and a terminal of its own.
+ */
+public final class PipelineRun {
+  private static final int DEFAULT_FIRST_BATCH_ROW_COUNT = 2048;
+  private static final int MIN_FIRST_BATCH_ROW_COUNT = 16;
+
+  private final Pipeline pipeline;
+  private final Execution execution;
+  private final Function<Worker, Operator> terminalFactory;
+  private final int firstBatchRowCount;
+  private final SharedValues sharedValues = new SharedValues();
+  private volatile @Nullable TaskQueue tasks;
+  private volatile boolean isStopped;
+  private volatile boolean isOrdered;
+
+  private PipelineRun(
+      Pipeline pipeline,
+      Execution execution,
+      Function<Worker, Operator> terminalFactory,
+      long rowLimit) {
+    this.pipeline = pipeline;
+    this.execution = execution;
+    this.terminalFactory = terminalFactory;
+    this.firstBatchRowCount =
+        Math.clamp(rowLimit, MIN_FIRST_BATCH_ROW_COUNT, DEFAULT_FIRST_BATCH_ROW_COUNT);
+  }
+
+  /**
+   * Returns when all threads have finished with the pipeline or a terminal has returned false.
+   *
+   * @param terminalFactory is called once on each thread that takes part
+   * @param rowLimit the number of rows after which a terminal is expected to return false
+   */
+  public static void runPipeline(
+      Pipeline pipeline,
+      Batch seed,
+      Worker worker,
+      long rowLimit,
+      Function<Worker, Operator> terminalFactory) {
+    new PipelineRun(pipeline, worker.getExecution(), terminalFactory, rowLimit)
+        .runSeed(seed, worker);
+  }
+
+  private void runSeed(Batch seed, Worker worker) {
+    Lane lane = new Lane(worker, firstBatchRowCount, this);
+    Operator head = lane.createChain(pipeline, terminalFactory.apply(worker));
+    runTask(_ -> head.pushBatch(seed), lane);
+    TaskQueue queue = tasks;
+    if (queue != null) {
+      queue.drainTasks(task -> runTask(task, lane));
+    }
+    execution.throwIfFailed();
+  }
+
+  private void runTask(Predicate<Lane> task, Lane lane) {
+    try {
+      if (!isStopped && !task.test(lane)) {
+        isStopped = true;
+      }
+    } catch (RuntimeException | Error e) {
+      execution.recordFailure(e);
+      isStopped = true;
+    }
+  }
+
+  /** Returns the task runner of a new helper thread. */
+  private Consumer<Predicate<Lane>> createHelperRunner() {
+    Worker worker = new Worker(execution);
+    Lane lane = new Lane(worker, firstBatchRowCount, this);
+    runTask(_ -> lane.createChain(pipeline, terminalFactory.apply(worker)) != null, lane);
+    return task -> runTask(task, lane);
+  }
+
+  SharedValues getSharedValues() {
+    return sharedValues;
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  void preserveOrder() {
+    isOrdered = true;
+  }
+
+  int getParallelism() {
+    return !execution.isParallel() || isOrdered ? 1 : execution.getQuery().getThreadShare();
+  }
+
+  /** Returns whether a thread would be idle unless a batch for {@code next} were queued. */
+  boolean needsTasks(Operator next) {
+    int parallelism = next instanceof SerialOperator ? 1 : getParallelism();
+    TaskQueue queue = tasks;
+    return parallelism > 1 && (queue == null || queue.getPendingTaskCount() < parallelism);
+  }
+
+  /** Queues a task. The first call comes from the calling thread of the run. */
+  void submitTask(Predicate<Lane> task) {
+    TaskQueue queue = tasks;
+    if (queue == null) {
+      queue = new TaskQueue(execution.getQuery(), this::createHelperRunner);
+      tasks = queue;
+    }
+    queue.submitTask(task);
+  }
+}

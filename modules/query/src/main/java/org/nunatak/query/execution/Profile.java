@@ -1,0 +1,48 @@
+package org.nunatak.query.execution;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+
+/** The actual rows and times of the steps of one execution. Thread-safe. */
+public final class Profile {
+  /** The totals of one step over all threads. */
+  public static final class Counters {
+    private final LongAdder outputRowCount = new LongAdder();
+    private final LongAdder nanos = new LongAdder();
+
+    public long getOutputRowCount() {
+      return outputRowCount.sum();
+    }
+
+    /** Returns the thread time in the step and its nested pipelines, without later steps. */
+    public long getNanos() {
+      return nanos.sum();
+    }
+
+    Operator measureInput(Operator operator) {
+      return batch -> measureTime(() -> operator.pushBatch(batch), 1);
+    }
+
+    Operator measureOutput(Operator next) {
+      return batch -> {
+        outputRowCount.add(batch.getRowCount());
+        return measureTime(() -> next.pushBatch(batch), -1);
+      };
+    }
+
+    boolean measureTime(BooleanSupplier action, int sign) {
+      long startNanos = System.nanoTime();
+      boolean result = action.getAsBoolean();
+      nanos.add(sign * (System.nanoTime() - startNanos));
+      return result;
+    }
+  }
+
+  private final Map<Step, Counters> countersByStep = new ConcurrentHashMap<>();
+
+  public Counters getCounters(Step step) {
+    return countersByStep.computeIfAbsent(step, _ -> new Counters());
+  }
+}

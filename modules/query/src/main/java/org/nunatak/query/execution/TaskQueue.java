@@ -1,0 +1,121 @@
+package org.nunatak.query.execution;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.schedule.RunningQuery;
+
+/** The deferred work of one pipeline run, and the helper threads that take it. Thread-safe. */
+final class TaskQueue {
+  private final RunningQuery query;
+  private final Supplier<Consumer<Predicate<Lane>>> runnerFactory;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition stateChanged = lock.newCondition();
+  private final ArrayDeque<Predicate<Lane>> tasks = new ArrayDeque<>();
+  private int helperCount;
+  private boolean isFinished;
+
+  /** The tasks that are queued or running. */
+  private final AtomicInteger pendingTaskCount = new AtomicInteger();
+
+  /** {@code runnerFactory} is called by each helper; its runners do not throw. */
+  TaskQueue(RunningQuery query, Supplier<Consumer<Predicate<Lane>>> runnerFactory) {
+    this.query = query;
+    this.runnerFactory = runnerFactory;
+  }
+
+  int getPendingTaskCount() {
+    return pendingTaskCount.get();
+  }
+
+  void submitTask(Predicate<Lane> task) {
+    lock.lock();
+    try {
+      tasks.add(task);
+      pendingTaskCount.incrementAndGet();
+      stateChanged.signal();
+    } finally {
+      lock.unlock();
+    }
+    startHelperIfNeeded();
+  }
+
+  /** Runs tasks on the calling thread of the run until no thread has any. */
+  void drainTasks(Consumer<Predicate<Lane>> runner) {
+    for (Predicate<Lane> task = takeTask(false); task != null; task = takeTask(false)) {
+      runner.accept(task);
+      finishTask();
+    }
+  }
+
+  private void runHelper() {
+    Consumer<Predicate<Lane>> runner = null;
+    for (Predicate<Lane> task = takeTask(true); task != null; task = takeTask(true)) {
+      try {
+        runner = runner == null ? runnerFactory.get() : runner;
+        runner.accept(task);
+      } finally {
+        finishTask();
+      }
+    }
+  }
+
+  private void startHelperIfNeeded() {
+    int helperLimit = Math.min(query.getThreadShare() - 1, pendingTaskCount.get());
+    lock.lock();
+    try {
+      if (helperCount < helperLimit && !tasks.isEmpty() && query.tryStartHelper(this::runHelper)) {
+        helperCount++;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Waits for a task. Returns null if the run is over, or if a helper exceeds the query's share.
+   */
+  private @Nullable Predicate<Lane> takeTask(boolean isHelper) {
+    int threadShare = query.getThreadShare();
+    lock.lock();
+    try {
+      while (!isFinished) {
+        if (isHelper && helperCount >= threadShare) {
+          helperCount--;
+          stateChanged.signalAll();
+          return null;
+        }
+        if (!tasks.isEmpty()) {
+          return tasks.removeFirst();
+        }
+        if (!isHelper && pendingTaskCount.get() == 0) {
+          isFinished = true;
+          stateChanged.signalAll();
+        } else {
+          stateChanged.awaitUninterruptibly();
+        }
+      }
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void finishTask() {
+    if (pendingTaskCount.decrementAndGet() > 0) {
+      startHelperIfNeeded();
+      return;
+    }
+    lock.lock();
+    try {
+      stateChanged.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package org.nunatak.query.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PairWriter;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.KeyGroups;
+import org.nunatak.query.table.RowStore;
+import org.nunatak.query.table.RowTable;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Joins rows with a property path under {@code *}, {@code +} or {@code ?}. With both ends bound it
+ * searches from both, and finishes with the search that ends first.
+ */
+public final class ClosureStep extends Step {
+  /** The search that the planner prefers may do this many times the work of the other. */
+  private static final int PREFERENCE_FACTOR = 4;
+
+  private static final int HEAD_START_WORK = 256;
+
+  private final Pattern.Closure closure;
+  private final Pipeline forwardEdges;
+  private final Pipeline backwardEdges;
+  private final @Nullable Pipeline startNodes;
+  private final boolean prefersForward;
+
+  /** {@code startNodes} binds the start in rows that bind neither end, if there can be any. */
+  public ClosureStep(
+      Pattern.Closure closure,
+      Pipeline forwardEdges,
+      Pipeline backwardEdges,
+      @Nullable Pipeline startNodes,
+      boolean prefersForward) {
+    this.closure = closure;
+    this.forwardEdges = forwardEdges;
+    this.backwardEdges = backwardEdges;
+    this.startNodes = startNodes;
+    this.prefersForward = prefersForward;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    forwardEdges.applyDemand(Demand.of(SlotSet.of(Batch.ROW_NUMBER_SLOT, closure.toSlot()), true));
+    backwardEdges.applyDemand(
+        Demand.of(SlotSet.of(Batch.ROW_NUMBER_SLOT, closure.fromSlot()), true));
+    Demand inputDemand =
+        Demand.of(demand.slots().union(closure.scope().certain()), demand.ignoresDuplicates());
+    if (startNodes != null) {
+      startNodes.applyDemand(inputDemand);
+    }
+    return inputDemand;
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    String modifier = !closure.allowsRepetition() ? "?" : closure.allowsZeroLength() ? "*" : "+";
+    return "Path%s from %s to %s"
+        .formatted(
+            modifier, formatOperand.apply(closure.start()), formatOperand.apply(closure.end()));
+  }
+
+  @Override
+  public List<Pipeline> getChildren() {
+    return List.of(prefersForward ? forwardEdges : backwardEdges);
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    return new ClosureOperator(lane, new BatchWriter(lane, getLiveSlots(), next));
+  }
+
+  private final class ClosureOperator implements Operator, BoundMasks.MaskConsumer {
+    private final Lane lane;
+    private final BatchWriter writer;
+    private final int[] ends = {closure.start(), closure.end()};
+    private final @Nullable FrontierSearch[] searches = new FrontierSearch[2];
+
+    ClosureOperator(Lane lane, BatchWriter writer) {
+      this.lane = lane;
+      this.writer = writer;
+    }
+
+    @Override
+    public boolean pushBatch(Batch batch) {
+      return BoundMasks.splitBatch(batch, ends, this);
+    }
+
+    @Override
+    public boolean acceptRows(int boundMask, Batch batch) {
+      boolean hasStart = (boundMask & 1) != 0 || Operands.isConstant(closure.start());
+      boolean hasEnd = (boundMask & 2) != 0 || Operands.isConstant(closure.end());
+      if (hasStart && hasEnd) {
+        return testPairs(batch);
+      }
+      if (hasStart || hasEnd) {
+        return enumerateEnds(batch, hasStart);
+      }
+      return lane.createNestedChain(requireNonNull(startNodes), this).pushBatch(batch);
+    }
+
+    private boolean enumerateEnds(Batch batch, boolean isForward) {
+      FrontierSearch search = startSearch(batch, isForward);
+      RowStore reached = search.getVisited().getRows();
+      PairWriter pairs = new PairWriter(writer);
+      Batch targets = lane.getExecution().createBatch();
+      long[][] columns = new long[2][];
+      int writtenCount = 0;
+      while (writtenCount < reached.getRowCount() || !search.isExhausted()) {
+        int count = Math.min(Batch.MAX_ROW_COUNT, reached.getRowCount() - writtenCount);
+        if (count < writer.getFlushRowCount() && !search.isExhausted()) {
+          search.expandFrontier();
+          continue;
+        }
+        reached.readRows(writtenCount, count, columns);
+        writtenCount += count;
+        targets.setColumn(ends[isForward ? 1 : 0], columns[1]);
+        for (int row = 0; row < count; row++) {
+          if (!pairs.addGroup(
+              batch, search.getSources(), (int) columns[0][row] - 1, targets, row)) {
+            return false;
+          }
+        }
+        if (!pairs.appendPairs(batch, targets)) {
+          return false;
+        }
+      }
+      return writer.flushRows();
+    }
+
+    private boolean testPairs(Batch batch) {
+      FrontierSearch preferred = startSearch(batch, prefersForward);
+      FrontierSearch other = null;
+      int[] rows = new int[batch.getRowCount()];
+      long nextCheckWork = HEAD_START_WORK;
+      while (!preferred.isExhausted()) {
+        if (preferred.getWork() >= nextCheckWork) {
+          nextCheckWork = 2 * preferred.getWork();
+          if (selectConnectedRows(batch, preferred, prefersForward, rows) == rows.length) {
+            break;
+          }
+          other = other == null ? startSearch(batch, !prefersForward) : other;
+          while (!other.isExhausted()
+              && other.getWork() * PREFERENCE_FACTOR < preferred.getWork()) {
+            other.expandFrontier();
+          }
+          if (other.isExhausted()) {
+            return writer.pushRows(
+                batch, rows, selectConnectedRows(batch, other, !prefersForward, rows));
+          }
+        }
+        preferred.expandFrontier();
+      }
+      return writer.pushRows(
+          batch, rows, selectConnectedRows(batch, preferred, prefersForward, rows));
+    }
+
+    /** Selects the rows whose other end the search has reached, and returns their number. */
+    private int selectConnectedRows(
+        Batch batch, FrontierSearch search, boolean isForward, int[] selectedRows) {
+      int rowCount = batch.getRowCount();
+      KeyGroups sources = search.getSources();
+      long[] sourceNumbers = new long[rowCount];
+      for (int group = 0; group < sources.getGroupCount(); group++) {
+        for (int i = sources.getGroupStart(group); i < sources.getGroupEnd(group); i++) {
+          sourceNumbers[sources.getSortedRows()[i]] = group + 1L;
+        }
+      }
+      long[][] pairs = {sourceNumbers, getNodes(batch, !isForward)};
+      long[] hashes = RowTable.hashRows(pairs, rowCount, Buffers.NO_LONGS);
+      int count = 0;
+      for (int row = 0; row < rowCount; row++) {
+        if (search.getVisited().findRow(pairs, row, hashes[row]) != RowTable.ABSENT) {
+          selectedRows[count++] = row;
+        }
+      }
+      return count;
+    }
+
+    private FrontierSearch startSearch(Batch batch, boolean isForward) {
+      int index = isForward ? 0 : 1;
+      FrontierSearch search = searches[index];
+      if (search == null) {
+        search =
+            new FrontierSearch(lane, closure, isForward ? forwardEdges : backwardEdges, isForward);
+        searches[index] = search;
+      }
+      search.startSearch(batch, getNodes(batch, isForward));
+      return search;
+    }
+
+    private long[] getNodes(Batch batch, boolean isStart) {
+      int operand = ends[isStart ? 0 : 1];
+      if (Operands.isVariable(operand)) {
+        return batch.getColumn(operand);
+      }
+      long[] nodes = new long[batch.getRowCount()];
+      Arrays.fill(nodes, lane.getBindings().getConstant(operand));
+      return nodes;
+    }
+  }
+}

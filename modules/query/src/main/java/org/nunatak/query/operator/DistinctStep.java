@@ -1,0 +1,91 @@
+package org.nunatak.query.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.DistinctRows;
+import org.nunatak.query.table.SlotSet;
+
+/** Passes on the first row of a pipeline for each combination of values of some variables. */
+public final class DistinctStep extends Step {
+  private final Pipeline pipeline;
+  private int[] keySlots;
+
+  public DistinctStep(Pipeline pipeline, int[] keySlots) {
+    this.pipeline = pipeline;
+    this.keySlots = keySlots;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    if (demand.slots().contains(Batch.ROW_NUMBER_SLOT)) {
+      keySlots = SlotSet.of(keySlots).add(Batch.ROW_NUMBER_SLOT).toArray();
+    }
+    return pipeline.applyDemand(Demand.of(demand.slots().add(keySlots), true));
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return "Distinct " + formatOperands(keySlots, formatOperand);
+  }
+
+  @Override
+  public List<Pipeline> getChildren() {
+    return List.of(pipeline);
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    return new DistinctOperator(lane, new BatchWriter(lane, getLiveSlots(), next));
+  }
+
+  /** In a nested pipeline each seed batch has its own set; otherwise all lanes share one. */
+  private final class DistinctOperator implements Operator {
+    private final Lane lane;
+    private final BatchWriter writer;
+    private final Operator chain;
+    private final DistinctRows.Selector selector = new DistinctRows.Selector();
+    private final long[][] keys = new long[keySlots.length][];
+    private @Nullable DistinctRows rows;
+
+    DistinctOperator(Lane lane, BatchWriter writer) {
+      this.lane = lane;
+      this.writer = writer;
+      this.chain = lane.createChain(pipeline, this::pushNewRows);
+    }
+
+    @Override
+    public boolean pushBatch(Batch seed) {
+      if (lane.findRunValues() != null) {
+        return chain.pushBatch(seed);
+      }
+      try (DistinctRows seedRows = createRows()) {
+        rows = seedRows;
+        return chain.pushBatch(seed);
+      }
+    }
+
+    private boolean pushNewRows(Batch batch) {
+      if (rows == null) {
+        rows =
+            requireNonNull(lane.findRunValues())
+                .getValue(DistinctStep.this, DistinctRows.class, this::createRows);
+      }
+      int count = rows.addRows(batch.getColumns(keySlots, keys), batch.getRowCount(), selector);
+      return writer.pushRows(batch, selector.getSelectedRows(), count);
+    }
+
+    private DistinctRows createRows() {
+      return new DistinctRows(lane.getExecution().getMemory(), keySlots.length);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.nunatak.query.operator;
+
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+
+/** Binds a variable to the value of a formula. A row that binds it to another term is dropped. */
+public final class ExtendStep extends Step {
+  private final int slot;
+  private final Formula formula;
+  private final boolean needsStoreIds;
+
+  /** If {@code needsStoreIds} is false, no later step compares the results by ID. */
+  public ExtendStep(int slot, Formula formula, boolean needsStoreIds) {
+    this.slot = slot;
+    this.formula = formula;
+    this.needsStoreIds = needsStoreIds;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    return new Demand(
+        demand.slots().add(formula.operands()).add(slot),
+        demand.ignoresDuplicates() && formula.expression().isDeterministic(),
+        demand.sortSlot());
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return "Bind " + formatOperand.apply(slot) + " := " + formula.source();
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    FormulaInputs inputs = new FormulaInputs(formula, lane);
+    BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
+    Batch results = lane.getExecution().createBatch();
+    return batch -> {
+      int rowCount = batch.getRowCount();
+      long[] values = Buffers.ensureLength(results.findColumn(slot), rowCount);
+      results.setColumn(slot, values);
+      formula
+          .expression()
+          .evaluate(
+              inputs.getColumns(batch),
+              rowCount,
+              values,
+              lane.getBindings().terms(),
+              needsStoreIds);
+      lane.getExecution().accountForTerms();
+      long[] existing = batch.findColumn(slot);
+      if (existing == null) {
+        return writer.pushRows(batch, Batch.ALL_ROWS, results, Batch.ALL_ROWS, rowCount);
+      }
+      int[] rows =
+          IntStream.range(0, rowCount)
+              .filter(row -> Batch.areCompatible(existing[row], values[row]))
+              .toArray();
+      return writer.pushRows(batch, rows, results, rows, rows.length);
+    };
+  }
+}

@@ -1,0 +1,54 @@
+package org.nunatak.query.operator;
+
+import java.util.function.IntFunction;
+import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+
+/** Keeps the rows for which a formula is true. */
+public final class FilterStep extends Step {
+  private final Formula formula;
+
+  public FilterStep(Formula formula) {
+    this.formula = formula;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    return new Demand(
+        demand.slots().add(formula.operands()),
+        demand.ignoresDuplicates() && formula.expression().isDeterministic(),
+        demand.sortSlot());
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return "Filter " + formula.source();
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    FormulaInputs inputs = new FormulaInputs(formula, lane);
+    BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
+    return new Operator() {
+      private int[] selectedRows = Buffers.NO_INTS;
+
+      @Override
+      public boolean pushBatch(Batch batch) {
+        int rowCount = batch.getRowCount();
+        selectedRows = Buffers.ensureLength(selectedRows, rowCount);
+        int count =
+            formula
+                .expression()
+                .filter(
+                    inputs.getColumns(batch), rowCount, selectedRows, lane.getBindings().terms());
+        return writer.pushRows(batch, selectedRows, count);
+      }
+    };
+  }
+}

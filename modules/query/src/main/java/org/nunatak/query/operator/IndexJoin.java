@@ -1,0 +1,202 @@
+package org.nunatak.query.operator;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.ValueRanges;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.PairWriter;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.KeyGroups;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.KeyInterval;
+
+/** Joins batches with a triple pattern through one access path, on one thread. */
+final class IndexJoin {
+  /** The cost of positioning a cursor, in scanned rows. */
+  private static final int SEEK_WORK = 4;
+
+  private final Lane lane;
+  private final BoundQuad quad;
+  private final AccessPath path;
+  private final BatchWriter writer;
+  private final PrefixBuilder prefixBuilder;
+  private final StatementFilter filter;
+  private final RowReader reader;
+
+  /** The statements read, by key column and, in {@link #matches}, by slot. */
+  private final long[][] columns = new long[IndexOrder.COLUMN_COUNT][];
+
+  private final Batch matches;
+  private final int readColumnMask;
+  private final int outputColumnMask;
+
+  /** Whether one match per key suffices, because nothing reads the statements or counts rows. */
+  private final boolean testsExistence;
+
+  private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
+  private int[] prefixIndexes = Buffers.NO_INTS;
+  private @Nullable PairWriter pairs;
+
+  IndexJoin(Lane lane, BoundQuad quad, AccessPath path, Demand demand, BatchWriter writer) {
+    this.lane = lane;
+    this.quad = quad;
+    this.path = path;
+    this.writer = writer;
+    this.prefixBuilder = new PrefixBuilder(quad, path);
+    this.filter = new StatementFilter(quad, path);
+    this.reader = lane.getBindings().source().openReader(path.order());
+    this.matches = lane.getExecution().createBatch();
+    int mask = 0;
+    for (int column = path.prefixLength(); column < columns.length; column++) {
+      int position = path.order().getQuadColumn(column);
+      if (demand.slots().contains(quad.operands[position]) && !quad.isBoundVariable(position)) {
+        mask |= 1 << column;
+      }
+    }
+    this.outputColumnMask = mask;
+    this.readColumnMask = mask | filter.getCheckedColumns();
+    this.testsExistence = mask == 0 && demand.ignoresDuplicates() && !filter.dependsOnInput();
+  }
+
+  AccessPath getPath() {
+    return path;
+  }
+
+  /** Computes the keys of {@code input}, which the next call joins. */
+  void groupInput(Batch input) {
+    prefixes = prefixBuilder.buildPrefixes(input);
+  }
+
+  /** Returns whether the input has one key whose matches can be read in separate parts. */
+  boolean isSplittable() {
+    return prefixes.count() == 1 && !testsExistence && !quad.isUnsatisfiable();
+  }
+
+  /** Returns the intervals that the one key of the input matches. */
+  List<KeyInterval> getIntervals() {
+    return ValueRanges.getIntervals(quad.ranges, path, prefixes);
+  }
+
+  boolean joinInput(Batch input) {
+    if (quad.isUnsatisfiable()) {
+      return true;
+    }
+    if (quad.ranges != null) {
+      return joinIntervals(input, getIntervals());
+    }
+    reader.seekPrefixes(prefixes, 0);
+    lane.getWorker().addWork((long) SEEK_WORK * prefixes.count());
+    return readMatches(input);
+  }
+
+  boolean joinIntervals(Batch input, List<KeyInterval> intervals) {
+    reader.seekIntervals(intervals);
+    return readMatches(input);
+  }
+
+  private boolean readMatches(Batch input) {
+    filter.startRead();
+    int limit = Math.max(prefixIndexes.length, prefixes.count() + prefixes.count() / 2 + 7);
+    while (true) {
+      limit = Math.min(limit, Math.max(writer.getFlushRowCount(), prefixes.count() + 1));
+      limit = Math.min(limit, Batch.MAX_ROW_COUNT);
+      reserveRows(limit);
+      int readCount = reader.readRows(columns, prefixIndexes, limit);
+      lane.getWorker().addWork(readCount);
+      boolean isLast = readCount < limit;
+      int count = filter.removeMismatches(columns, prefixIndexes, readCount);
+      if (testsExistence && count > 0) {
+        count = keepFirstMatches(count);
+        int nextPrefix = prefixIndexes[count - 1] + 1;
+        isLast |= nextPrefix == prefixes.count();
+        if (!isLast) {
+          reader.seekPrefixes(prefixes, nextPrefix);
+        }
+      } else {
+        limit *= 8;
+      }
+      if (!writeMatches(input, count, isLast)) {
+        return false;
+      }
+      if (isLast) {
+        return writer.flushRows();
+      }
+    }
+  }
+
+  private void reserveRows(int count) {
+    if (prefixIndexes.length >= count) {
+      return;
+    }
+    prefixIndexes = new int[count];
+    for (int column = path.prefixLength(); column < columns.length; column++) {
+      if ((readColumnMask >> column & 1) != 0) {
+        columns[column] = new long[count];
+      }
+      if ((outputColumnMask >> column & 1) != 0) {
+        matches.setColumn(quad.operands[path.order().getQuadColumn(column)], columns[column]);
+      }
+    }
+  }
+
+  private int keepFirstMatches(int count) {
+    int keptCount = 1;
+    for (int row = 1; row < count; row++) {
+      if (prefixIndexes[row] != prefixIndexes[keptCount - 1]) {
+        prefixIndexes[keptCount++] = prefixIndexes[row];
+      }
+    }
+    return keptCount;
+  }
+
+  private boolean writeMatches(Batch input, int count, boolean isLast) {
+    KeyGroups groups = prefixBuilder.getGroups();
+    if (!groups.isDistinct() || filter.dependsOnInput()) {
+      return writePairs(input, count);
+    }
+    int[] inputRows = prefixIndexes;
+    int[] sortedRows = groups.getSortedRows();
+    if (input.getRowCount() == 1) {
+      inputRows = Batch.FIRST_ROW;
+    } else if (!Batch.isAllRows(sortedRows)) {
+      for (int row = 0; row < count; row++) {
+        inputRows[row] = sortedRows[inputRows[row]];
+      }
+    } else if (Arrays.equals(inputRows, 0, count, Batch.ALL_ROWS, 0, count)) {
+      inputRows = Batch.ALL_ROWS;
+    }
+    return isLast
+        ? writer.pushRows(input, inputRows, matches, Batch.ALL_ROWS, count)
+        : writer.appendRows(input, inputRows, matches, Batch.ALL_ROWS, count);
+  }
+
+  private boolean writePairs(Batch input, int count) {
+    if (pairs == null) {
+      pairs = new PairWriter(writer);
+    }
+    KeyGroups groups = prefixBuilder.getGroups();
+    int[] sortedRows = groups.getSortedRows();
+    boolean checksInput = filter.dependsOnInput();
+    for (int row = 0; row < count; row++) {
+      int start = groups.getGroupStart(prefixIndexes[row]);
+      int end = groups.getGroupEnd(prefixIndexes[row]);
+      if (checksInput) {
+        lane.getWorker().addWork(end - start);
+      }
+      for (int i = start; i < end; i++) {
+        if ((!checksInput || filter.matchesInput(columns, row, input, sortedRows[i]))
+            && !pairs.addPair(input, sortedRows[i], matches, row)) {
+          return false;
+        }
+      }
+    }
+    return pairs.appendPairs(input, matches);
+  }
+}

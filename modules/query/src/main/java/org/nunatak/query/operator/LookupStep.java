@@ -1,0 +1,143 @@
+package org.nunatak.query.operator;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Morsels;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.SlotSet;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.KeyInterval;
+
+/**
+ * Joins rows with a triple pattern by looking up their sorted, distinct keys in an index. With no
+ * bound variable it is a scan.
+ */
+public final class LookupStep extends Step {
+  /** From this many rows on, an order that starts with the constants keeps lookups together. */
+  private static final int DENSE_ROW_COUNT = 64;
+
+  private static final int MIN_MORSEL_ROW_COUNT = 4096;
+  private static final int MORSELS_PER_THREAD = 8;
+  private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
+
+  private final Pattern.Quad quad;
+  private final SlotSet boundSlots;
+  private final boolean isLargeScan;
+  private Demand demand = Demand.of(SlotSet.EMPTY, false);
+
+  /**
+   * Creates a lookup.
+   *
+   * @param boundSlots the variables that the input is expected to bind
+   * @param isLargeScan whether one key is expected to match enough rows for several threads
+   */
+  public LookupStep(Pattern.Quad quad, SlotSet boundSlots, boolean isLargeScan) {
+    this.quad = quad;
+    this.boundSlots = boundSlots;
+    this.isLargeScan = isLargeScan;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand outputDemand) {
+    demand = outputDemand;
+    int[] keySlots = quad.scope().certain().intersect(boundSlots).toArray();
+    return new Demand(
+        demand.slots().union(quad.scope().certain()),
+        demand.ignoresDuplicates(),
+        keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT);
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return (quad.scope().certain().intersects(boundSlots) ? "Lookup " : "Scan ")
+        + formatOperands(quad.operands(), formatOperand)
+        + (quad.restrictions().isEmpty() ? "" : " [key range]");
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    return new LookupOperator(lane, new BatchWriter(lane, getLiveSlots(), next));
+  }
+
+  private final class LookupOperator implements Operator, BoundMasks.MaskConsumer {
+    private final Lane lane;
+    private final BatchWriter writer;
+    private final int entryIndex;
+
+    /** The most recently used variant, which links to the others. */
+    private @Nullable Variant variants;
+
+    LookupOperator(Lane lane, BatchWriter writer) {
+      this.lane = lane;
+      this.writer = writer;
+      this.entryIndex = lane.addEntryPoint(this);
+    }
+
+    @Override
+    public boolean pushBatch(Batch batch) {
+      return BoundMasks.splitBatch(batch, quad.operands(), this);
+    }
+
+    @Override
+    public boolean acceptRows(int boundMask, Batch batch) {
+      boolean isDense =
+          batch.getRowCount() >= DENSE_ROW_COUNT && lane.getBindings().source().isLocal();
+      int variantKey = boundMask | (isDense ? DENSE_BIT : 0);
+      IndexJoin join = getJoin(variantKey, batch, null);
+      join.groupInput(batch);
+      if (isLargeScan && join.isSplittable() && lane.getParallelism() > 1) {
+        deferMorsels(variantKey, join, batch.copyRows());
+        return true;
+      }
+      return join.joinInput(batch);
+    }
+
+    private void deferMorsels(int variantKey, IndexJoin join, Batch input) {
+      AccessPath path = join.getPath();
+      for (List<KeyInterval> morsel :
+          Morsels.splitIntervals(
+              lane.getBindings().source(),
+              path.order(),
+              join.getIntervals(),
+              MIN_MORSEL_ROW_COUNT,
+              MORSELS_PER_THREAD * lane.getParallelism())) {
+        lane.deferWork(
+            LookupStep.this,
+            entryIndex,
+            LookupOperator.class,
+            operator -> {
+              IndexJoin laneJoin = operator.getJoin(variantKey, input, path);
+              laneJoin.groupInput(input);
+              return laneJoin.joinIntervals(input, morsel);
+            });
+      }
+    }
+
+    private IndexJoin getJoin(int variantKey, Batch batch, @Nullable AccessPath requiredPath) {
+      for (Variant variant = variants; variant != null; variant = variant.next()) {
+        if (variant.key() == variantKey
+            && (requiredPath == null || requiredPath.equals(variant.join().getPath()))) {
+          return variant.join();
+        }
+      }
+      BoundQuad bound = new BoundQuad(quad, variantKey & ~DENSE_BIT, lane.getBindings());
+      AccessPath path =
+          requiredPath != null
+              ? requiredPath
+              : bound.choosePath(batch, (variantKey & DENSE_BIT) != 0, demand.sortSlot());
+      IndexJoin join = new IndexJoin(lane, bound, path, demand, writer);
+      variants = new Variant(variantKey, join, variants);
+      return join;
+    }
+  }
+
+  private record Variant(int key, IndexJoin join, @Nullable Variant next) {}
+}

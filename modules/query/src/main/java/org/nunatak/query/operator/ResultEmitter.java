@@ -1,0 +1,24 @@
+package org.nunatak.query.operator;
+
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.table.Batch;
+
+/** Pushes the results of a blocking step, each joined with the step's seed if that is one row. */
+public final class ResultEmitter {
+  private final BatchWriter writer;
+  private final Batch seed;
+  private final Batch results;
+
+  public ResultEmitter(Lane lane, BatchWriter writer, Batch seed) {
+    this.writer = writer;
+    this.seed = seed.getRowCount() == 1 ? seed : lane.getExecution().createBatch();
+    this.results = lane.getExecution().createBatch();
+  }
+
+  /** Pushes {@code count} rows. Returns false if no further rows are needed. */
+  public boolean emitRows(int[] slots, long[][] columns, int count) {
+    results.setColumns(slots, columns);
+    return writer.pushRows(seed, Batch.FIRST_ROW, results, Batch.ALL_ROWS, count);
+  }
+}

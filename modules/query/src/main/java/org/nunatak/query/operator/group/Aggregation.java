@@ -1,0 +1,153 @@
+package org.nunatak.query.operator.group;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.operator.ResultEmitter;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.DistinctRows;
+import org.nunatak.query.table.HashPartitioner;
+import org.nunatak.query.table.RowTable;
+
+/**
+ * The shared state of one grouping. The first groups are numbered in one table, and each thread
+ * aggregates them privately. Once that table is full, further groups go to hash partitions, which
+ * all threads update under locks, so that many groups need no merge at the end.
+ */
+final class Aggregation implements AutoCloseable {
+  static final int MAX_COMMON_GROUP_COUNT = 2048;
+
+  record Partitions(RowTable[] tables, GroupStates[] states, ReentrantLock[] locks) {}
+
+  final Execution execution;
+  final int[] keySlots;
+  final List<Pattern.AggregateCall> calls;
+
+  /** For each DISTINCT aggregate, the combinations of keys and arguments that were seen. */
+  final @Nullable DistinctRows[] seenArguments;
+
+  /** Guarded by this object until {@link #partitions} is set, and read-only after that. */
+  final RowTable commonGroups;
+
+  private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
+  private volatile @Nullable Partitions partitions;
+
+  Aggregation(Execution execution, int[] keySlots, List<Pattern.AggregateCall> calls) {
+    this.execution = execution;
+    this.keySlots = keySlots;
+    this.calls = calls;
+    this.commonGroups = new RowTable(execution.getMemory(), keySlots.length);
+    this.seenArguments = new DistinctRows[calls.size()];
+    for (int i = 0; i < seenArguments.length; i++) {
+      if (calls.get(i).isDistinct()) {
+        int width = keySlots.length + calls.get(i).argumentSlots().length;
+        seenArguments[i] = new DistinctRows(execution.getMemory(), width);
+      }
+    }
+  }
+
+  /** Returns the terminal of one thread. */
+  synchronized Operator createAggregator(Worker worker) {
+    aggregators.add(new ThreadAggregator(this, worker));
+    return aggregators.getLast();
+  }
+
+  @Nullable Partitions findPartitions() {
+    return partitions;
+  }
+
+  /**
+   * Stores the common group of each of {@code rows[0..count)} in {@code groups}, indexed by row, or
+   * {@link RowTable#ABSENT} if it belongs in a partition.
+   */
+  synchronized void assignCommonGroups(
+      long[][] keys, long[] hashes, int[] rows, int count, int[] groups) {
+    if (partitions == null && commonGroups.getRowCount() >= MAX_COMMON_GROUP_COUNT) {
+      RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
+      GroupStates[] states = new GroupStates[tables.length];
+      Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));
+      Arrays.setAll(states, _ -> new GroupStates(execution, calls, true));
+      partitions = new Partitions(tables, states, HashPartitioner.createLocks());
+    }
+    boolean isFull = partitions != null;
+    if (!isFull) {
+      commonGroups.reserveRows(count);
+    }
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      groups[row] =
+          isFull
+              ? commonGroups.findRow(keys, row, hashes[row])
+              : commonGroups.insertRow(keys, row, hashes[row]);
+    }
+  }
+
+  boolean emitGroups(ResultEmitter emitter, IntPredicate needsStoreIds) {
+    GroupStates commonStates = aggregators.getFirst().getStates();
+    int commonCount = keySlots.length == 0 ? 1 : commonGroups.getRowCount();
+    for (ThreadAggregator aggregator : aggregators.subList(1, aggregators.size())) {
+      commonStates.mergeStates(aggregator.getStates(), commonCount);
+    }
+    boolean needsMoreRows =
+        emitTable(commonGroups, commonStates, commonCount, emitter, needsStoreIds);
+    Partitions current = partitions;
+    for (int i = 0; current != null && i < current.tables().length && needsMoreRows; i++) {
+      RowTable table = current.tables()[i];
+      needsMoreRows =
+          emitTable(table, current.states()[i], table.getRowCount(), emitter, needsStoreIds);
+      table.close();
+      current.states()[i].close();
+    }
+    return needsMoreRows;
+  }
+
+  private boolean emitTable(
+      RowTable table,
+      GroupStates states,
+      int groupCount,
+      ResultEmitter emitter,
+      IntPredicate needsStoreIds) {
+    int[] resultSlots = new int[calls.size()];
+    long[][] results = new long[calls.size()][];
+    for (int i = 0; i < results.length; i++) {
+      resultSlots[i] = calls.get(i).resultSlot();
+      results[i] = states.computeResults(i, groupCount, needsStoreIds.test(resultSlots[i]));
+    }
+    execution.accountForTerms();
+    int[] slots = Ints.concat(keySlots, resultSlots);
+    long[][] columns = new long[slots.length][];
+    for (int start = 0; start < groupCount; start += Batch.MAX_ROW_COUNT) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, groupCount - start);
+      table.getRows().readRows(start, count, columns);
+      for (int i = 0; i < results.length; i++) {
+        columns[keySlots.length + i] =
+            start == 0 && count == groupCount
+                ? results[i]
+                : Arrays.copyOfRange(results[i], start, start + count);
+      }
+      if (!emitter.emitRows(slots, columns, count)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    commonGroups.close();
+    aggregators.forEach(aggregator -> aggregator.getStates().close());
+    for (DistinctRows rows : seenArguments) {
+      if (rows != null) {
+        rows.close();
+      }
+    }
+  }
+}

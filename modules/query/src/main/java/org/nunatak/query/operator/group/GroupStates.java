@@ -1,0 +1,171 @@
+package org.nunatak.query.operator.group;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Accumulator;
+import org.nunatak.expression.Aggregate;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.LongStore;
+import org.nunatak.query.table.RowStore;
+import org.nunatak.term.InlineIntegers;
+
+/**
+ * The aggregate values of numbered groups. Counts can spill. Other aggregates live on the heap; in
+ * a partition that gets no more heap, their further input is stored and added at the end instead.
+ */
+final class GroupStates implements AutoCloseable {
+  private static final long RESERVATION_BYTES = 32 * 1024;
+
+  private final Execution execution;
+  private final boolean canDefer;
+  private final @Nullable LongStore[] counts;
+  private final @Nullable Accumulator[] accumulators;
+
+  /** For each call, rows of a group and a value. */
+  private final @Nullable RowStore[] deferredValues;
+
+  private long reservedByteCount;
+  private boolean isDeferring;
+
+  GroupStates(Execution execution, List<Pattern.AggregateCall> calls, boolean canDefer) {
+    this.execution = execution;
+    this.canDefer = canDefer;
+    this.counts = new LongStore[calls.size()];
+    this.accumulators = new Accumulator[calls.size()];
+    this.deferredValues = new RowStore[calls.size()];
+    for (int call = 0; call < counts.length; call++) {
+      Aggregate function = calls.get(call).function();
+      if (function == null) {
+        counts[call] = new LongStore(execution.getMemory(), 0);
+      } else {
+        accumulators[call] = function.newAccumulator(execution.getTerms());
+      }
+    }
+  }
+
+  /** Adds {@code values[i]} to {@code groups[i]}, which is below {@code groupLimit}. */
+  void addValues(int call, int[] groups, long[] values, int count, int groupLimit) {
+    LongStore callCounts = counts[call];
+    if (callCounts != null) {
+      callCounts.ensureCapacity(groupLimit);
+      countValues(callCounts, groups, values, count);
+    } else if (isDeferring) {
+      deferValues(call, groups, values, count);
+    } else {
+      requireNonNull(accumulators[call]).add(groups, values, count);
+      reserveAccumulatorBytes();
+    }
+  }
+
+  /** Adds the groups of {@code other}, which are numbered alike and cannot defer. */
+  void mergeStates(GroupStates other, int groupCount) {
+    for (int call = 0; call < counts.length; call++) {
+      LongStore callCounts = counts[call];
+      if (callCounts == null) {
+        requireNonNull(accumulators[call])
+            .merge(
+                requireNonNull(other.accumulators[call]), IntStream.range(0, groupCount).toArray());
+        continue;
+      }
+      LongStore otherCounts = requireNonNull(other.counts[call]);
+      callCounts.ensureCapacity(groupCount);
+      otherCounts.ensureCapacity(groupCount);
+      for (int group = 0; group < groupCount; group++) {
+        callCounts.setValue(group, callCounts.getValue(group) + otherCounts.getValue(group));
+      }
+    }
+  }
+
+  long[] computeResults(int call, int groupCount, boolean needsStoreIds) {
+    LongStore callCounts = counts[call];
+    if (callCounts != null) {
+      callCounts.ensureCapacity(groupCount);
+      long[] results = new long[groupCount];
+      for (int group = 0; group < groupCount; group++) {
+        results[group] = InlineIntegers.createId(callCounts.getValue(group));
+      }
+      return results;
+    }
+    Accumulator accumulator = requireNonNull(accumulators[call]);
+    RowStore deferred = deferredValues[call];
+    long[][] columns = new long[2][];
+    for (int start = 0; deferred != null && start < deferred.getRowCount(); ) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, deferred.getRowCount() - start);
+      deferred.readRows(start, count, columns);
+      accumulator.add(
+          Arrays.stream(columns[0], 0, count).mapToInt(g -> (int) g).toArray(), columns[1], count);
+      reserveAccumulatorBytes();
+      start += count;
+    }
+    return accumulator.getResults(groupCount, needsStoreIds);
+  }
+
+  /** Consecutive rows of one group, as sorted input has them, cause one update. */
+  private static void countValues(LongStore target, int[] groups, long[] values, int count) {
+    if (Batch.isFirstRow(groups)) {
+      target.setValue(0, target.getValue(0) + Buffers.countBoundValues(values, count));
+      return;
+    }
+    for (int i = 0; i < count; ) {
+      int group = groups[i];
+      long boundCount = 0;
+      for (; i < count && groups[i] == group; i++) {
+        boundCount += values[i] != 0 ? 1 : 0;
+      }
+      target.setValue(group, target.getValue(group) + boundCount);
+    }
+  }
+
+  private void deferValues(int call, int[] groups, long[] values, int count) {
+    RowStore deferred = deferredValues[call];
+    if (deferred == null) {
+      deferred = new RowStore(execution.getMemory(), 2);
+      deferredValues[call] = deferred;
+    }
+    long[][] columns = {Arrays.stream(groups, 0, count).asLongStream().toArray(), values};
+    deferred.appendRows(columns, Batch.ALL_ROWS, count);
+  }
+
+  private void reserveAccumulatorBytes() {
+    long byteCount = -reservedByteCount;
+    for (Accumulator accumulator : accumulators) {
+      byteCount += accumulator == null ? 0 : accumulator.getSizeInBytes();
+    }
+    if (byteCount < RESERVATION_BYTES) {
+      return;
+    }
+    if (canDefer && !isDeferring) {
+      isDeferring = !execution.getMemory().tryReserveBytes(byteCount);
+      reservedByteCount += isDeferring ? 0 : byteCount;
+    } else {
+      execution.getMemory().reserveBytes(byteCount);
+      reservedByteCount += byteCount;
+    }
+  }
+
+  @Override
+  public void close() {
+    for (int call = 0; call < counts.length; call++) {
+      LongStore callCounts = counts[call];
+      if (callCounts != null) {
+        callCounts.close();
+      }
+      RowStore deferred = deferredValues[call];
+      if (deferred != null) {
+        deferred.close();
+      }
+      accumulators[call] = null;
+    }
+    if (reservedByteCount > 0) {
+      execution.getMemory().releaseBytes(reservedByteCount);
+      reservedByteCount = 0;
+    }
+  }
+}

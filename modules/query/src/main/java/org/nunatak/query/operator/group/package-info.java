@@ -1,0 +1,2 @@
+/** GROUP BY and aggregates. */
+package org.nunatak.query.operator.group;

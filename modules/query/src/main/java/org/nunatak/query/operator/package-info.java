@@ -1,0 +1,2 @@
+/** The steps of physical plans. */
+package org.nunatak.query.operator;

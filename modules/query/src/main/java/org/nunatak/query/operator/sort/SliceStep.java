@@ -1,0 +1,125 @@
+package org.nunatak.query.operator.sort;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.RowWindow;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.operator.ResultEmitter;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.RowStore;
+import org.nunatak.query.table.SlotSet;
+
+/** Sorts the output of a pipeline, if there are sort keys, and applies OFFSET and LIMIT. */
+public final class SliceStep extends Step {
+  private final Pipeline pipeline;
+  private final Pattern.Slice slice;
+
+  /** The sort keys, then the other variables that are needed. */
+  private int[] rowSlots = Buffers.NO_INTS;
+
+  public SliceStep(Pipeline pipeline, Pattern.Slice slice) {
+    this.pipeline = pipeline;
+    this.slice = slice;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    int[] keySlots = slice.keys().stream().mapToInt(Pattern.SortKey::slot).toArray();
+    SlotSet otherSlots =
+        demand.slots().intersect(slice.scope().possible()).subtract(SlotSet.of(keySlots));
+    rowSlots = Ints.concat(keySlots, otherSlots.toArray());
+    boolean ignoresDuplicates =
+        demand.ignoresDuplicates() && slice.offset() == 0 && slice.limit() == Long.MAX_VALUE;
+    Demand inputDemand = pipeline.applyDemand(Demand.of(SlotSet.of(rowSlots), ignoresDuplicates));
+    return Demand.of(demand.slots().union(inputDemand.slots()), false);
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    StringBuilder text = new StringBuilder(slice.keys().isEmpty() ? "Slice" : "Sort");
+    for (Pattern.SortKey key : slice.keys()) {
+      text.append(' ').append(formatOperand.apply(key.slot()));
+      text.append(key.isDescending() ? " descending" : "");
+    }
+    text.append(slice.offset() > 0 ? " offset " + slice.offset() : "");
+    return text + (slice.limit() < Long.MAX_VALUE ? " limit " + slice.limit() : "");
+  }
+
+  @Override
+  public List<Pipeline> getChildren() {
+    return List.of(pipeline);
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
+    return seed -> {
+      ResultEmitter emitter = new ResultEmitter(lane, writer, seed);
+      boolean[] needsMoreRows = {true};
+      RowWindow.RowConsumer consumer =
+          (columns, count) -> needsMoreRows[0] = emitter.emitRows(rowSlots, columns, count);
+      if (!slice.keys().isEmpty() || endsInSort(pipeline)) {
+        lane.preserveOrder();
+      }
+      if (slice.keys().isEmpty()) {
+        sliceRows(lane, seed, consumer);
+      } else {
+        sortRows(lane, seed, new RowWindow(slice.offset(), slice.limit(), consumer));
+      }
+      return needsMoreRows[0];
+    };
+  }
+
+  private static boolean endsInSort(Pipeline steps) {
+    if (steps.steps().isEmpty()) {
+      return false;
+    }
+    Step last = steps.steps().getLast();
+    return last instanceof SliceStep
+        || (last instanceof DistinctStep && endsInSort(last.getChildren().getFirst()));
+  }
+
+  private long getEndIndex() {
+    return LongMath.saturatedAdd(slice.offset(), slice.limit());
+  }
+
+  private void sliceRows(Lane lane, Batch seed, RowWindow.RowConsumer consumer) {
+    try (RowStore rows = new RowStore(lane.getExecution().getMemory(), rowSlots.length)) {
+      RowWindow.RowConsumer collector =
+          (columns, count) -> {
+            rows.appendRows(columns, Batch.ALL_ROWS, count);
+            return true;
+          };
+      Operator terminal =
+          new RowWindow(slice.offset(), slice.limit(), collector).createTerminal(rowSlots);
+      PipelineRun.runPipeline(pipeline, seed, lane.getWorker(), getEndIndex(), _ -> terminal);
+      long[][] columns = new long[rowSlots.length][];
+      for (int start = 0; start < rows.getRowCount(); start += Batch.MAX_ROW_COUNT) {
+        int count = Math.min(Batch.MAX_ROW_COUNT, rows.getRowCount() - start);
+        rows.readRows(start, count, columns);
+        if (!consumer.acceptRows(columns, count)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void sortRows(Lane lane, Batch seed, RowWindow window) {
+    try (Sorter sorter = new Sorter(lane.getExecution(), slice.keys(), rowSlots, getEndIndex())) {
+      PipelineRun.runPipeline(
+          pipeline, seed, lane.getWorker(), Long.MAX_VALUE, sorter::createBuffer);
+      sorter.emitRows(lane.getWorker(), window);
+    }
+  }
+}

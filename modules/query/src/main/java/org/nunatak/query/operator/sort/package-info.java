@@ -1,0 +1,2 @@
+/** ORDER BY, top-k, OFFSET and LIMIT. */
+package org.nunatak.query.operator.sort;

@@ -1,0 +1,163 @@
+package org.nunatak.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.operator.HashJoinStep;
+import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.SlotSet;
+import org.nunatak.storage.IndexOrder;
+
+/** Estimates rows and work for one planning run. The unit of work is one scanned row. */
+final class CostModel {
+  static final double OUTPUT_ROW_COST = 2;
+  static final double SORT_KEY_COST = 3;
+  static final double HASH_BUILD_COST = 10;
+  static final double HASH_PROBE_COST = 5;
+
+  private static final double LOCAL_SEEK_COST = 30;
+  private static final double REMOTE_SEEK_COST = 60;
+  private static final double REMOTE_ROW_COST = 3;
+  private static final double LARGE_SCAN_ROW_COUNT = 8192;
+
+  /** A pattern that closes a cycle keeps at least this share, as its variables are correlated. */
+  private static final double MIN_CYCLE_SELECTIVITY = 0.05;
+
+  private record JoinKey(
+      @Nullable TriplePattern origin, int originPosition, TriplePattern target, int position) {}
+
+  private final Statistics statistics;
+  private final StatementSource source;
+  private final IdentityHashMap<Pattern.Quad, QuadEstimate> estimates;
+  private final Map<JoinKey, Double> selectivities = new HashMap<>();
+
+  CostModel(
+      Statistics statistics,
+      Bindings bindings,
+      IdentityHashMap<Pattern.Quad, QuadEstimate> estimates) {
+    this.statistics = statistics;
+    this.source = bindings.source();
+    this.estimates = estimates;
+  }
+
+  QuadEstimate getEstimate(Pattern.Quad quad) {
+    return requireNonNull(estimates.get(quad));
+  }
+
+  /** Estimates the matches of {@code quad} for one row of {@code input}. */
+  double estimateFanout(Pattern.Quad quad, PartialPlan input) {
+    QuadEstimate estimate = getEstimate(quad);
+    double rowCount = Math.max(1, estimate.rowCount());
+    double independentFanout = rowCount;
+    double minFanout = rowCount;
+    for (int position = 0; position < IndexOrder.COLUMN_COUNT; position++) {
+      int slot = quad.operands()[position];
+      if (input.possible().contains(slot)) {
+        double selectivity = getSelectivity(input.origins()[slot], estimate, position);
+        independentFanout *= selectivity;
+        minFanout = Math.min(minFanout, rowCount * selectivity);
+      }
+    }
+    return Math.max(independentFanout, Math.min(1, minFanout) * MIN_CYCLE_SELECTIVITY);
+  }
+
+  PartialPlan addLookup(Pattern.Quad quad, PartialPlan input) {
+    QuadEstimate estimate = getEstimate(quad);
+    double fanout = estimateFanout(quad, input);
+    double rowCount = input.rowCount() * fanout;
+    SlotSet boundSlots = input.possible();
+    double seekCost = source.isLocal() ? LOCAL_SEEK_COST : REMOTE_SEEK_COST;
+    double cost = rowCount * (OUTPUT_ROW_COST + (source.isLocal() ? 1 : REMOTE_ROW_COST));
+    if (quad.scope().certain().intersects(boundSlots)) {
+      // Sorted keys that are about as many as the pattern's rows read it almost sequentially.
+      double keysPerBatch = Math.min(input.rowCount(), Batch.MAX_ROW_COUNT);
+      double skippedRowCount = estimate.rowCount() / keysPerBatch;
+      cost +=
+          input.rowCount() * (SORT_KEY_COST + Math.min(seekCost, seekCost / 4 + skippedRowCount));
+    }
+    @Nullable Origin[] origins = new Origin[input.origins().length];
+    for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
+      if (Operands.isVariable(quad.operands()[position])) {
+        origins[quad.operands()[position]] = new Origin(estimate, position);
+      }
+    }
+    return input
+        .addStep(
+            () -> new LookupStep(quad, boundSlots, fanout >= LARGE_SCAN_ROW_COUNT),
+            rowCount,
+            cost + seekCost)
+        .bindSlots(quad.scope())
+        .addOrigins(origins);
+  }
+
+  /** Joins {@code input} with {@code build}, which starts from the unit row, in a hash table. */
+  PartialPlan addHashJoin(
+      PartialPlan input, PartialPlan build, SlotSet outputSlots, @Nullable SlotSet overlapSlots) {
+    SlotSet sharedSlots = outputSlots.intersect(input.possible());
+    double selectivity = 1;
+    for (int slot : sharedSlots.toArray()) {
+      Origin origin = build.origins()[slot];
+      selectivity =
+          Math.min(
+              selectivity,
+              origin == null
+                  ? 1 / build.rowCount()
+                  : getSelectivity(input.origins()[slot], origin.estimate(), origin.position()));
+    }
+    double rowCount = input.rowCount() * build.rowCount() * selectivity;
+    double cost =
+        build.cost()
+            + build.rowCount() * HASH_BUILD_COST
+            + input.rowCount() * HASH_PROBE_COST
+            + rowCount * OUTPUT_ROW_COST;
+    return input
+        .addStep(
+            () -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
+            rowCount,
+            cost)
+        .bindSlots(build.certain().intersect(outputSlots), outputSlots)
+        .addOrigins(build);
+  }
+
+  /** Estimates the distinct combinations of {@code slots} in the output of {@code plan}. */
+  double estimateDistinctCount(PartialPlan plan, int[] slots) {
+    double count = 1;
+    for (int slot : slots) {
+      Origin origin = plan.origins()[slot];
+      count *=
+          origin == null
+              ? plan.rowCount()
+              : Math.min(
+                  (double) origin.estimate().rowCount(),
+                  1 / getSelectivity(null, origin.estimate(), origin.position()));
+    }
+    return Math.min(count, plan.rowCount());
+  }
+
+  /** Returns the share of the rows of {@code target} that match one value from {@code origin}. */
+  private double getSelectivity(@Nullable Origin origin, QuadEstimate target, int position) {
+    JoinKey key =
+        origin == null || position == Pattern.Quad.GRAPH
+            ? new JoinKey(null, 0, target.sampledPattern(), position)
+            : new JoinKey(
+                origin.estimate().sampledPattern(),
+                origin.position(),
+                target.sampledPattern(),
+                position);
+    return selectivities.computeIfAbsent(
+        key,
+        _ ->
+            key.origin == null
+                ? 1 / statistics.getDistinctCount(source, key.target, position)
+                : statistics.getJoinSelectivity(
+                    source, key.origin, key.originPosition, key.target, position));
+  }
+}

@@ -1,0 +1,265 @@
+package org.nunatak.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.IntersectStep;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Orders the items and conditions of a join by dynamic programming over sets of items. A greedy
+ * pass gives an upper bound; then each set size keeps its cheapest plans, which for small joins are
+ * all of them. Expensive conditions are items too, so that they can follow selective joins.
+ */
+final class JoinEnumerator {
+  private static final double GOOD_ENOUGH_COST = 1000;
+  private static final double MIN_BUSHY_COST = 200_000;
+  private static final int TRANSITION_BUDGET = 8000;
+  private static final int MAX_BEAM_WIDTH = 128;
+  private static final int MAX_BUSHY_ITEM_COUNT = 20;
+  private static final int CHEAP_CONDITION_COST = 10;
+
+  /** A pattern with this few rows may be combined with unrelated rows before related patterns. */
+  private static final int SMALL_PATTERN_ROW_COUNT = 100;
+
+  private static final double MIN_INTERSECTION_FANOUT = 16;
+
+  /** The work that each output row is assumed to cause later, when plans are compared. */
+  private static final double PENDING_ROW_COST = 10;
+
+  /** A plan of the items and cheap conditions whose indexes are in {@code done}. */
+  private record Candidate(PartialPlan plan, SlotSet done, int itemCount) {
+    double getScore() {
+      return plan.cost() + plan.rowCount() * PENDING_ROW_COST;
+    }
+  }
+
+  private final Planner planner;
+  private final List<Pattern> patterns;
+
+  /** The expensive conditions, then the cheap ones. Their indexes follow those of the patterns. */
+  private final List<Condition> conditions = new ArrayList<>();
+
+  private final int itemCount;
+
+  JoinEnumerator(Planner planner, Pattern.Join join) {
+    this.planner = planner;
+    this.patterns = join.items();
+    join.conditions().stream().filter(c -> !isCheap(c)).forEach(conditions::add);
+    this.itemCount = patterns.size() + conditions.size();
+    join.conditions().stream().filter(JoinEnumerator::isCheap).forEach(conditions::add);
+  }
+
+  PartialPlan findPlan(PartialPlan input) {
+    Candidate start = addCheapConditions(new Candidate(input, SlotSet.EMPTY, 0));
+    Candidate best = requireNonNull(searchPlans(start, 1, Double.POSITIVE_INFINITY, false));
+    double cost = best.plan.cost();
+    int beamWidth =
+        Math.min(MAX_BEAM_WIDTH, TRANSITION_BUDGET / Math.max(1, itemCount * itemCount));
+    if (itemCount > 1 && beamWidth > 1 && cost > GOOD_ENOUGH_COST) {
+      boolean isBushy =
+          input.isUnit()
+              && cost > MIN_BUSHY_COST
+              && itemCount <= MAX_BUSHY_ITEM_COUNT
+              && !planner.stopsEarly();
+      Candidate improved = searchPlans(start, beamWidth, cost, isBushy);
+      best = improved != null && improved.getScore() < best.getScore() ? improved : best;
+    }
+    return best.plan;
+  }
+
+  private @Nullable Candidate searchPlans(
+      Candidate start, int beamWidth, double costLimit, boolean isBushy) {
+    List<Map<SlotSet, Candidate>> levels = new ArrayList<>();
+    for (int level = 0; level <= itemCount; level++) {
+      levels.add(new LinkedHashMap<>());
+    }
+    Consumer<Candidate> collector =
+        candidate -> {
+          if (candidate.plan.cost() <= costLimit) {
+            Candidate filtered = addCheapConditions(candidate);
+            levels
+                .get(filtered.itemCount)
+                .merge(filtered.done, filtered, (a, b) -> a.getScore() <= b.getScore() ? a : b);
+          }
+        };
+    collector.accept(start);
+    List<Candidate> expanded = new ArrayList<>();
+    for (Map<SlotSet, Candidate> level : levels.subList(0, itemCount)) {
+      for (Candidate candidate :
+          level.values().stream()
+              .sorted(Comparator.comparingDouble(Candidate::getScore))
+              .limit(beamWidth)
+              .toList()) {
+        expandCandidate(candidate, collector);
+        if (isBushy && candidate.itemCount > 0) {
+          expanded.forEach(other -> combineCandidates(candidate, other, collector));
+          expanded.add(candidate);
+        }
+      }
+    }
+    return levels.getLast().values().stream()
+        .min(Comparator.comparingDouble(Candidate::getScore))
+        .orElse(null);
+  }
+
+  private void expandCandidate(Candidate candidate, Consumer<Candidate> collector) {
+    PartialPlan plan = candidate.plan;
+    boolean hasRelatedPattern = false;
+    for (int i = 0; i < patterns.size(); i++) {
+      hasRelatedPattern |= !candidate.done.contains(i) && isRelated(plan, patterns.get(i));
+    }
+    for (int i = 0; i < itemCount; i++) {
+      if (candidate.done.contains(i)) {
+        continue;
+      }
+      if (i >= patterns.size()) {
+        if (isReady(candidate, getCondition(i))) {
+          PartialPlan filtered = planner.getConditions().addCondition(plan, getCondition(i));
+          collector.accept(new Candidate(filtered, candidate.done.add(i), candidate.itemCount + 1));
+        }
+        continue;
+      }
+      Pattern pattern = patterns.get(i);
+      if (!hasRelatedPattern || isRelated(plan, pattern) || isSmall(pattern)) {
+        Candidate intersection = findIntersection(candidate, i);
+        collector.accept(
+            intersection != null
+                ? intersection
+                : new Candidate(
+                    planner.joinPattern(plan, pattern),
+                    candidate.done.add(i),
+                    candidate.itemCount + 1));
+      }
+    }
+  }
+
+  /** Offers the hash join of two plans of disjoint items, with the smaller as the build side. */
+  private void combineCandidates(Candidate first, Candidate second, Consumer<Candidate> collector) {
+    if (first.done.intersects(second.done)
+        || !first.plan.possible().intersects(second.plan.possible())) {
+      return;
+    }
+    boolean buildsFirst = first.plan.rowCount() <= second.plan.rowCount();
+    PartialPlan build = buildsFirst ? first.plan : second.plan;
+    PartialPlan probe = buildsFirst ? second.plan : first.plan;
+    collector.accept(
+        new Candidate(
+            planner.getCosts().addHashJoin(probe, build, build.possible(), null),
+            first.done.union(second.done),
+            first.itemCount + second.itemCount));
+  }
+
+  /**
+   * If pattern {@code index} would bind one variable to many values, and other patterns link that
+   * variable to bound ones too, returns the plan that intersects them all.
+   */
+  private @Nullable Candidate findIntersection(Candidate candidate, int index) {
+    PartialPlan input = candidate.plan;
+    int slot = findLinkedSlot(input, patterns.get(index));
+    if (slot < 0) {
+      return null;
+    }
+    int[] indexes =
+        IntStream.range(0, patterns.size())
+            .filter(
+                i -> !candidate.done.contains(i) && findLinkedSlot(input, patterns.get(i)) == slot)
+            .toArray();
+    List<Pattern.Quad> quads =
+        Arrays.stream(indexes).mapToObj(i -> (Pattern.Quad) patterns.get(i)).toList();
+    CostModel costs = planner.getCosts();
+    if (quads.size() < 2
+        || quads.stream().anyMatch(q -> costs.estimateFanout(q, input) < MIN_INTERSECTION_FANOUT)) {
+      return null;
+    }
+    List<PartialPlan> alternatives = new ArrayList<>();
+    for (int first = 0; first < quads.size(); first++) {
+      PartialPlan plan = input.startBranch();
+      for (int i = 0; i < quads.size(); i++) {
+        plan = costs.addLookup(quads.get((first + i) % quads.size()), plan);
+      }
+      alternatives.add(plan);
+    }
+    PartialPlan best = Collections.min(alternatives, Comparator.comparingDouble(PartialPlan::cost));
+    Supplier<Step> factory =
+        () ->
+            new IntersectStep(
+                quads, alternatives.stream().map(PartialPlan::buildPipeline).toList(), slot);
+    return new Candidate(
+        input
+            .addStep(factory, best.rowCount(), best.cost())
+            .bindSlots(best.certain(), best.possible())
+            .addOrigins(best),
+        candidate.done.add(indexes),
+        candidate.itemCount + indexes.length);
+  }
+
+  /** Returns the only unbound slot of a triple pattern that also has bound ones, or -1. */
+  private static int findLinkedSlot(PartialPlan input, Pattern pattern) {
+    if (!(pattern instanceof Pattern.Quad) || !isRelated(input, pattern)) {
+      return -1;
+    }
+    int[] freeSlots = pattern.scope().certain().subtract(input.certain()).toArray();
+    return freeSlots.length == 1 && !input.possible().contains(freeSlots[0]) ? freeSlots[0] : -1;
+  }
+
+  private Candidate addCheapConditions(Candidate candidate) {
+    Candidate result = candidate;
+    for (int i = itemCount; i < patterns.size() + conditions.size(); i++) {
+      if (!result.done.contains(i) && isReady(result, getCondition(i))) {
+        PartialPlan plan = planner.getConditions().addCondition(result.plan, getCondition(i));
+        result = new Candidate(plan, result.done.add(i), result.itemCount);
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether no remaining pattern can change what {@code condition} reads. */
+  private boolean isReady(Candidate candidate, Condition condition) {
+    SlotSet openSlots = condition.getSlots().subtract(candidate.plan.certain());
+    for (int i = 0; i < patterns.size(); i++) {
+      if (!candidate.done.contains(i)
+          && (!condition.isDeterministic()
+              || patterns.get(i).scope().possible().intersects(openSlots))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Condition getCondition(int index) {
+    return conditions.get(index - patterns.size());
+  }
+
+  private static boolean isRelated(PartialPlan input, Pattern pattern) {
+    return input.possible().intersects(pattern.scope().possible());
+  }
+
+  private boolean isSmall(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Quad quad ->
+          planner.getCosts().getEstimate(quad).rowCount() <= SMALL_PATTERN_ROW_COUNT;
+      case Pattern.Values values -> values.rows().size() <= SMALL_PATTERN_ROW_COUNT;
+      default -> false;
+    };
+  }
+
+  private static boolean isCheap(Condition condition) {
+    return condition instanceof Condition.Computed computed
+        && computed.formula().tests().isEmpty()
+        && computed.formula().rowCost() <= CHEAP_CONDITION_COST;
+  }
+}

@@ -1,0 +1,140 @@
+package org.nunatak.query.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Scope;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * The steps that a pipeline has so far, with estimates. Immutable, so alternatives share prefixes.
+ * Steps are created only for the plan that wins.
+ *
+ * @param stepAdder appends the steps to a list
+ * @param rowCount the estimated output rows in one execution of the query
+ * @param cost the estimated work of the steps, in scanned rows
+ * @param substituted the variables that EXISTS has replaced, which every nested pattern sees
+ * @param origins the origin of each slot, if it is known
+ * @param isUnit whether the output is exactly one row that binds nothing
+ */
+record PartialPlan(
+    Consumer<List<Step>> stepAdder,
+    double rowCount,
+    double cost,
+    SlotSet certain,
+    SlotSet possible,
+    SlotSet substituted,
+    @Nullable Origin[] origins,
+    boolean isUnit) {
+
+  /** Estimates stay above this, so that later steps still differ in cost. */
+  private static final double MIN_ROW_COUNT = 0.5;
+
+  private static final double MAX_ROW_COUNT = 1e30;
+
+  static PartialPlan createUnit(int slotCount) {
+    return new PartialPlan(
+        _ -> {}, 1, 0, SlotSet.EMPTY, SlotSet.EMPTY, SlotSet.EMPTY, new Origin[slotCount], true);
+  }
+
+  Pipeline buildPipeline() {
+    List<Step> steps = new ArrayList<>();
+    stepAdder.accept(steps);
+    return new Pipeline(List.copyOf(steps));
+  }
+
+  /** Returns an empty plan whose input is the output of this one. */
+  PartialPlan startBranch() {
+    return new PartialPlan(_ -> {}, rowCount, 0, certain, possible, substituted, origins, isUnit);
+  }
+
+  /** Returns an empty plan whose input is {@code passedSlots} of the output of this one. */
+  PartialPlan startNested(SlotSet passedSlots, SlotSet newlySubstituted) {
+    return new PartialPlan(
+        _ -> {},
+        rowCount,
+        0,
+        certain.intersect(passedSlots),
+        passedSlots,
+        substituted.union(newlySubstituted).intersect(passedSlots),
+        origins,
+        false);
+  }
+
+  PartialPlan addStep(Supplier<Step> factory, double newRowCount, double stepCost) {
+    double rows = Math.clamp(newRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
+    Consumer<List<Step>> adder =
+        steps -> {
+          stepAdder.accept(steps);
+          steps.add(factory.get());
+          steps.getLast().setEstimatedRowCount(rows);
+        };
+    return new PartialPlan(
+        adder, rows, cost + stepCost, certain, possible, substituted, origins, false);
+  }
+
+  /** Appends the steps of {@code branch}, which was planned for {@code inputRowCount} rows. */
+  PartialPlan addBranch(PartialPlan branch, double inputRowCount) {
+    double scale = rowCount / inputRowCount;
+    return new PartialPlan(
+            stepAdder.andThen(branch.stepAdder),
+            Math.clamp(branch.rowCount * scale, MIN_ROW_COUNT, MAX_ROW_COUNT),
+            cost + branch.cost * scale,
+            certain,
+            possible,
+            substituted,
+            origins,
+            isUnit && branch.isUnit)
+        .addOrigins(branch);
+  }
+
+  PartialPlan bindSlots(SlotSet newCertain, SlotSet newPossible) {
+    return new PartialPlan(
+        stepAdder,
+        rowCount,
+        cost,
+        certain.union(newCertain),
+        possible.union(newPossible),
+        substituted,
+        origins,
+        isUnit);
+  }
+
+  PartialPlan bindSlots(Scope scope) {
+    return bindSlots(scope.certain(), scope.possible());
+  }
+
+  /** Adopts the origins of {@code other} for the slots that have none or a larger one. */
+  PartialPlan addOrigins(PartialPlan other) {
+    return addOrigins(other.origins);
+  }
+
+  PartialPlan addOrigins(@Nullable Origin[] candidates) {
+    @Nullable Origin[] merged = origins.clone();
+    for (int slot = 0; slot < merged.length; slot++) {
+      Origin current = merged[slot];
+      Origin candidate = candidates[slot];
+      if (candidate != null
+          && (current == null || candidate.estimate().rowCount() < current.estimate().rowCount())) {
+        merged[slot] = candidate;
+      }
+    }
+    return new PartialPlan(
+        stepAdder, rowCount, cost, certain, possible, substituted, merged, isUnit);
+  }
+
+  /** Returns the substituted variables that {@code pattern} mentions. */
+  SlotSet getSubstitutedSlots(Pattern pattern) {
+    return substituted.intersect(pattern.scope().mentioned());
+  }
+
+  PartialPlan withRowCount(double newRowCount) {
+    double rows = Math.clamp(newRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
+    return new PartialPlan(stepAdder, rows, cost, certain, possible, substituted, origins, isUnit);
+  }
+}

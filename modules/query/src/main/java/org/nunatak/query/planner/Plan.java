@@ -1,0 +1,10 @@
+package org.nunatak.query.planner;
+
+import org.nunatak.query.execution.Pipeline;
+
+/**
+ * An executable plan. OFFSET and LIMIT of an unsorted query apply to the output of the pipeline.
+ *
+ * @param cost the estimated work, in scanned rows
+ */
+public record Plan(Pipeline pipeline, long offset, long limit, double cost) {}

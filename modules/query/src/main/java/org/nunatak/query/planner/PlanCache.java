@@ -1,0 +1,157 @@
+package org.nunatak.query.planner;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.nunatak.expression.Comparison;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.access.ValueRanges;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.algebra.Restriction;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.KeyInterval;
+
+/**
+ * The plans of one query shape. Each execution estimates the size of every triple pattern with its
+ * own constants, and uses the plan for sizes of that magnitude, so a hub and a rare constant never
+ * share a plan. Thread-safe.
+ */
+public final class PlanCache {
+  private static final int MAX_PLAN_COUNT = 128;
+  private static final long PLAN_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** A parameter with this share of its predicate's rows, and this many, is planned for itself. */
+  private static final int HUB_SHARE_DIVISOR = 50;
+
+  private static final int MIN_HUB_ROW_COUNT = 4096;
+
+  /** If a pattern is this small, the plan starts there whatever the range filters select. */
+  private static final int SELECTIVE_ROW_COUNT = 64;
+
+  private record Entry(Plan plan, long createdNanos) {}
+
+  private final LogicalQuery query;
+  private final Statistics statistics;
+  private final List<Pattern.Quad> quads = new ArrayList<>();
+
+  /** For each quad, the positions that hold a parameter. */
+  private final int[] parameterMasks;
+
+  private final Map<LongArrayList, Entry> entries = new ConcurrentHashMap<>();
+
+  public PlanCache(LogicalQuery query, Statistics statistics) {
+    this.query = query;
+    this.statistics = statistics;
+    Patterns.visitQuads(query.pattern(), quads::add);
+    parameterMasks = new int[quads.size()];
+    for (int i = 0; i < parameterMasks.length; i++) {
+      for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
+        if (query.symbols().isParameter(quads.get(i).operands()[position])) {
+          parameterMasks[i] |= 1 << position;
+        }
+      }
+    }
+  }
+
+  public Plan getPlan(Bindings bindings) {
+    QuadEstimate[] estimates = estimateQuads(bindings);
+    LongArrayList key = new LongArrayList(estimates.length + 3);
+    key.add(bindings.source().isLocal() ? 1 : 0);
+    for (int i = 0; i < estimates.length; i++) {
+      key.add((Long.SIZE - Long.numberOfLeadingZeros(estimates[i].rowCount() >> 1) + 1) / 2);
+      TriplePattern sampled = estimates[i].sampledPattern();
+      if ((sampled.getConstantMask() & parameterMasks[i]) != 0) {
+        key.add(sampled.hashCode() | Long.MIN_VALUE);
+      }
+    }
+    long now = System.nanoTime();
+    Entry entry = entries.get(key);
+    if (entry == null || now - entry.createdNanos > PLAN_LIFETIME_NANOS) {
+      IdentityHashMap<Pattern.Quad, QuadEstimate> estimatesByQuad = new IdentityHashMap<>();
+      for (int i = 0; i < estimates.length; i++) {
+        estimatesByQuad.put(quads.get(i), estimates[i]);
+      }
+      entry =
+          new Entry(
+              Planner.planQuery(query, new CostModel(statistics, bindings, estimatesByQuad)), now);
+      if (entries.size() >= MAX_PLAN_COUNT) {
+        entries.remove(entries.keySet().stream().findAny().orElse(key));
+      }
+      entries.put(key, entry);
+    }
+    return entry.plan;
+  }
+
+  private QuadEstimate[] estimateQuads(Bindings bindings) {
+    QuadEstimate[] estimates = new QuadEstimate[quads.size()];
+    long minRowCount = Long.MAX_VALUE;
+    for (int i = 0; i < estimates.length; i++) {
+      estimates[i] = estimateQuad(bindings, quads.get(i), parameterMasks[i]);
+      minRowCount = Math.min(minRowCount, estimates[i].rowCount());
+    }
+    for (int i = 0; i < estimates.length; i++) {
+      Pattern.Quad quad = quads.get(i);
+      if (!quad.restrictions().isEmpty()
+          && (minRowCount > SELECTIVE_ROW_COUNT || hasEquality(quad))) {
+        estimates[i] = restrictEstimate(bindings, quad, estimates[i]);
+      }
+    }
+    return estimates;
+  }
+
+  private static boolean hasEquality(Pattern.Quad quad) {
+    for (Restriction restriction : quad.restrictions()) {
+      if (restriction.alternatives().getFirst().comparison() == Comparison.EQUAL) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private QuadEstimate estimateQuad(Bindings bindings, Pattern.Quad quad, int parameterMask) {
+    StatementSource source = bindings.source();
+    TriplePattern pattern = TriplePattern.of(quad, bindings.constants());
+    long rowCount =
+        parameterMask != 0 && source.isLocal()
+            ? Statistics.measureRowCount(source, pattern)
+            : statistics.getRowCount(source, pattern);
+    TriplePattern general = pattern.removeConstants(parameterMask & ~2);
+    boolean isHub =
+        rowCount >= MIN_HUB_ROW_COUNT
+            && rowCount >= statistics.getRowCount(source, general) / HUB_SHARE_DIVISOR;
+    int graph = quad.operands()[Pattern.Quad.GRAPH];
+    if (Operands.isConstant(graph) && rowCount > SELECTIVE_ROW_COUNT) {
+      Prefixes prefix = new Prefixes(new long[][] {{bindings.getConstant(graph)}}, 1, 1);
+      rowCount = Math.min(rowCount, source.estimateRowCounts(IndexOrder.GSPO, prefix)[0]);
+    }
+    return new QuadEstimate(rowCount, isHub ? pattern : general, false);
+  }
+
+  private static QuadEstimate restrictEstimate(
+      Bindings bindings, Pattern.Quad quad, QuadEstimate estimate) {
+    ValueRanges ranges = ValueRanges.findRanges(quad, bindings.constants(), bindings.terms());
+    if (ranges == null) {
+      return estimate;
+    }
+    TriplePattern pattern = TriplePattern.of(quad, bindings.constants());
+    AccessPath path = AccessPath.choosePath(pattern.getConstantMask(), 0, ranges.position());
+    if (path.getNextPosition() != ranges.position()) {
+      return estimate;
+    }
+    List<KeyInterval> intervals =
+        ValueRanges.getIntervals(ranges, path, path.createPrefix(pattern.getValues()));
+    long rowCount = bindings.source().estimateRowCount(path.order(), intervals);
+    return new QuadEstimate(
+        Math.min(rowCount, estimate.rowCount()), estimate.sampledPattern(), true);
+  }
+}

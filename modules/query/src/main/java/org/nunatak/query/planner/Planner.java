@@ -1,0 +1,294 @@
+package org.nunatak.query.planner;
+
+import com.google.common.math.LongMath;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.algebra.Symbols;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.operator.ExtendStep;
+import org.nunatak.query.operator.GraphNameStep;
+import org.nunatak.query.operator.NestedStep;
+import org.nunatak.query.operator.NestedStep.Kind;
+import org.nunatak.query.operator.ServiceStep;
+import org.nunatak.query.operator.UnionStep;
+import org.nunatak.query.operator.ValuesStep;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.operator.sort.SliceStep;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Turns a logical query into a plan. A pattern is joined with the rows before it either by passing
+ * those rows into its steps, or by evaluating it alone into a hash table, whichever costs less.
+ */
+final class Planner {
+  /** Passing rows in is always chosen if it costs less than this. */
+  private static final double NEGLIGIBLE_COST = 2000;
+
+  private static final double SERVICE_CALL_COST = 1e6;
+  private static final double SERVICE_ROW_COST = 1000;
+  private static final double ASSUMED_TABLE_ROW_COUNT = 1000;
+  private static final long SMALL_LIMIT = 10_000;
+
+  /** The properties of an input on which the plan of a pattern depends. */
+  private record InputKey(
+      SlotSet certain, SlotSet possible, SlotSet substituted, int sizeClass, boolean isUnit) {}
+
+  private record Branch(PartialPlan plan, double inputRowCount) {}
+
+  private final Symbols symbols;
+  private final CostModel costs;
+  private final boolean stopsEarly;
+  private final PartialPlan unit;
+  private final ConditionPlanner conditions = new ConditionPlanner(this);
+  private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
+
+  private Planner(Symbols symbols, CostModel costs, boolean stopsEarly) {
+    this.symbols = symbols;
+    this.costs = costs;
+    this.stopsEarly = stopsEarly;
+    this.unit = PartialPlan.createUnit(symbols.getSlotCount());
+  }
+
+  static Plan planQuery(LogicalQuery query, CostModel costs) {
+    Pattern pattern = query.pattern();
+    long offset = 0;
+    long limit = Long.MAX_VALUE;
+    if (pattern instanceof Pattern.Slice slice && slice.keys().isEmpty()) {
+      pattern = slice.input();
+      offset = slice.offset();
+      limit = slice.limit();
+    }
+    boolean stopsEarly =
+        LongMath.saturatedAdd(offset, limit) <= SMALL_LIMIT && !(pattern instanceof Pattern.Group);
+    Planner planner = new Planner(query.symbols(), costs, stopsEarly);
+    PartialPlan plan = planner.joinPattern(planner.unit, pattern);
+    Pipeline pipeline = plan.buildPipeline();
+    pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
+    double share = stopsEarly ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
+    return new Plan(pipeline, offset, limit, plan.cost() * share);
+  }
+
+  CostModel getCosts() {
+    return costs;
+  }
+
+  ConditionPlanner getConditions() {
+    return conditions;
+  }
+
+  /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */
+  boolean stopsEarly() {
+    return stopsEarly;
+  }
+
+  /** Returns the cheapest plan that joins the output of {@code input} with {@code pattern}. */
+  PartialPlan joinPattern(PartialPlan input, Pattern pattern) {
+    if (pattern instanceof Pattern.Quad quad) {
+      return costs.addLookup(quad, input);
+    }
+    SlotSet mentioned = pattern.scope().mentioned();
+    InputKey key =
+        new InputKey(
+            input.certain().intersect(mentioned),
+            input.possible().intersect(mentioned),
+            input.getSubstitutedSlots(pattern),
+            Math.getExponent(input.rowCount()) / 2,
+            input.isUnit());
+    Map<InputKey, Branch> patternBranches = branches.computeIfAbsent(pattern, _ -> new HashMap<>());
+    Branch branch = patternBranches.get(key);
+    if (branch == null) {
+      branch = new Branch(chooseJoin(input.startBranch(), pattern), input.rowCount());
+      patternBranches.put(key, branch);
+    }
+    return input.addBranch(branch.plan, branch.inputRowCount).bindSlots(pattern.scope());
+  }
+
+  /** Evaluates {@code pattern} alone and joins it with {@code input} in a hash table. */
+  PartialPlan addHashJoin(PartialPlan input, Pattern pattern, @Nullable SlotSet overlapSlots) {
+    return costs.addHashJoin(
+        input, joinPattern(unit, pattern), pattern.scope().possible(), overlapSlots);
+  }
+
+  private PartialPlan chooseJoin(PartialPlan input, Pattern pattern) {
+    if (input.isUnit()) {
+      return passRows(input, pattern);
+    }
+    SlotSet substitutedSlots = input.getSubstitutedSlots(pattern);
+    SlotSet visibleSlots = input.possible().intersect(pattern.scope().mentioned());
+    SlotSet hiddenSlots =
+        visibleSlots.intersect(pattern.scope().hidden()).subtract(substitutedSlots);
+    SlotSet passedSlots = visibleSlots.subtract(hiddenSlots);
+    boolean isModifier = pattern instanceof Pattern.Modifier;
+    if (pattern instanceof Pattern.Values
+        ? !visibleSlots.isEmpty()
+        : (isModifier || !hiddenSlots.isEmpty()) && passedSlots.isEmpty()) {
+      return addHashJoin(input, pattern, null);
+    }
+    PartialPlan passing;
+    if (isModifier || !hiddenSlots.isEmpty()) {
+      PartialPlan inner = passRows(input.startNested(passedSlots, SlotSet.EMPTY), pattern);
+      passing = addNestedJoin(input, inner, pattern, passedSlots, !substitutedSlots.isEmpty());
+    } else {
+      passing = passRows(input, pattern);
+    }
+    boolean isRequired =
+        !substitutedSlots.isEmpty()
+            || pattern instanceof Pattern.Service
+            || (stopsEarly && !passedSlots.isEmpty());
+    if (isRequired || passing.cost() < NEGLIGIBLE_COST) {
+      return passing;
+    }
+    PartialPlan hashing = addHashJoin(input, pattern, null);
+    return hashing.cost() < passing.cost() ? hashing.withRowCount(passing.rowCount()) : passing;
+  }
+
+  private static PartialPlan addNestedJoin(
+      PartialPlan input, PartialPlan inner, Pattern pattern, SlotSet passed, boolean isPerRow) {
+    SlotSet output = pattern.scope().possible();
+    SlotSet checked = input.possible().intersect(output).subtract(passed);
+    return input
+        .addStep(
+            () ->
+                new NestedStep(Kind.JOIN, inner.buildPipeline(), passed, output, checked, isPerRow),
+            inner.rowCount(),
+            inner.cost()
+                + input.rowCount() * CostModel.SORT_KEY_COST
+                + inner.rowCount() * CostModel.OUTPUT_ROW_COST)
+        .addOrigins(inner);
+  }
+
+  /** Passes the rows of {@code input}, which bind no hidden variable, into {@code pattern}. */
+  private PartialPlan passRows(PartialPlan input, Pattern pattern) {
+    double rowCount = input.rowCount();
+    return switch (pattern) {
+      case Pattern.Quad quad -> costs.addLookup(quad, input);
+      case Pattern.Join join -> new JoinEnumerator(this, join).findPlan(input);
+      case Pattern.LeftJoin join -> addOptional(joinPattern(input, join.left()), join);
+      case Pattern.Union union -> addUnion(input, union);
+      case Pattern.Extend extend -> addExtend(joinPattern(input, extend.input()), extend);
+      case Pattern.Values values ->
+          input.addStep(
+              () -> new ValuesStep(values),
+              rowCount * values.rows().size(),
+              rowCount * values.rows().size());
+      case Pattern.GraphName name -> {
+        boolean isBound =
+            !Operands.isVariable(name.operand()) || input.possible().contains(name.operand());
+        double newRowCount = isBound ? rowCount : rowCount * ASSUMED_TABLE_ROW_COUNT;
+        yield input.addStep(() -> new GraphNameStep(name.operand()), newRowCount, newRowCount * 30);
+      }
+      case Pattern.Closure closure -> new ClosurePlanner(this, closure).addClosure(input);
+      case Pattern.Service service -> addService(input, service);
+      case Pattern.PerGraph perGraph -> addPerGraph(input, perGraph);
+      case Pattern.Modifier modifier -> addModifier(input, modifier);
+    };
+  }
+
+  private PartialPlan addOptional(PartialPlan input, Pattern.LeftJoin join) {
+    SlotSet output = join.right().scope().possible();
+    SlotSet passed =
+        input
+            .possible()
+            .intersect(output.union(Patterns.getSlots(join.conditions())))
+            .union(input.getSubstitutedSlots(join.right()));
+    PartialPlan filtered = joinPattern(input.startNested(passed, SlotSet.EMPTY), join.right());
+    for (Condition condition : join.conditions()) {
+      filtered = conditions.addCondition(filtered, condition);
+    }
+    PartialPlan inner = filtered;
+    SlotSet newSlots = output.subtract(input.certain());
+    double rowCount = Math.max(input.rowCount(), inner.rowCount());
+    return input
+        .addStep(
+            () ->
+                new NestedStep(
+                    Kind.OPTIONAL, inner.buildPipeline(), passed, newSlots, SlotSet.EMPTY, false),
+            rowCount,
+            inner.cost() + rowCount * (CostModel.SORT_KEY_COST + CostModel.OUTPUT_ROW_COST))
+        .addOrigins(inner);
+  }
+
+  private PartialPlan addUnion(PartialPlan input, Pattern.Union union) {
+    List<PartialPlan> plans =
+        union.branches().stream().map(branch -> joinPattern(input.startBranch(), branch)).toList();
+    return input
+        .addStep(
+            () -> new UnionStep(plans.stream().map(PartialPlan::buildPipeline).toList()),
+            plans.stream().mapToDouble(PartialPlan::rowCount).sum(),
+            plans.stream().mapToDouble(PartialPlan::cost).sum())
+        .addOrigins(Collections.max(plans, Comparator.comparingDouble(PartialPlan::rowCount)));
+  }
+
+  private PartialPlan addExtend(PartialPlan input, Pattern.Extend extend) {
+    Formula formula = extend.formula();
+    return conditions
+        .addTests(input, formula)
+        .addStep(
+            () -> new ExtendStep(extend.slot(), formula, symbols.needsStoreIds(extend.slot())),
+            input.rowCount(),
+            input.rowCount() * formula.rowCost());
+  }
+
+  /** A variable endpoint gets a prohibitive cost until it is bound. */
+  private static PartialPlan addService(PartialPlan input, Pattern.Service service) {
+    boolean hasEndpoint =
+        !Operands.isVariable(service.endpoint()) || input.possible().contains(service.endpoint());
+    boolean isCorrelated = input.possible().intersects(SlotSet.of(service.slots()));
+    double rowCount = input.rowCount() * (isCorrelated ? 1 : ASSUMED_TABLE_ROW_COUNT);
+    return input.addStep(
+        () -> new ServiceStep(service),
+        rowCount,
+        (SERVICE_CALL_COST + rowCount * SERVICE_ROW_COST) * (hasEndpoint ? 1 : 1e40));
+  }
+
+  private PartialPlan addPerGraph(PartialPlan input, Pattern.PerGraph perGraph) {
+    SlotSet graph = SlotSet.of(perGraph.graphSlot());
+    PartialPlan graphs = joinPattern(input, Patterns.createGraphName(perGraph.graphSlot()));
+    SlotSet passed = graph.union(input.getSubstitutedSlots(perGraph));
+    PartialPlan inner = passRows(graphs.startNested(passed, graph), perGraph.input());
+    return addNestedJoin(graphs, inner, perGraph, passed, true);
+  }
+
+  private PartialPlan addModifier(PartialPlan input, Pattern.Modifier modifier) {
+    PartialPlan inner = joinPattern(input.startBranch(), modifier.input());
+    double cost = inner.cost() + inner.rowCount() * CostModel.HASH_PROBE_COST;
+    PartialPlan result =
+        switch (modifier) {
+          case Pattern.Group group ->
+              input.addStep(
+                  () -> new GroupStep(inner.buildPipeline(), group, symbols::needsStoreIds),
+                  estimateGroupCount(input, inner, group.keySlots()),
+                  cost);
+          case Pattern.Distinct distinct ->
+              input.addStep(
+                  () -> new DistinctStep(inner.buildPipeline(), distinct.slots()),
+                  estimateGroupCount(input, inner, distinct.slots()),
+                  cost);
+          case Pattern.Slice slice ->
+              input.addStep(
+                  () -> new SliceStep(inner.buildPipeline(), slice),
+                  Math.min(inner.rowCount(), input.rowCount() * slice.limit()),
+                  cost);
+        };
+    return result.addOrigins(inner);
+  }
+
+  private double estimateGroupCount(PartialPlan input, PartialPlan inner, int[] keySlots) {
+    int[] newKeySlots = SlotSet.of(keySlots).subtract(input.possible()).toArray();
+    return Math.min(
+        inner.rowCount(), input.rowCount() * costs.estimateDistinctCount(inner, newKeySlots));
+  }
+}

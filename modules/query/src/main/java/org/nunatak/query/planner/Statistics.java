@@ -1,0 +1,168 @@
+package org.nunatak.query.planner;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Keys;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.storage.IndexOrder;
+
+/**
+ * Counts and join sizes of triple patterns, measured on the live indexes and cached for all
+ * queries. A join size comes from looking up a sample of one pattern in the other, so it reflects
+ * skew and the correlation between the two. Thread-safe.
+ */
+public final class Statistics {
+  private static final int SAMPLE_SIZE = 64;
+
+  /** The matches assumed in a sample that has none. */
+  private static final double MIN_SAMPLE_MATCH_COUNT = 0.3;
+
+  /** A pattern whose size changes by a factor of 2 gets new samples. */
+  private record Column(TriplePattern pattern, int sizeClass, int position) {}
+
+  private record JoinKey(Column sampled, Column probed) {}
+
+  private final Cache<TriplePattern, Long> rowCounts = createCache(Duration.ofSeconds(5), 65_536);
+  private final Cache<Column, long[]> samples = createCache(Duration.ofMinutes(10), 4096);
+  private final Cache<JoinKey, Double> matchCounts = createCache(Duration.ofMinutes(10), 32_768);
+  private final Cache<Column, Double> distinctCounts = createCache(Duration.ofMinutes(10), 8192);
+
+  /** Returns a recent estimate of the statements that match {@code pattern}. */
+  long getRowCount(StatementSource source, TriplePattern pattern) {
+    Long cached = rowCounts.getIfPresent(pattern);
+    if (cached != null) {
+      return cached;
+    }
+    long rowCount = measureRowCount(source, pattern);
+    // An empty pattern may be one whose load is about to commit.
+    if (rowCount > 0 || (pattern.subject() | pattern.object()) != 0) {
+      rowCounts.put(pattern, rowCount);
+    }
+    return rowCount;
+  }
+
+  static long measureRowCount(StatementSource source, TriplePattern pattern) {
+    return pattern.isUnsatisfiable()
+        ? 0
+        : source.estimateRowCount(pattern.getPath().order(), pattern.getIntervals());
+  }
+
+  /** Returns the fraction of all pairs of rows of two patterns that agree in the two positions. */
+  double getJoinSelectivity(
+      StatementSource source,
+      TriplePattern left,
+      int leftPosition,
+      TriplePattern right,
+      int rightPosition) {
+    long leftCount = getRowCount(source, left);
+    long rightCount = getRowCount(source, right);
+    Column leftColumn = new Column(left, getSizeClass(leftCount), leftPosition);
+    Column rightColumn = new Column(right, getSizeClass(rightCount), rightPosition);
+    JoinKey key =
+        leftCount <= rightCount
+            ? new JoinKey(leftColumn, rightColumn)
+            : new JoinKey(rightColumn, leftColumn);
+    double matchCount =
+        getCached(
+            matchCounts,
+            key,
+            () -> {
+              long[] counts = countMatches(source, getSample(source, key.sampled), key.probed);
+              double total = Math.max(MIN_SAMPLE_MATCH_COUNT, (double) Arrays.stream(counts).sum());
+              return total / Math.max(1, counts.length);
+            });
+    return Math.min(1, matchCount / Math.max(1, Math.max(leftCount, rightCount)));
+  }
+
+  /** Estimates the distinct values in one position of {@code pattern}; at least 1. */
+  double getDistinctCount(StatementSource source, TriplePattern pattern, int position) {
+    long rowCount = getRowCount(source, pattern);
+    Column column = new Column(pattern, getSizeClass(rowCount), position);
+    return getCached(
+        distinctCounts,
+        column,
+        () -> {
+          long[] sample = getSample(source, column);
+          if (position == Pattern.Quad.GRAPH) {
+            long graphCount = Arrays.stream(sample).distinct().count();
+            return Math.max(
+                1.0, graphCount > SAMPLE_SIZE / 2 ? rowCount / 2.0 : (double) graphCount);
+          }
+          // A value with n rows is sampled n times as often, so it counts as 1/n.
+          return Math.max(
+              1,
+              rowCount
+                  * Arrays.stream(countMatches(source, sample, column))
+                      .mapToDouble(count -> 1.0 / Math.max(1, count))
+                      .average()
+                      .orElse(0));
+        });
+  }
+
+  /** Returns the sorted values of {@code column} in evenly spaced rows. */
+  private long[] getSample(StatementSource source, Column column) {
+    return getCached(
+        samples,
+        column,
+        () -> {
+          IndexOrder order = column.pattern.getPath().order();
+          int keyColumn =
+              IntStream.range(0, IndexOrder.COLUMN_COUNT)
+                  .filter(i -> order.getQuadColumn(i) == column.position)
+                  .sum();
+          return source.sampleKeys(order, column.pattern.getIntervals(), SAMPLE_SIZE).stream()
+              .mapToLong(key -> Keys.getValue(key, keyColumn))
+              .sorted()
+              .toArray();
+        });
+  }
+
+  /** Estimates, for each of the sorted {@code values}, the rows that have it in {@code column}. */
+  private static long[] countMatches(StatementSource source, long[] values, Column column) {
+    long[] distinctValues = Arrays.stream(values).distinct().toArray();
+    AccessPath path =
+        AccessPath.choosePath(
+            column.pattern.getConstantMask() | 1 << column.position, 0, AccessPath.NO_POSITION);
+    long[][] prefixColumns = new long[path.prefixLength()][];
+    for (int i = 0; i < prefixColumns.length; i++) {
+      int position = path.order().getQuadColumn(i);
+      prefixColumns[i] = distinctValues.clone();
+      if (position != column.position) {
+        Arrays.fill(prefixColumns[i], column.pattern.getValues()[position]);
+      }
+    }
+    long[] counts =
+        source.estimateRowCounts(
+            path.order(), new Prefixes(prefixColumns, prefixColumns.length, distinctValues.length));
+    return Arrays.stream(values).map(v -> counts[Arrays.binarySearch(distinctValues, v)]).toArray();
+  }
+
+  private static int getSizeClass(long rowCount) {
+    return Long.SIZE - Long.numberOfLeadingZeros(rowCount);
+  }
+
+  /** Computes outside the cache's locks, since a measurement may wait for another node. */
+  private static <K, V> V getCached(Cache<K, V> cache, K key, Supplier<V> measurement) {
+    V value = cache.getIfPresent(key);
+    if (value == null) {
+      value = measurement.get();
+      cache.put(key, value);
+    }
+    return value;
+  }
+
+  private static <K, V> Cache<K, V> createCache(Duration lifetime, int entryLimit) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .expireAfterWrite(lifetime)
+        .maximumSize(entryLimit)
+        .build();
+  }
+}

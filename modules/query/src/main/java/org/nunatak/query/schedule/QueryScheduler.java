@@ -1,0 +1,159 @@
+package org.nunatak.query.schedule;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Admits queries and divides the cores among the long ones. Thread-safe.
+ *
+ * <p>Every query starts as a short one, on its caller's thread, and never waits. A query that
+ * processes many rows becomes long: it yields after each slice, and it shares a budget of cores
+ * with the other long queries. The budget shrinks while short queries arrive.
+ */
+public final class QueryScheduler implements AutoCloseable {
+  private static final int MAX_QUERY_COUNT = 4096;
+  private static final int MAX_LONG_QUERIES_PER_CORE = 16;
+  private static final int MIN_LONG_QUERY_LIMIT = 64;
+  private static final long REBALANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_COUNTED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A long query that has been blocked for this time, as by its client, uses no core. */
+  private static final long INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** With this rate of short queries per core, long queries keep only their guaranteed share. */
+  private static final double BUSY_SHORT_QUERIES_PER_CORE_SECOND = 40;
+
+  private static final double GUARANTEED_CORE_FRACTION = 0.5;
+
+  private final int coreCount;
+  private final ThreadPoolExecutor helpers;
+  private final Map<Long, RunningQuery> queries = new ConcurrentHashMap<>();
+  private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastQueryId = new AtomicLong();
+  private final LatencyWindow shortLatencies = new LatencyWindow();
+  private volatile long lastRebalanceNanos = System.nanoTime();
+
+  /** The cores per active long query. */
+  private volatile double coreShare;
+
+  public QueryScheduler(int coreCount) {
+    this.coreCount = coreCount;
+    this.coreShare = coreCount;
+    this.helpers =
+        new ThreadPoolExecutor(
+            0,
+            4 * coreCount,
+            60,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("query-helper-", 0).daemon().factory());
+  }
+
+  /** Admits a query, which the caller must close, or refuses it at once. */
+  public RunningQuery admitQuery(String text, Deadline deadline) {
+    if (queries.size() >= MAX_QUERY_COUNT) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the node is running its limit of %d queries".formatted(MAX_QUERY_COUNT));
+    }
+    RunningQuery query = new RunningQuery(this, lastQueryId.incrementAndGet(), text, deadline);
+    queries.put(query.getId(), query);
+    return query;
+  }
+
+  public Collection<RunningQuery> getQueries() {
+    return Collections.unmodifiableCollection(queries.values());
+  }
+
+  public @Nullable RunningQuery findQuery(long id) {
+    return queries.get(id);
+  }
+
+  /** Returns the 99th percentile of the run time of recent short queries. */
+  public Duration getRecentLatency() {
+    return Duration.ofNanos(shortLatencies.getSummary().p99Nanos());
+  }
+
+  void admitLongQuery(RunningQuery query) {
+    int limit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
+    if (longQueries.size() >= limit) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the node is running its limit of %d long queries".formatted(limit));
+    }
+    longQueries.add(query);
+    rebalanceCores(System.nanoTime());
+  }
+
+  void removeQuery(RunningQuery query) {
+    queries.remove(query.getId());
+    if (query.isLong()) {
+      longQueries.remove(query);
+      rebalanceCores(System.nanoTime());
+    } else {
+      shortLatencies.recordLatency(query.getElapsedNanos());
+    }
+  }
+
+  int getThreadShare() {
+    long now = System.nanoTime();
+    if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
+      rebalanceCores(now);
+    }
+    return Math.max(1, (int) Math.round(coreShare));
+  }
+
+  boolean tryStartHelper(Runnable task) {
+    try {
+      helpers.execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  /** Ends a slice of a long query, and sleeps if the query's share is less than one core. */
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is not preempted unless it yields.
+  void yieldSlice(long sliceNanos, long now) {
+    if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
+      rebalanceCores(now);
+    }
+    double share = coreShare;
+    if (share < 1) {
+      LockSupport.parkNanos(
+          (long) (Math.min(sliceNanos, MAX_COUNTED_SLICE_NANOS) * (1 / share - 1)));
+    } else if (Thread.currentThread().isVirtual()) {
+      Thread.yield();
+    }
+  }
+
+  private void rebalanceCores(long now) {
+    lastRebalanceNanos = now;
+    long activeCount =
+        longQueries.stream().filter(q -> now - q.getLastActiveNanos() < INACTIVITY_NANOS).count();
+    double shortQueryLoad =
+        shortLatencies.getSummary().ratePerSecond()
+            / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
+    double coreFraction = 1 - (1 - GUARANTEED_CORE_FRACTION) * Math.min(1, shortQueryLoad);
+    coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
+  }
+
+  @Override
+  public void close() {
+    queries.values().forEach(query -> query.getDeadline().cancel());
+    helpers.shutdown();
+  }
+}

@@ -1,0 +1,91 @@
+package org.nunatak.query.schedule;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.expression.Deadline;
+
+/** The scheduling state of one admitted query. Thread-safe. */
+public final class RunningQuery implements AutoCloseable {
+  /** The processed rows, about 5 ms of work, after which a query yields to shorter ones. */
+  private static final long LONG_QUERY_ROW_COUNT = 250_000;
+
+  private final QueryScheduler scheduler;
+  private final long id;
+  private final String text;
+  private final Deadline deadline;
+  private final long startNanos = System.nanoTime();
+  private final AtomicLong processedRowCount = new AtomicLong();
+  private final AtomicBoolean isLong = new AtomicBoolean();
+  private volatile long lastActiveNanos;
+
+  RunningQuery(QueryScheduler scheduler, long id, String text, Deadline deadline) {
+    this.scheduler = scheduler;
+    this.id = id;
+    this.text = text;
+    this.deadline = deadline;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public String getText() {
+    return text;
+  }
+
+  public Deadline getDeadline() {
+    return deadline;
+  }
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  public long getProcessedRowCount() {
+    return processedRowCount.get();
+  }
+
+  public boolean isLong() {
+    return isLong.get();
+  }
+
+  /** Returns the number of threads that the query may use now. */
+  public int getThreadShare() {
+    return scheduler.getThreadShare();
+  }
+
+  /** Runs {@code task} on a helper thread and returns true, unless none is available. */
+  public boolean tryStartHelper(Runnable task) {
+    return scheduler.tryStartHelper(task);
+  }
+
+  /**
+   * Records a slice of work by the calling thread, checks the deadline and, in a long query, lets
+   * other queries run.
+   *
+   * @param sliceStartNanos the time at which the slice began
+   * @return the time at which the next slice begins
+   */
+  public long finishSlice(long rowCount, long sliceStartNanos) {
+    deadline.checkActive();
+    long now = System.nanoTime();
+    if (processedRowCount.addAndGet(rowCount) < LONG_QUERY_ROW_COUNT) {
+      return now;
+    }
+    lastActiveNanos = now;
+    if (!isLong.get() && isLong.compareAndSet(false, true)) {
+      scheduler.admitLongQuery(this);
+    }
+    scheduler.yieldSlice(now - sliceStartNanos, now);
+    return System.nanoTime();
+  }
+
+  long getLastActiveNanos() {
+    return lastActiveNanos;
+  }
+
+  @Override
+  public void close() {
+    scheduler.removeQuery(this);
+  }
+}

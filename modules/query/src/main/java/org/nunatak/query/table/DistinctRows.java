@@ -1,0 +1,120 @@
+package org.nunatak.query.table;
+
+import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of rows that several threads add to. It starts as one table under one lock. After a number
+ * of rows that table is frozen and read without a lock, and further rows go to hash partitions.
+ */
+public final class DistinctRows implements AutoCloseable {
+  private static final int FREEZE_INPUT_ROW_COUNT = 16_384;
+
+  private record Partitions(RowTable[] tables, ReentrantLock[] locks) {}
+
+  private final QueryMemory memory;
+  private final int width;
+  private final RowTable initialTable;
+  private int inputRowCount;
+  private volatile @Nullable Partitions partitions;
+
+  public DistinctRows(QueryMemory memory, int width) {
+    this.memory = memory;
+    this.width = width;
+    this.initialTable = new RowTable(memory, width);
+  }
+
+  /** The scratch space of one thread. */
+  public static final class Selector {
+    private long[] hashes = Buffers.NO_LONGS;
+    private int[] selectedRows = Buffers.NO_INTS;
+    private int selectedCount;
+    private @Nullable HashPartitioner partitioner;
+
+    /** Returns the indexes, ascending, of the rows that the last call of addRows found new. */
+    public int[] getSelectedRows() {
+      return selectedRows;
+    }
+  }
+
+  /** Adds the first {@code count} rows of {@code columns} and returns how many were new. */
+  public int addRows(long[][] columns, int count, Selector selector) {
+    selector.hashes = RowTable.hashRows(columns, count, selector.hashes);
+    selector.selectedRows = Buffers.ensureLength(selector.selectedRows, count);
+    selector.selectedCount = 0;
+    Partitions current = partitions;
+    if (current == null) {
+      current = addToInitialTable(columns, count, selector);
+    }
+    if (current != null) {
+      addToPartitions(current, columns, count, selector);
+    }
+    return selector.selectedCount;
+  }
+
+  /** Adds the rows and returns null, or returns the partitions if the table is frozen. */
+  private synchronized @Nullable Partitions addToInitialTable(
+      long[][] columns, int count, Selector selector) {
+    if (partitions == null && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
+      RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
+      Arrays.setAll(tables, _ -> new RowTable(memory, width));
+      partitions = new Partitions(tables, HashPartitioner.createLocks());
+    }
+    if (partitions != null) {
+      return partitions;
+    }
+    inputRowCount += count;
+    initialTable.reserveRows(count);
+    for (int row = 0; row < count; row++) {
+      if (initialTable.addRow(columns, row, selector.hashes[row])) {
+        selector.selectedRows[selector.selectedCount++] = row;
+      }
+    }
+    return null;
+  }
+
+  private void addToPartitions(Partitions target, long[][] columns, int count, Selector selector) {
+    long[] hashes = selector.hashes;
+    int[] selected = selector.selectedRows;
+    int missCount = 0;
+    for (int row = 0; row < count; row++) {
+      if (initialTable.findRow(columns, row, hashes[row]) == RowTable.ABSENT) {
+        selected[missCount++] = row;
+      }
+    }
+    if (selector.partitioner == null) {
+      selector.partitioner = new HashPartitioner();
+    }
+    long[] newRowBits = new long[Math.ceilDiv(count, Long.SIZE)];
+    selector.partitioner.visitPartitions(
+        hashes,
+        selected,
+        missCount,
+        target.locks(),
+        (partition, rows, start, end) -> {
+          RowTable table = target.tables()[partition];
+          table.reserveRows(end - start);
+          for (int i = start; i < end; i++) {
+            int row = rows[i];
+            newRowBits[row >>> 6] |= table.addRow(columns, row, hashes[row]) ? 1L << row : 0;
+          }
+        });
+    for (int word = 0; word < newRowBits.length; word++) {
+      for (long bits = newRowBits[word]; bits != 0; bits &= bits - 1) {
+        selected[selector.selectedCount++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    initialTable.close();
+    Partitions current = partitions;
+    if (current != null) {
+      for (RowTable table : current.tables()) {
+        table.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.nunatak.query.table;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growable, zero-filled array of longs. It lives on the heap while the query's memory limit
+ * allows, and in a memory-mapped spill file after that, so that every structure on it can spill.
+ */
+public final class LongStore implements AutoCloseable {
+  /** Shorter arrays are not accounted, so that small queries touch no shared counter. */
+  private static final int MAX_UNACCOUNTED_LENGTH = 1024;
+
+  private static final int MAX_HEAP_LENGTH = 1 << 30;
+
+  private final QueryMemory memory;
+  private long[] array = Buffers.NO_LONGS;
+  private @Nullable SpillFile file;
+  private long capacity;
+
+  public LongStore(QueryMemory memory, long capacity) {
+    this.memory = memory;
+    ensureCapacity(capacity);
+  }
+
+  public long getValue(long index) {
+    return file == null
+        ? array[(int) index]
+        : file.memory().getAtIndex(ValueLayout.JAVA_LONG, index);
+  }
+
+  public void setValue(long index, long value) {
+    if (file == null) {
+      array[(int) index] = value;
+    } else {
+      file.memory().setAtIndex(ValueLayout.JAVA_LONG, index, value);
+    }
+  }
+
+  public void ensureCapacity(long requiredCapacity) {
+    if (requiredCapacity > capacity) {
+      growCapacity(Math.max(requiredCapacity, 2 * capacity));
+    }
+  }
+
+  private void growCapacity(long newCapacity) {
+    if (file == null
+        && (newCapacity <= MAX_UNACCOUNTED_LENGTH
+            || (newCapacity <= MAX_HEAP_LENGTH
+                && memory.tryReserveBytes(newCapacity * Long.BYTES)))) {
+      long[] newArray = Arrays.copyOf(array, (int) newCapacity);
+      close();
+      array = newArray;
+    } else {
+      SpillFile newFile = memory.createSpillFile(newCapacity * Long.BYTES);
+      newFile.memory().copyFrom(file == null ? MemorySegment.ofArray(array) : file.memory());
+      close();
+      file = newFile;
+    }
+    capacity = newCapacity;
+  }
+
+  /** Releases the contents before the query ends. */
+  @Override
+  public void close() {
+    if (file != null) {
+      memory.deleteSpillFile(file);
+    } else if (array.length > MAX_UNACCOUNTED_LENGTH) {
+      memory.releaseBytes((long) array.length * Long.BYTES);
+    }
+    file = null;
+    array = Buffers.NO_LONGS;
+    capacity = 0;
+  }
+}

@@ -1,0 +1,83 @@
+package org.nunatak.query.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.StoreException;
+
+/** The memory and spill files of one query. Thread-safe. Closing it releases all of them. */
+public final class QueryMemory implements AutoCloseable {
+  private final MemoryLimits limits;
+  private final MemoryPool pool;
+  private final List<SpillFile> spillFiles = new ArrayList<>();
+  private long heapByteCount;
+  private long spillByteCount;
+  private long peakSpillByteCount;
+
+  public QueryMemory(MemoryLimits limits) {
+    this.limits = limits;
+    this.pool = limits.pool();
+  }
+
+  /** Reserves heap for state that cannot spill, or fails the query. */
+  public synchronized void reserveBytes(long byteCount) {
+    if (heapByteCount + byteCount > limits.heapByteLimit()) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the query exceeds its memory limit of %d bytes".formatted(limits.heapByteLimit()));
+    }
+    if (!pool.tryReserve(byteCount)) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "other queries hold all query memory of this node");
+    }
+    heapByteCount += byteCount;
+  }
+
+  public synchronized void releaseBytes(long byteCount) {
+    heapByteCount -= byteCount;
+    pool.release(byteCount);
+  }
+
+  public synchronized long getPeakSpillByteCount() {
+    return peakSpillByteCount;
+  }
+
+  /** Reserves heap for state that can spill, leaving a quarter of the limit for other state. */
+  public synchronized boolean tryReserveBytes(long byteCount) {
+    if (heapByteCount + byteCount > limits.heapByteLimit() / 4 * 3 || !pool.tryReserve(byteCount)) {
+      return false;
+    }
+    heapByteCount += byteCount;
+    return true;
+  }
+
+  synchronized SpillFile createSpillFile(long byteCount) {
+    if (spillByteCount + byteCount > limits.spillByteLimit()) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the intermediate results of the query exceed its spill limit of %d bytes"
+              .formatted(limits.spillByteLimit()));
+    }
+    SpillFile file = SpillFile.createFile(limits.spillDirectory(), byteCount);
+    spillFiles.add(file);
+    spillByteCount += byteCount;
+    peakSpillByteCount = Math.max(peakSpillByteCount, spillByteCount);
+    return file;
+  }
+
+  synchronized void deleteSpillFile(SpillFile file) {
+    spillFiles.remove(file);
+    spillByteCount -= file.memory().byteSize();
+    file.arena().close();
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!spillFiles.isEmpty()) {
+      deleteSpillFile(spillFiles.getLast());
+    }
+    if (heapByteCount != 0) {
+      releaseBytes(heapByteCount);
+    }
+  }
+}
