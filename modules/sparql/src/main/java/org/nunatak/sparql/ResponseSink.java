@@ -1,0 +1,13 @@
+package org.nunatak.sparql;
+
+/** Receives a serialized result. Calls never overlap, but may come from different threads. */
+public interface ResponseSink {
+  /** Reports the timestamp of the snapshot, before the first write. */
+  default void setSnapshot(long timestamp) {}
+
+  /**
+   * Sends {@code data[0, length)} and blocks until the array may be reused. A small result is one
+   * call. No call has {@code last} set after a failure.
+   */
+  void write(byte[] data, int length, boolean last);
+}

@@ -1,0 +1,77 @@
+package org.nunatak.sparql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.Snapshot;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.sparql.evaluation.DatasetClause;
+import org.nunatak.sparql.evaluation.Evaluation;
+import org.nunatak.sparql.evaluation.QueryRunner;
+import org.nunatak.sparql.evaluation.QueryShape;
+import org.nunatak.sparql.evaluation.RemoteClient;
+import org.nunatak.sparql.syntax.Nesting;
+import org.nunatak.sparql.syntax.QueryCache;
+import org.nunatak.sparql.update.UpdateRunner;
+
+/**
+ * Runs SPARQL requests on one node. Thread-safe. Methods block, and report expected failures as a
+ * {@link StoreException}.
+ */
+public final class SparqlService {
+  private final QueryRunner runner;
+  private final QueryCache<QueryShape> queryCache;
+  private final UpdateRunner updateRunner;
+  private final GraphStore graphStore;
+
+  public SparqlService(
+      Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
+    RemoteClient remoteClient = new RemoteClient(settings);
+    runner = new QueryRunner(gateway, engine, remoteClient);
+    queryCache = new QueryCache<>(syntax -> new QueryShape(syntax, engine));
+    updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient);
+    graphStore = new GraphStore(runner, updateRunner);
+  }
+
+  /** Parses a query. An error names its line and column. */
+  public ParsedQuery parseQuery(String text, RequestOptions options) {
+    QueryCache.Match<QueryShape> match =
+        Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri()));
+    return new ParsedQuery(text, match.shape(), match.parameters());
+  }
+
+  /** Runs a query at one snapshot and streams its result. */
+  public void executeQuery(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
+    try (Snapshot snapshot = runner.openSnapshot(options)) {
+      sink.setSnapshot(snapshot.getTimestamp());
+      query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
+    }
+  }
+
+  /** Returns the plan of a query; with {@code analyze}, runs it and adds the actual figures. */
+  public String explainQuery(ParsedQuery query, RequestOptions options, boolean analyze) {
+    try (Snapshot snapshot = runner.openSnapshot(options)) {
+      return query.shape.explainPlan(createEvaluation(query, options, snapshot), analyze);
+    }
+  }
+
+  /** Runs an update request as one transaction and returns its commit timestamp. */
+  public long executeUpdate(String text, RequestOptions options) {
+    return Nesting.guardStack(() -> updateRunner.executeUpdate(text, options));
+  }
+
+  public GraphStore getGraphStore() {
+    return graphStore;
+  }
+
+  private Evaluation createEvaluation(
+      ParsedQuery query, RequestOptions options, Snapshot snapshot) {
+    return runner
+        .createEvaluation(query.text, snapshot, options)
+        .setDataset(DatasetClause.fromOptions(options, query.shape.getDataset()))
+        .setParameters(query.parameters);
+  }
+}

@@ -1,0 +1,87 @@
+package org.nunatak.sparql.evaluation;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.Table;
+import org.apache.jena.sparql.algebra.TableFactory;
+import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpTable;
+import org.apache.jena.sparql.algebra.op.OpUnion;
+import org.apache.jena.sparql.core.Quad;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.PreparedQuery;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.results.RowWriter;
+import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.TermIds;
+
+/** Writes the statements of resources, in all graphs, and those of the blank nodes they reach. */
+final class Describer {
+  private static final int BATCH_SIZE = 32;
+  private static final int RESOURCE_LIMIT = 2_000_000;
+
+  /** Fills a batch; a literal is the subject of no statement. */
+  private static final long PADDING_ID = InlineLiterals.FALSE;
+
+  private final LongOpenHashSet seenIds = new LongOpenHashSet();
+  private final LongArrayFIFOQueue pendingIds = new LongArrayFIFOQueue();
+
+  /** Plans the lookup of one batch of subjects. */
+  static PreparedQuery prepareLookup(QueryEngine engine) {
+    List<Var> parameters =
+        IntStream.range(0, BATCH_SIZE).mapToObj(index -> Var.alloc(".p" + index)).toList();
+    Table subjects = TableFactory.create(List.of(GraphPatterns.SUBJECT));
+    parameters.forEach(
+        parameter -> subjects.addBinding(BindingFactory.binding(GraphPatterns.SUBJECT, parameter)));
+    Op values = OpTable.create(subjects);
+    Op pattern =
+        OpUnion.create(
+            OpJoin.create(values, GraphPatterns.createScan(Quad.defaultGraphNodeGenerated)),
+            OpJoin.create(values, GraphPatterns.createScan(GraphPatterns.GRAPH)));
+    return engine.prepare(pattern, GraphPatterns.TRIPLE_VARIABLES, parameters);
+  }
+
+  void addResource(long id) {
+    if (id != TermIds.UNBOUND && !TermIds.isLiteral(id) && seenIds.add(id)) {
+      pendingIds.enqueue(id);
+      if (seenIds.size() > RESOURCE_LIMIT) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "DESCRIBE exceeds the limit of %d resources".formatted(RESOURCE_LIMIT));
+      }
+    }
+  }
+
+  void writeDescriptions(Evaluation evaluation, PreparedQuery lookup, RowWriter writer) {
+    QueryTerms terms = evaluation.getTerms();
+    GraphOutput output = new GraphOutput(writer, terms::getTerms);
+    while (!pendingIds.isEmpty()) {
+      long[] subjectIds = new long[BATCH_SIZE];
+      Arrays.setAll(subjectIds, _ -> pendingIds.isEmpty() ? PADDING_ID : pendingIds.dequeueLong());
+      if (Arrays.stream(subjectIds).anyMatch(TermIds::isLocal)) {
+        // A computed IRI that is only projected has not been looked up yet.
+        subjectIds = terms.resolveTerms(terms.getTerms(subjectIds, BATCH_SIZE));
+      }
+      evaluation
+          .setParameterIds(subjectIds)
+          .runPlan(
+              lookup,
+              (columns, rowCount) -> {
+                long[] ids = new long[3 * rowCount];
+                Arrays.setAll(ids, cell -> columns[cell % 3][cell / 3]);
+                Arrays.stream(columns[2], 0, rowCount)
+                    .filter(TermIds::isBlank)
+                    .forEach(this::addResource);
+                output.acceptStatements(ids, rowCount);
+                return true;
+              });
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.nunatak.sparql.evaluation;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.core.Var;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Snapshot;
+import org.nunatak.query.PreparedQuery;
+import org.nunatak.query.QueryDataset;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.query.QueryRequest;
+import org.nunatak.query.ResultSink;
+import org.nunatak.query.ServiceHandler;
+import org.nunatak.term.TermBatch;
+
+/** The context in which the patterns of one query or update operation run. */
+public final class Evaluation {
+  private static final long[] NO_IDS = new long[0];
+
+  private final QueryEngine engine;
+  private final String text;
+  private final Snapshot snapshot;
+  private final QueryTerms terms;
+  private final ServiceHandler serviceHandler;
+  private QueryDataset dataset = QueryDataset.STORED;
+  private long[] parameterIds = NO_IDS;
+  private long[] addedQuads = NO_IDS;
+  private long[] retractedQuads = NO_IDS;
+
+  Evaluation(
+      QueryEngine engine,
+      String text,
+      Snapshot snapshot,
+      QueryTerms terms,
+      ServiceHandler serviceHandler) {
+    this.engine = engine;
+    this.text = text;
+    this.snapshot = snapshot;
+    this.terms = terms;
+    this.serviceHandler = serviceHandler;
+  }
+
+  public Evaluation setDataset(DatasetClause clause) {
+    dataset = clause.resolveGraphs(terms);
+    return this;
+  }
+
+  public Evaluation setParameters(TermBatch parameters) {
+    return setParameterIds(terms.resolveTerms(parameters));
+  }
+
+  Evaluation setParameterIds(long[] ids) {
+    parameterIds = ids;
+    return this;
+  }
+
+  /** Makes uncommitted changes visible. */
+  public Evaluation setOverlay(long[] added, long[] retracted) {
+    addedQuads = added;
+    retractedQuads = retracted;
+    return this;
+  }
+
+  public QueryTerms getTerms() {
+    return terms;
+  }
+
+  long[] getParameterIds() {
+    return parameterIds;
+  }
+
+  /** Plans and runs a pattern that has no parameters. */
+  public void runPattern(Op pattern, List<Var> variables, ResultSink sink) {
+    runPlan(engine.prepare(pattern, variables, List.of()), sink);
+  }
+
+  /** Returns whether a pattern that has no parameters has a solution. */
+  public boolean hasSolution(Op pattern) {
+    return hasSolution(engine.prepare(new OpSlice(pattern, 0, 1), List.of(), List.of()));
+  }
+
+  boolean hasSolution(PreparedQuery plan) {
+    AtomicBoolean found = new AtomicBoolean();
+    runPlan(
+        plan,
+        (_, rowCount) -> {
+          found.compareAndSet(false, rowCount > 0);
+          return !found.get();
+        });
+    return found.get();
+  }
+
+  void runPlan(PreparedQuery plan, ResultSink sink) {
+    engine.execute(plan, createRequest(), sink);
+  }
+
+  String explainPlan(PreparedQuery plan, boolean analyze) {
+    return analyze ? engine.analyze(plan, createRequest()) : engine.explain(plan, createRequest());
+  }
+
+  private QueryRequest createRequest() {
+    return new QueryRequest(
+        text, snapshot, terms, parameterIds, dataset, addedQuads, retractedQuads, serviceHandler);
+  }
+}

@@ -1,0 +1,135 @@
+package org.nunatak.sparql.evaluation;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.op.OpExtend;
+import org.apache.jena.sparql.algebra.op.OpProject;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.core.VarExprList;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunctionOp;
+import org.nunatak.expression.Expression;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.sparql.results.TermRows;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+
+/**
+ * Turns the engine's rows into the rows of a SELECT result. Assignments that nothing but the result
+ * reads are evaluated here, straight to term bytes. Their values never get IDs, so a long result
+ * with computed strings streams in constant memory.
+ *
+ * <pre>
+ * (slice (project (?a ?b) (extend (?b f(?c)) P)))  runs as  (slice (project (?a ?c) P))
+ * </pre>
+ */
+final class Projection {
+  private final int columnCount;
+  private final Op pattern;
+
+  /** The result variables, and then the other variables that the assignments read. */
+  private final List<Var> variables;
+
+  /** The parameters that the assignments read; their columns follow those of the variables. */
+  private final int[] parameterIndexes;
+
+  private final Map<Integer, Expression> expressionsByColumn = new TreeMap<>();
+
+  Projection(Op query, List<Var> resultVariables, List<Var> parameters) {
+    columnCount = resultVariables.size();
+    Op op = query instanceof OpSlice slice ? slice.getSubOp() : query;
+    op = op instanceof OpProject project ? project.getSubOp() : op;
+
+    Map<Var, Expr> assignments = new HashMap<>();
+    Set<Var> inputs = new LinkedHashSet<>();
+    while (op instanceof OpExtend extend && isDeferrable(extend.getVarExprList(), inputs)) {
+      Var variable = extend.getVarExprList().getVars().getFirst();
+      Expr expr = extend.getVarExprList().getExpr(variable);
+
+      assignments.put(variable, expr);
+      inputs.addAll(expr.getVarsMentioned());
+      op = extend.getSubOp();
+    }
+    variables =
+        Stream.concat(
+                resultVariables.stream(),
+                inputs.stream().filter(input -> !parameters.contains(input)))
+            .distinct()
+            .toList();
+    List<Var> usedParameters = parameters.stream().filter(inputs::contains).toList();
+    parameterIndexes = usedParameters.stream().mapToInt(parameters::indexOf).toArray();
+    List<Var> columns = Stream.concat(variables.stream(), usedParameters.stream()).toList();
+    assignments.forEach((variable, expr) -> {
+      if (resultVariables.contains(variable)) {
+        expressionsByColumn.put(
+            columns.indexOf(variable), Expression.compile(expr, columns::indexOf));
+      }
+    });
+    Op projected = new OpProject(op, variables);
+    pattern =
+        assignments.isEmpty()
+            ? query
+            : query instanceof OpSlice slice ? slice.copy(projected) : projected;
+  }
+
+  /** Returns the pattern that the engine runs. */
+  Op getPattern() {
+    return pattern;
+  }
+
+  /** Returns the columns that the engine produces. */
+  List<Var> getVariables() {
+    return variables;
+  }
+
+  TermRows projectRows(Evaluation evaluation, long[][] columns, int rowCount) {
+    QueryTerms queryTerms = evaluation.getTerms();
+    TermRows rows = TermRows.decodeColumns(queryTerms::getTerms, columns, columnCount, rowCount);
+    if (expressionsByColumn.isEmpty()) {
+      return rows;
+    }
+    long[][] inputs = Arrays.copyOf(columns, variables.size() + parameterIndexes.length);
+    for (int index = 0; index < parameterIndexes.length; index++) {
+      inputs[variables.size() + index] = new long[rowCount];
+      Arrays.fill(
+          inputs[variables.size() + index], evaluation.getParameterIds()[parameterIndexes[index]]);
+    }
+    TermBatchBuilder terms =
+        new TermBatchBuilder(columnCount * rowCount, 2 * rows.terms().data().length);
+    for (int index = 0; index < rows.terms().getCount(); index++) {
+      terms.addTerm(rows.terms(), index);
+    }
+    expressionsByColumn.forEach((column, expression) -> {
+      TermBatch values = expression.evaluateTerms(inputs, rowCount, queryTerms);
+      for (int row = 0; row < rowCount; row++) {
+        rows.termIndexes()[row * columnCount + column] =
+            values.isUnbound(row) ? -1 : terms.addTerm(values, row);
+      }
+    });
+    return new TermRows(terms.buildView(), rows.termIndexes(), columnCount, rowCount);
+  }
+
+  /** A copy of a variable is left to the engine, where it is free. */
+  private static boolean isDeferrable(VarExprList assignments, Set<Var> laterInputs) {
+    Var variable = assignments.getVars().getFirst();
+    Expr expr = assignments.getExpr(variable);
+    return assignments.size() == 1
+        && !laterInputs.contains(variable)
+        && expr.isFunction()
+        && !containsPattern(expr);
+  }
+
+  private static boolean containsPattern(Expr expr) {
+    return expr instanceof ExprFunctionOp
+        || (expr.isFunction()
+            && expr.getFunction().getArgs().stream().anyMatch(Projection::containsPattern));
+  }
+}

@@ -1,0 +1,130 @@
+package org.nunatak.sparql.evaluation;
+
+import com.google.common.base.Suppliers;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.SparqlSettings;
+
+/** Sends the HTTP requests of LOAD and SERVICE, to allowed hosts only, also after a redirect. */
+public final class RemoteClient {
+  private static final int REDIRECT_LIMIT = 5;
+  private static final long POLL_MILLIS = 100;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final SparqlSettings settings;
+  private final Supplier<HttpClient> client =
+      Suppliers.memoize(() ->
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .followRedirects(HttpClient.Redirect.NEVER)
+              .connectTimeout(CONNECT_TIMEOUT)
+              .build());
+
+  public RemoteClient(SparqlSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns the media type of {@code response} without parameters, or an empty string. */
+  public static String getMediaType(HttpResponse<?> response) {
+    String contentType = response.headers().firstValue("Content-Type").orElse("");
+    return contentType.replaceFirst(";.*", "").strip().toLowerCase(Locale.ROOT);
+  }
+
+  /** Creates an empty file for a download. The caller deletes it. */
+  public Path createDownloadFile() throws IOException {
+    return Files.createTempFile(Files.createDirectories(settings.spillDirectory()), "load-", "");
+  }
+
+  /**
+   * Sends {@code request} to {@code url} and returns the successful response, whose body has at
+   * most {@code byteLimit} bytes. Any other outcome is an {@code INVALID_INPUT} failure.
+   */
+  public <T> HttpResponse<T> sendRequest(
+      String url,
+      HttpRequest.Builder request,
+      BodyHandler<T> handler,
+      long byteLimit,
+      Deadline deadline) {
+    BodyHandler<T> successHandler =
+        info ->
+            info.statusCode() / 100 == 2 ? handler.apply(info) : BodySubscribers.replacing(null);
+    try {
+      URI target = new URI(url);
+      for (int redirectCount = 0; redirectCount <= REDIRECT_LIMIT; redirectCount++) {
+        checkAllowed(target);
+        HttpResponse<T> response =
+            awaitOrCancel(
+                client
+                    .get()
+                    .sendAsync(
+                        request.uri(target).build(),
+                        BodyHandlers.limiting(successHandler, byteLimit)),
+                deadline);
+        if (response.statusCode() / 100 == 2) {
+          return response;
+        }
+        Optional<String> location = response.headers().firstValue("Location");
+        if (response.statusCode() / 100 != 3 || location.isEmpty()) {
+          throw createFailure(url, "HTTP status " + response.statusCode());
+        }
+        target = target.resolve(new URI(location.get()));
+      }
+      throw createFailure(url, "more than " + REDIRECT_LIMIT + " redirects");
+    } catch (URISyntaxException | IllegalArgumentException exception) {
+      throw createFailure(url, String.valueOf(exception.getMessage()));
+    } catch (ExecutionException exception) {
+      throw createFailure(url, String.valueOf(exception.getCause()));
+    }
+  }
+
+  public static StoreException createFailure(String url, String reason) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, "the request to <%s> failed: %s".formatted(url, reason));
+  }
+
+  /** Waits for {@code future}, and cancels it if the request is cancelled or times out first. */
+  private static <T> T awaitOrCancel(CompletableFuture<T> future, Deadline deadline)
+      throws ExecutionException {
+    try {
+      while (true) {
+        try {
+          return future.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException pending) {
+          deadline.checkActive();
+        }
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new StoreException(StoreException.Code.CANCELLED, "the request was interrupted");
+    } finally {
+      future.cancel(true);
+    }
+  }
+
+  private void checkAllowed(URI target) {
+    boolean isHttp =
+        "http".equalsIgnoreCase(target.getScheme()) || "https".equalsIgnoreCase(target.getScheme());
+    if (!isHttp || target.getHost() == null || !settings.remoteHostPolicy().test(target)) {
+      throw createFailure(target.toString(), "not an HTTP URL of a host on the node's allow-list");
+    }
+  }
+}

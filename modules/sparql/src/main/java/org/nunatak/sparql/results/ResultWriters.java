@@ -1,0 +1,55 @@
+package org.nunatak.sparql.results;
+
+import java.util.List;
+import org.nunatak.sparql.ResponseSink;
+import org.nunatak.sparql.ResultFormat;
+
+/** Creates the writers of SELECT results with one list of variables, and of the other forms. */
+public final class ResultWriters {
+  private final List<String> names;
+  private final JsonResultWriter.Layout jsonLayout;
+
+  /** {@code names} are SPARQL variable names, which need no escapes in any format. */
+  public ResultWriters(List<String> names) {
+    this.names = names;
+    this.jsonLayout = new JsonResultWriter.Layout(names);
+  }
+
+  public RowWriter createTableWriter(ResultFormat format, ResponseSink sink) {
+    return switch (format) {
+      case JSON -> new JsonResultWriter(sink, jsonLayout);
+      case XML -> new XmlResultWriter(sink, names);
+      case CSV -> new CsvResultWriter(sink, names);
+      case TSV -> new TsvResultWriter(sink, names);
+      default -> throw new IllegalArgumentException("not a table format: " + format);
+    };
+  }
+
+  public static RowWriter createGraphWriter(ResultFormat format, ResponseSink sink) {
+    return switch (format) {
+      case TURTLE -> new TurtleWriter(sink);
+      case N_TRIPLES -> new NTriplesWriter(sink);
+      case JSON_LD -> new JsonLdWriter(sink);
+      case RDF_XML -> new RdfXmlWriter(sink);
+      default -> throw new IllegalArgumentException("not a graph format: " + format);
+    };
+  }
+
+  /** Writes an ASK result. CSV and TSV define none, so they get the table that Jena reads. */
+  public static void writeBoolean(ResultFormat format, ResponseSink sink, boolean value) {
+    String document =
+        switch (format) {
+          case JSON -> "{\"head\":{},\"boolean\":" + value + "}\n";
+          case XML ->
+              XmlResultWriter.DOCUMENT_START
+                  + "<head/>\n<boolean>"
+                  + value
+                  + "</boolean>\n</sparql>\n";
+          case CSV -> "_askResult\r\n" + value + "\r\n";
+          case TSV -> "?_askResult\n" + value + "\n";
+          default -> throw new IllegalArgumentException("not a table format: " + format);
+        };
+    byte[] bytes = OutputBuffer.encodeText(document);
+    sink.write(bytes, bytes.length, true);
+  }
+}

@@ -1,0 +1,142 @@
+package org.nunatak.sparql.syntax;
+
+import com.google.common.base.Ascii;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.irix.IRIException;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryParseException;
+import org.apache.jena.query.Syntax;
+import org.apache.jena.shared.JenaException;
+import org.apache.jena.sparql.lang.SyntaxVarScope;
+import org.apache.jena.sparql.lang.sparql_11.javacc.ParseException;
+import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
+import org.apache.jena.sparql.lang.sparql_11.javacc.TokenMgrError;
+import org.apache.jena.sparql.modify.UpdateRequestSink;
+import org.apache.jena.sparql.modify.request.UpdateModify;
+import org.apache.jena.sys.JenaSystem;
+import org.apache.jena.update.Update;
+import org.apache.jena.update.UpdateRequest;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermNodes;
+
+/** Jena's SPARQL 1.1 parser, changed to keep absolute IRIs as written, as loads do. */
+public final class JenaParser extends SPARQLParser11 {
+  private static final int MESSAGE_LIMIT = 300;
+  private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
+
+  static {
+    JenaSystem.init();
+  }
+
+  private interface Rule {
+    void parseText() throws ParseException;
+  }
+
+  private JenaParser(String text) {
+    super(new StringReader(text));
+  }
+
+  public static Query parseQuery(String text, String baseIri) {
+    Query query = new Query();
+    JenaParser parser = new JenaParser(text);
+    parser.applyRule(() -> {
+      query.setSyntax(Syntax.syntaxSPARQL_11);
+      query.setStrict(true);
+      query.setBaseURI(baseIri);
+      parser.setQuery(query);
+      parser.QueryUnit();
+      SyntaxVarScope.check(query);
+    });
+    return query;
+  }
+
+  public static List<Update> parseUpdate(String text, String baseIri) {
+    UpdateRequest request = new UpdateRequest();
+    JenaParser parser = new JenaParser(text);
+    parser.applyRule(() -> {
+      request.setBaseURI(baseIri);
+      parser.setUpdate(request, new UpdateRequestSink(request));
+      parser.UpdateUnit();
+      for (Update operation : request) {
+        if (operation instanceof UpdateModify modify) {
+          SyntaxVarScope.checkElement(modify.getWherePattern());
+        }
+      }
+    });
+    return request.getOperations();
+  }
+
+  @Override
+  protected String resolveIRI(String iri, int line, int column) {
+    byte[] bytes = iri.getBytes(StandardCharsets.UTF_8);
+    if (ConstantReader.isAbsolute(bytes, 0, bytes.length)) {
+      return iri;
+    }
+    try {
+      return getPrologue().getBase().resolve(iri).str();
+    } catch (IRIException exception) {
+      throw new QueryParseException(
+          "cannot resolve the IRI " + exception.getMessage(), line, column);
+    }
+  }
+
+  @Override
+  protected Node createNode(String iri) {
+    return NodeFactory.createURI(iri);
+  }
+
+  @Override
+  protected Node createLiteral(
+      String lexicalForm, @Nullable String language, @Nullable String datatype) {
+    return datatype == null
+        ? super.createLiteral(lexicalForm, language, null)
+        : TermNodes.createTypedLiteral(lexicalForm, datatype);
+  }
+
+  private void applyRule(Rule rule) {
+    try {
+      rule.parseText();
+    } catch (ParseException exception) {
+      var unexpected = token.next != null ? token.next : token;
+      String message =
+          unexpected.kind == EOF ? "unexpected end of input" : "unexpected " + unexpected.image;
+      throw createError(unexpected.beginLine, unexpected.beginColumn, message);
+    } catch (TokenMgrError error) {
+      String message = String.valueOf(error.getMessage());
+      Matcher position = POSITION.matcher(message);
+      throw position.find()
+          ? createError(
+              Integer.parseInt(position.group(1)),
+              Integer.parseInt(position.group(2)),
+              "invalid token" + message.substring(position.end()))
+          : createError(token.endLine, token.endColumn, "invalid token");
+    } catch (QueryParseException exception) {
+      String message = String.valueOf(exception.getMessage()).replaceFirst("^Line .*?: ", "");
+      throw exception.getLine() > 0
+          ? createError(exception.getLine(), exception.getColumn(), message)
+          : createError(token.endLine, token.endColumn, message);
+    } catch (VirtualMachineError error) {
+      throw error;
+    } catch (JenaException | IllegalArgumentException | Error exception) {
+      // The generated character stream reports a malformed escape as a plain Error.
+      throw createError(token.endLine, token.endColumn, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static StoreException createError(int line, int column, String message) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT,
+        "syntax error at line %d, column %d: %s"
+            .formatted(
+                Math.max(1, line),
+                Math.max(1, column),
+                Ascii.truncate(message, MESSAGE_LIMIT, "...")));
+  }
+}

@@ -1,0 +1,150 @@
+package org.nunatak.sparql.update;
+
+import com.google.common.collect.Sets;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.gateway.Transaction;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.RequestOptions;
+import org.nunatak.sparql.evaluation.Evaluation;
+import org.nunatak.storage.IndexOrder;
+
+/**
+ * The net changes of one request. They stay on the heap, where later operations can read and undo
+ * them. Past the size of a log record they go to a {@link BulkWriter}, as far as no later operation
+ * needs them. Within one operation, an add wins over a retraction.
+ */
+final class ChangeSet implements AutoCloseable {
+  /** The most changes that later operations can depend on. */
+  private static final int RETAINED_LIMIT = 1_000_000;
+
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+
+  private record Quad(long subject, long predicate, long object, long graph) {
+    Quad(long[] ids, int offset) {
+      this(ids[offset], ids[offset + 1], ids[offset + 2], ids[offset + 3]);
+    }
+  }
+
+  private final BulkWriters bulkWriters;
+
+  /** Each added quad, with the last operation that added it. */
+  private final Map<Quad, Integer> adds = new LinkedHashMap<>();
+
+  /** Includes quads that were added again, so that their retraction is still checked. */
+  private final Set<Quad> retractions = new LinkedHashSet<>();
+
+  private @Nullable BulkWriter bulkWriter;
+  private int operationIndex;
+  private boolean retainsAdds;
+  private boolean retainsRetractions;
+
+  ChangeSet(BulkWriters bulkWriters) {
+    this.bulkWriters = bulkWriters;
+  }
+
+  /** Starts an operation, given whether any later one reads or retracts statements. */
+  void beginOperation(boolean laterOperationReads, boolean laterOperationRetracts) {
+    operationIndex++;
+    retainsRetractions = laterOperationReads;
+    retainsAdds = laterOperationReads || laterOperationRetracts;
+  }
+
+  /** Returns whether a later operation may look up the terms that this one adds. */
+  boolean retainsAdds() {
+    return retainsAdds;
+  }
+
+  void addQuads(long[] ids, int quadCount) {
+    if (mustSpill(quadCount, retainsAdds)) {
+      getBulkWriter().addQuads(ids, quadCount);
+      return;
+    }
+    for (int offset = 0; offset < quadCount * WIDTH; offset += WIDTH) {
+      adds.put(new Quad(ids, offset), operationIndex);
+    }
+  }
+
+  void retractQuads(long[] ids, int quadCount) {
+    boolean spills = mustSpill(quadCount, retainsRetractions);
+    if (spills) {
+      getBulkWriter().retractQuads(ids, quadCount);
+    }
+    for (int offset = 0;
+        offset < quadCount * WIDTH && !(spills && adds.isEmpty());
+        offset += WIDTH) {
+      Quad quad = new Quad(ids, offset);
+      adds.computeIfPresent(quad, (_, index) -> index == operationIndex ? index : null);
+      if (!spills) {
+        retractions.add(quad);
+      }
+    }
+  }
+
+  /** Makes the changes so far visible to {@code evaluation}. */
+  Evaluation applyOverlay(Evaluation evaluation) {
+    return evaluation.setOverlay(
+        toIds(adds.keySet()), toIds(Sets.difference(retractions, adds.keySet())));
+  }
+
+  /** Commits the changes and returns the commit timestamp. */
+  long commitChanges(long baseSnapshot, RequestOptions options) {
+    options.deadline().checkActive();
+    long[] addedIds = toIds(adds.keySet());
+    long[] retractedIds = toIds(retractions);
+    if (bulkWriter == null && adds.size() + retractions.size() <= Transaction.QUAD_LIMIT) {
+      Transaction transaction =
+          new Transaction(options.idempotencyKey(), baseSnapshot, addedIds, retractedIds);
+      return Futures.await(
+          bulkWriters.getGateway().commit(transaction, options.deadline().getRemaining()));
+    }
+    BulkWriter writer = getBulkWriter();
+    writer.addQuads(addedIds, adds.size());
+    writer.retractQuads(retractedIds, retractions.size());
+    return writer.commit(baseSnapshot, options.idempotencyKey());
+  }
+
+  @Override
+  public void close() {
+    if (bulkWriter != null) {
+      bulkWriter.close();
+    }
+  }
+
+  private boolean mustSpill(int quadCount, boolean retained) {
+    long size = (long) adds.size() + retractions.size() + quadCount;
+    if (retained && size > RETAINED_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          ("an operation that later operations depend on exceeds the limit of %d changed"
+                  + " statements; send it last, or as a separate request")
+              .formatted(RETAINED_LIMIT));
+    }
+    return !retained && size > Transaction.QUAD_LIMIT;
+  }
+
+  private BulkWriter getBulkWriter() {
+    if (bulkWriter == null) {
+      bulkWriter = bulkWriters.createWriter();
+    }
+    return bulkWriter;
+  }
+
+  private static long[] toIds(Set<Quad> quads) {
+    long[] ids = new long[quads.size() * WIDTH];
+    int offset = 0;
+    for (Quad quad : quads) {
+      ids[offset++] = quad.subject;
+      ids[offset++] = quad.predicate;
+      ids[offset++] = quad.object;
+      ids[offset++] = quad.graph;
+    }
+    return ids;
+  }
+}

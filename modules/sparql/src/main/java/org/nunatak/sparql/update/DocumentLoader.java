@@ -1,0 +1,91 @@
+package org.nunatak.sparql.update;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.sparql.modify.request.UpdateLoad;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.parse.RdfParser;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.evaluation.RemoteClient;
+
+/**
+ * Applies LOAD. The document is downloaded first, so that LOAD SILENT adds all of it or nothing.
+ */
+record DocumentLoader(RemoteClient client) {
+  private static final long BYTE_LIMIT = 1L << 30;
+  private static final String ACCEPTED_TYPES =
+      Stream.of(RdfFormat.values())
+          .map(RdfFormat::getMediaType)
+          .collect(Collectors.joining(", ", "", ", */*;q=0.1"));
+
+  void loadDocument(UpdateLoad load, UpdateTransaction transaction) {
+    try {
+      Path file = client.createDownloadFile();
+      try {
+        RdfSource source = downloadDocument(load, file, transaction.getOptions().deadline());
+        if (source != null) {
+          try (InputStream content = Files.newInputStream(file)) {
+            transaction.addDocument(content, source);
+          }
+        }
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns how to parse {@code file}, or null if a SILENT operation failed. */
+  private @Nullable RdfSource downloadDocument(UpdateLoad load, Path file, Deadline deadline)
+      throws IOException {
+    String url = load.getSource();
+    try {
+      HttpResponse<Path> response =
+          client.sendRequest(
+              url,
+              HttpRequest.newBuilder().header("Accept", ACCEPTED_TYPES),
+              HttpResponse.BodyHandlers.ofFile(file),
+              BYTE_LIMIT,
+              deadline);
+      String graphIri = load.getDest() == null ? null : load.getDest().getURI();
+      RdfSource source =
+          RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri);
+      if (load.isSilent()) {
+        try (InputStream content = Files.newInputStream(file)) {
+          RdfParser.parseDocument(content, source, _ -> deadline.checkActive());
+        }
+      }
+      return source;
+    } catch (StoreException failure) {
+      if (load.isSilent() && failure.getCode() == StoreException.Code.INVALID_INPUT) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+
+  /** File servers label RDF as plain text or bytes, so the extension decides for those. */
+  private static RdfFormat findFormat(HttpResponse<?> response) {
+    String mediaType = RemoteClient.getMediaType(response);
+    RdfFormat byName = RdfFormat.findByFileName(response.uri().getPath());
+    RdfFormat byType = RdfFormat.findByMediaType(mediaType);
+    RdfFormat format =
+        byName != null && (byType == null || mediaType.equals("text/plain")) ? byName : byType;
+    if (format == null) {
+      throw RemoteClient.createFailure(
+          response.uri().toString(), "unsupported media type " + mediaType);
+    }
+    return format;
+  }
+}

@@ -1,0 +1,84 @@
+package org.nunatak.sparql.update;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.jena.graph.Node;
+import org.nunatak.cluster.Futures;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.GraphChange;
+import org.nunatak.sparql.RdfDocument;
+import org.nunatak.sparql.RequestOptions;
+import org.nunatak.sparql.evaluation.GraphPatterns;
+import org.nunatak.sparql.evaluation.QueryRunner;
+import org.nunatak.sparql.evaluation.RemoteClient;
+import org.nunatak.sparql.syntax.UpdateSyntax;
+
+/** Runs each write request as one transaction. Thread-safe. */
+public final class UpdateRunner {
+  private final QueryRunner runner;
+  private final BulkWriters bulkWriters;
+  private final DocumentLoader loader;
+
+  public UpdateRunner(QueryRunner runner, BulkWriters bulkWriters, RemoteClient remoteClient) {
+    this.runner = runner;
+    this.bulkWriters = bulkWriters;
+    this.loader = new DocumentLoader(remoteClient);
+  }
+
+  /** Runs an update request and returns its commit timestamp. */
+  public long executeUpdate(String text, RequestOptions options) {
+    UpdateSyntax syntax = UpdateSyntax.parseUpdate(text, options.baseIri());
+    try (UpdateTransaction transaction =
+        new UpdateTransaction(runner, bulkWriters, text, options)) {
+      switch (syntax) {
+        case UpdateSyntax.Data data -> transaction.applyData(data);
+        case UpdateSyntax.General general ->
+            new Operations(transaction, loader).applyOperations(general.operations());
+      }
+      return transaction.commitChanges();
+    } catch (StoreException failure) {
+      return findFirstOutcome(failure, options).orElseThrow(() -> failure);
+    }
+  }
+
+  /** A retried MOVE, CREATE or LOAD can fail although, or because, its first attempt committed. */
+  private OptionalLong findFirstOutcome(StoreException failure, RequestOptions options) {
+    String key = options.idempotencyKey();
+    boolean failedBeforeCommit =
+        switch (failure.getCode()) {
+          case INVALID_INPUT, LIMIT_EXCEEDED, SNAPSHOT_COLLECTED -> true;
+          default -> false;
+        };
+    return key != null && failedBeforeCommit
+        ? Futures.await(runner.getGateway().findOutcome(key, options.deadline().getRemaining()))
+        : OptionalLong.empty();
+  }
+
+  /** Adds {@code documents} to {@code graph}, which is cleared first if {@code replaces}. */
+  public GraphChange writeGraph(
+      Node graph, boolean replaces, List<RdfDocument> documents, RequestOptions options) {
+    String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
+    try (UpdateTransaction transaction =
+        new UpdateTransaction(runner, bulkWriters, "write graph", options)) {
+      transaction.beginOperation(false, false);
+      boolean existed = graphIri == null || transaction.hasStatements(graph);
+      if (replaces && existed) {
+        transaction.clearGraph(graph);
+      }
+      for (RdfDocument document : documents) {
+        RdfFormat format = RdfFormat.findByMediaType(document.mediaType());
+        if (format == null) {
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
+        }
+        String baseIri = graphIri != null ? graphIri : options.baseIri();
+        transaction.addDocument(
+            document.content(), RdfSource.of("request body", format, baseIri, graphIri));
+      }
+      return new GraphChange(transaction.commitChanges(), existed);
+    }
+  }
+}

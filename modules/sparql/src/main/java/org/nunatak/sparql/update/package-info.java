@@ -1,0 +1,2 @@
+/** SPARQL Update and Graph Store writes, each as one transaction. */
+package org.nunatak.sparql.update;

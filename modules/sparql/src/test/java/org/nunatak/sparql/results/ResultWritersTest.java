@@ -1,0 +1,103 @@
+package org.nunatak.sparql.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFLanguages;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.ResultSetMgr;
+import org.apache.jena.sparql.exec.RowSet;
+import org.apache.jena.sparql.graph.GraphFactory;
+import org.apache.jena.sparql.sse.SSE;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nunatak.sparql.ResponseSink;
+import org.nunatak.sparql.ResultFormat;
+import org.nunatak.term.MemoryDictionary;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+
+class ResultWritersTest {
+  private static final List<Node> OBJECTS =
+      List.of(
+          NodeFactory.createURI("http://example.org/a?b=1&c='é'"),
+          NodeFactory.createLiteralString(""),
+          NodeFactory.createLiteralString(" \"a\",\t\\n\r\n</literal>&]]> \uD83E\uDDEC"),
+          NodeFactory.createLiteralString("long \"text\" ".repeat(30_000)),
+          NodeFactory.createLiteralLang("a@b", "en-GB"),
+          SSE.parseNode("'x'^^<http://example.org/type?a&b>"),
+          SSE.parseNode("007"),
+          SSE.parseNode("-7"),
+          SSE.parseNode("1.50"),
+          SSE.parseNode("'1'^^xsd:decimal"),
+          SSE.parseNode("'1.5'^^xsd:double"),
+          SSE.parseNode("true"));
+
+  private final TermDictionary dictionary = new MemoryDictionary();
+  private final long[] objectIds = dictionary.internTerms(TermBatch.fromNodes(OBJECTS));
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final ResponseSink sink = (data, length, _) -> body.write(data, 0, length);
+
+  @ParameterizedTest
+  @EnumSource(names = {"JSON", "XML", "TSV", "CSV"})
+  void tablesRoundTripThroughJena(ResultFormat format) {
+    writeColumns(
+        new ResultWriters(List.of("unbound", "ö")).createTableWriter(format, sink),
+        new long[objectIds.length],
+        objectIds);
+    List<Node> actual =
+        RowSet.adapt(
+                ResultSetMgr.read(
+                    new ByteArrayInputStream(body.toByteArray()), getLanguage(format)))
+            .stream()
+            .map(row -> row.get("ö"))
+            .toList();
+    assertThat(actual)
+        .isEqualTo(
+            format == ResultFormat.CSV
+                ? Lists.transform(OBJECTS, ResultWritersTest::toPlainString)
+                : OBJECTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TURTLE", "N_TRIPLES", "JSON_LD", "RDF_XML"})
+  void graphsRoundTripThroughJena(ResultFormat format) {
+    List<Node> nodes =
+        List.of(NodeFactory.createBlankNode("0a"), NodeFactory.createURI("http://example.org/p_1"));
+    long[] ids = dictionary.internTerms(TermBatch.fromNodes(nodes));
+    long[][] columns = {new long[objectIds.length], new long[objectIds.length], objectIds};
+    Arrays.fill(columns[0], ids[0]);
+    Arrays.fill(columns[1], ids[1]);
+    writeColumns(ResultWriters.createGraphWriter(format, sink), columns);
+    Graph expected = GraphFactory.createDefaultGraph();
+    OBJECTS.forEach(object -> expected.add(nodes.get(0), nodes.get(1), object));
+    Graph actual =
+        RDFParser.source(new ByteArrayInputStream(body.toByteArray()))
+            .lang(getLanguage(format))
+            .toGraph();
+    assertThat(actual.isIsomorphicWith(expected)).isTrue();
+  }
+
+  private void writeColumns(RowWriter writer, long[]... columns) {
+    writer.writeRows(
+        TermRows.decodeColumns(dictionary::getTerms, columns, columns.length, objectIds.length));
+    writer.finishResult();
+  }
+
+  private static Node toPlainString(Node node) {
+    return NodeFactory.createLiteralString(
+        node.isURI() ? node.getURI() : node.getLiteralLexicalForm());
+  }
+
+  private static Lang getLanguage(ResultFormat format) {
+    return RDFLanguages.contentTypeToLang(format.getMediaType());
+  }
+}
