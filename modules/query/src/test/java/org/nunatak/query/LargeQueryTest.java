@@ -1,0 +1,119 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.jena.graph.Node;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DatasetGraphFactory;
+import org.apache.jena.sparql.core.Quad;
+import org.apache.jena.sparql.exec.QueryExec;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares queries with many rows with Jena, on one node with ample memory and on a cluster in
+ * which no node holds all data and every large table spills.
+ */
+class LargeQueryTest {
+  private static final DatasetGraph EXPECTED = DatasetGraphFactory.createGeneral();
+  private static final List<EngineCluster> CLUSTERS = new ArrayList<>();
+
+  @BeforeAll
+  static void startClusters(@TempDir Path directory) {
+    List<Quad> quads = SocialGraph.generateQuads();
+    quads.forEach(EXPECTED::add);
+    CLUSTERS.add(new EngineCluster(directory.resolve("local"), 1, 512 << 20, 1L << 30));
+    CLUSTERS.add(new EngineCluster(directory.resolve("remote"), 5, 2 << 20, 1L << 30));
+    CLUSTERS.forEach(cluster -> cluster.insertQuads(quads));
+  }
+
+  @AfterAll
+  static void stopClusters() {
+    CLUSTERS.forEach(EngineCluster::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { ?s ?p ?o }",
+        "SELECT * { ?a :name ?n ; :age ?x ; :livesIn ?c ; :type :Person FILTER (?x > 10) }",
+        "SELECT * { ?a :livesIn :city0 ; :name ?n ; :knows ?b . ?b :name ?m FILTER CONTAINS(?n, '1') }",
+        "SELECT (COUNT(*) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :livesIn :city1 }",
+        "SELECT (COUNT(*) AS ?n) { ?a :type :Mayor ; :knows ?b . ?b :knows ?c . ?c :knows ?a }",
+        "SELECT DISTINCT ?a ?c { ?a :knows ?b . ?b :knows ?c . ?c :livesIn :city0 }",
+        "SELECT ?a (COUNT(*) AS ?n) (COUNT(DISTINCT ?c) AS ?m) (MAX(?x + 0) AS ?top)"
+            + " { ?a :knows ?b . ?b :livesIn ?c . ?a :age ?x } GROUP BY ?a",
+        "SELECT ?p (COUNT(?o) AS ?n) (COUNT(DISTINCT ?s) AS ?m) { ?s ?p ?o } GROUP BY ?p",
+        "SELECT ?c (SUM(?x + 0) AS ?sum) (COUNT(?y) AS ?n)"
+            + " { ?a :livesIn ?c ; :age ?x OPTIONAL { ?a :knows ?y } } GROUP BY ?c",
+        "SELECT (COUNT(*) AS ?n) { ?a :knows ?b }",
+        "SELECT ?o (COUNT(*) AS ?n) { ?s :type ?o } GROUP BY ?o",
+        "SELECT ?s ?p { ?s ?p ?o } ORDER BY DESC(?p) ?s",
+        "SELECT ?n ?a { ?a :name ?n } ORDER BY DESC(?n) ?a OFFSET 5 LIMIT 20",
+        "SELECT ?b ?a { ?a :knows ?b } ORDER BY ?b DESC(?a) LIMIT 5000",
+        "SELECT DISTINCT ?c { ?a :livesIn ?c ; :name ?n } ORDER BY ?n ?c LIMIT 50",
+        "SELECT * { ?a :name ?n OPTIONAL { ?a :age ?x FILTER (?x < 40) } OPTIONAL { ?a :knows ?b } }",
+        "SELECT * { ?a :type :Person FILTER NOT EXISTS { ?a :knows ?b . ?b :livesIn :city0 } }",
+        "SELECT * { ?a :livesIn ?c FILTER EXISTS { ?a :knows ?b . ?b :livesIn ?d FILTER (?c = ?d) } }",
+        "SELECT * { ?a :type :Person MINUS { ?a :age ?x } }",
+        "SELECT * { { ?a :age ?x } UNION { ?a :knows ?b } ?a :livesIn :city1 }",
+        "SELECT * { ?b :name ?n { SELECT ?b (COUNT(*) AS ?k) { ?a :knows ?b } GROUP BY ?b } }",
+        "SELECT * { ?a :type :Mayor { SELECT DISTINCT ?a ?c { ?a :knows/:livesIn ?c } } }",
+        "SELECT * { ?a :livesIn/:partOf* ?c }",
+        "SELECT * { ?a :livesIn ?c . ?c :partOf+ :city2 }",
+        "SELECT * { ?a :knows+ :person9900 }",
+        "SELECT * { ?a :partOf+ ?b }",
+        "SELECT * { ?a :age ?x FILTER (?x >= 7 && ?x < 9.5) }",
+        "SELECT * { GRAPH ?g { ?a :visited ?c } ?a :livesIn ?c }",
+        "SELECT ?g (COUNT(*) AS ?n) { GRAPH ?g { ?a :visited :city0 , :city1 } } GROUP BY ?g",
+      })
+  void agreesWithJena(String text) {
+    Query query = EngineCluster.parseQuery(text);
+    List<List<Node>> expected =
+        QueryExec.dataset(EXPECTED).query(query).select().stream()
+            .map(row -> query.getProjectVars().stream().map(row::get).toList())
+            .toList();
+    assertThat(expected).isNotEmpty();
+    for (EngineCluster cluster : CLUSTERS) {
+      List<List<Node>> actual = cluster.selectRows(text, QueryDataset.STORED);
+      assertThat(actual.size()).as(() -> cluster.analyzeQuery(text)).isEqualTo(expected.size());
+      assertThat(Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual)))
+          .as(() -> cluster.analyzeQuery(text))
+          .isEmpty();
+      assertThat(!query.hasOrderBy() || actual.equals(expected)).as("order").isTrue();
+      assertThat(cluster.getPool().getUsedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void mergedGraphsHoldEachTripleOnce() {
+    long expectedCount =
+        EXPECTED.stream(Node.ANY, Node.ANY, SocialGraph.createIri("visited"), Node.ANY)
+            .map(Quad::asTriple)
+            .distinct()
+            .count();
+    for (EngineCluster cluster : CLUSTERS) {
+      assertThat(cluster.selectRows("SELECT * { ?a :visited ?c }", QueryDataset.UNION).size())
+          .isEqualTo(expectedCount);
+    }
+  }
+
+  @Test
+  void smallMemoryLimitSpillsAndRemoteReadsAreCounted() {
+    String text = "SELECT DISTINCT ?a ?c { ?a :knows ?b . ?b :knows ?c }";
+    assertThat(CLUSTERS.getFirst().analyzeQuery(text)).contains("messages 0, spilled bytes 0");
+    assertThat(CLUSTERS.getLast().analyzeQuery(text)).containsPattern("spilled bytes [1-9]");
+    assertThat(CLUSTERS.getLast().analyzeQuery("SELECT * { ?s ?p ?o . ?x ?q ?s }"))
+        .containsPattern("messages [1-9]");
+  }
+}
