@@ -6,11 +6,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpRetryException;
 import java.net.HttpURLConnection;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -163,6 +166,12 @@ final class NodeClient {
         if (e instanceof HttpRetryException retry && retry.responseCode() == 401) {
           throw new CommandException(readErrorMessage(connection, 401), 401);
         }
+        if (e instanceof SocketException) {
+          String hint =
+              endpoint.getScheme().equals("http") ? "; a node with credentials needs https://" : "";
+          throw new IOException(
+              "lost the connection to " + endpoint + " (" + e.getMessage() + ")" + hint, e);
+        }
         throw e;
       }
     }
@@ -200,8 +209,15 @@ final class NodeClient {
       try {
         connection.connect();
       } catch (IOException e) {
+        Throwable cause = Throwables.getRootCause(e);
+        String hint =
+            cause instanceof CertPathBuilderException ? "; set --ca-file or NUNATAK_CA_FILE" : "";
         throw new CommandException(
-            "cannot connect to " + endpoint + ": " + Throwables.getRootCause(e).getMessage());
+            "cannot connect to "
+                + endpoint
+                + ": "
+                + (e instanceof UnknownHostException ? "unknown host" : cause.getMessage())
+                + hint);
       }
       return connection;
     }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,9 +19,7 @@ import java.util.stream.Stream;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.files.TextFiles;
-import org.nunatak.server.security.NodeCredentials;
 import org.nunatak.server.settings.NodeAddresses;
-import org.nunatak.server.settings.Ports;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SettingValues;
 
@@ -32,7 +29,7 @@ import org.nunatak.server.settings.SettingValues;
  */
 final class ProcessCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final long DEFAULT_MEMORY_LIMIT_BYTES = 8L << 30;
 
@@ -56,9 +53,6 @@ final class ProcessCluster {
    */
   List<String> startNodes(int nodeCount, Map<String, String> newValues, Duration timeout)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Map<NodeProcess, NodeClient> clients = new LinkedHashMap<>();
-    Map<NodeProcess, ProcessHandle> processes = new HashMap<>();
     try (FileChannel _ = lockDirectory()) {
       Map<String, String> storedValues = readStoredValues();
       Map<String, String> values = new TreeMap<>(storedValues);
@@ -74,30 +68,17 @@ final class ProcessCluster {
           directory,
           parseBaseSettings(storedValues).port);
 
-      Map<NodeProcess, Map<String, String>> stoppedNodes = new LinkedHashMap<>();
-      for (NodeProcess node : members.stream().filter(node -> node.index() < nodeCount).toList()) {
-        Map<String, String> nodeValues = createNodeValues(node, members, values, baseSettings);
-        ServerSettings settings = ServerSettings.parseValues(nodeValues);
-        clients.put(node, createHealthClient(settings));
-        node.findProcess().ifPresent(process -> processes.put(node, process));
-        if (!processes.containsKey(node)) {
-          Ports.checkNodePortsFree(settings.shared.host, settings.port);
-          stoppedNodes.put(node, nodeValues);
-        }
+      NodeStarter starter = new NodeStarter();
+      List<NodeProcess> requestedNodes =
+          members.stream().filter(node -> node.index() < nodeCount).toList();
+      for (NodeProcess node : requestedNodes) {
+        starter.addNode(node, createNodeValues(node, members, values, baseSettings));
       }
       if (!values.equals(storedValues)) {
         TextFiles.writePrivateText(getSettingsFile(), SettingValues.formatFile(values));
       }
-      for (Map.Entry<NodeProcess, Map<String, String>> entry : stoppedNodes.entrySet()) {
-        List<String> jvmOptions =
-            JvmOptions.listOptions(ServerSettings.parseValues(entry.getValue()).shared);
-        Process process =
-            entry.getKey().startProcess(jvmOptions, SettingValues.toArguments(entry.getValue()));
-        processes.put(entry.getKey(), process.toHandle());
-      }
-      awaitNodes(clients, processes, clients.size() == members.size(), deadlineNanos);
+      return starter.startNodes(requestedNodes.equals(members), timeout);
     }
-    return clients.values().stream().map(client -> client.getEndpoint().toString()).toList();
   }
 
   /** Stops the running nodes, forcibly after a timeout, and returns their number. */
@@ -192,70 +173,5 @@ final class ProcessCluster {
                 baseSettings.joinAddresses.stream())
             .collect(Collectors.joining(",")));
     return nodeValues;
-  }
-
-  private static NodeClient createHealthClient(ServerSettings settings) throws IOException {
-    Path caFile = settings.shared.httpsCertificateFile;
-    if (caFile == null && settings.shared.credentialsDirectory != null) {
-      caFile = NodeCredentials.findCredentials(settings.shared.credentialsDirectory).getCaFile();
-    }
-    return NodeClient.create(NodeAddresses.resolveAddresses(settings).httpUrl(), null, caFile);
-  }
-
-  private static void awaitNodes(
-      Map<NodeProcess, NodeClient> clients,
-      Map<NodeProcess, ProcessHandle> processes,
-      boolean awaitSettled,
-      long deadlineNanos)
-      throws IOException, InterruptedException {
-    try (ProgressLine progress = new ProgressLine()) {
-      int readyCount = 0;
-      for (Map.Entry<NodeProcess, NodeClient> entry : clients.entrySet()) {
-        progress.showText(
-            "Waiting for the nodes: %d of %d ready".formatted(readyCount++, clients.size()));
-        awaitHealth(entry.getKey(), entry.getValue(), false, processes, deadlineNanos);
-      }
-      if (awaitSettled && !clients.isEmpty()) {
-        progress.showText("Waiting for full replication");
-        Map.Entry<NodeProcess, NodeClient> first = clients.entrySet().iterator().next();
-        awaitHealth(first.getKey(), first.getValue(), true, processes, deadlineNanos);
-      }
-    }
-  }
-
-  private static void awaitHealth(
-      NodeProcess node,
-      NodeClient client,
-      boolean settled,
-      Map<NodeProcess, ProcessHandle> processes,
-      long deadlineNanos)
-      throws IOException, InterruptedException {
-    while (true) {
-      try {
-        client
-            .createRequest("GET", "/health")
-            .addParameter("settled", settled)
-            .setReadTimeout(HEALTH_TIMEOUT)
-            .sendForText();
-        return;
-      } catch (CommandException | IOException e) {
-        for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
-          if (!entry.getValue().isAlive()) {
-            throw new CommandException(
-                "node %d exited; %s ends with:\n%s"
-                    .formatted(
-                        entry.getKey().index(),
-                        entry.getKey().getLogFile(),
-                        entry.getKey().readLogTail()));
-          }
-        }
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new CommandException(
-              "timed out waiting for node %d: %s. The nodes keep running; see %s"
-                  .formatted(node.index(), e.getMessage(), node.getLogFile()));
-        }
-        Thread.sleep(POLL_INTERVAL);
-      }
-    }
   }
 }

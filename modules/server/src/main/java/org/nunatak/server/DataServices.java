@@ -8,13 +8,18 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.Node;
+import org.nunatak.query.QueryEngine;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatusReport;
+import org.nunatak.server.protocol.GraphStoreRoutes;
+import org.nunatak.server.protocol.SparqlRoutes;
 import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.sparql.SparqlService;
+import org.nunatak.sparql.SparqlSettings;
 
 /** The query, update, load and administration services of one node, and their routes. */
 final class DataServices implements AutoCloseable {
@@ -40,6 +45,25 @@ final class DataServices implements AutoCloseable {
     loadService = new LoadService(bulkWriters, settings.loadTimeout);
     closer.register(loadService::close);
     new LoadRoutes(loadService).addTo(routes);
+
+    QueryEngine queryEngine =
+        new QueryEngine(
+            gateway,
+            budget.getPool(MemoryBudget.Share.QUERIES),
+            dataDirectory.createScratchDirectory("query"));
+    closer.register(queryEngine::close);
+    SparqlService sparqlService =
+        new SparqlService(
+            gateway,
+            queryEngine,
+            bulkWriters,
+            new SparqlSettings(
+                settings.getRemoteHostPolicy()::isAllowed,
+                dataDirectory.createScratchDirectory("download")));
+    new SparqlRoutes(
+            sparqlService, runningRequests, settings, bulkWriters.getThrottle()::recordQueryLatency)
+        .addTo(routes);
+    new GraphStoreRoutes(sparqlService.getGraphStore(), runningRequests, settings).addTo(routes);
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);

@@ -52,6 +52,10 @@ public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
   private static final int USER_RELOAD_INTERVAL_SECONDS = 2;
+
+  /** A request's text is held as bytes, as a string and in parsed form. */
+  private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
+
   private static final int CORES_PER_EVENT_LOOP = 6;
 
   private final ServerSettings settings;
@@ -98,6 +102,7 @@ public final class Server implements AutoCloseable {
         new Dispatcher(
             createAccessPolicy(credentials),
             shared.maximumRequestCount,
+            budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE,
             requestMetrics::recordRequest);
     listener =
         new HttpListener(

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,6 @@ public final class Dispatcher {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
-  /** A body up to this size is received before its handler starts, which saves a wake-up. */
-  private static final int PREFETCHED_BODY_BYTES = 64 << 10;
-
   private static final CharSequence CONTENT_TYPE_OPTIONS =
       HttpHeaders.createOptimized("x-content-type-options");
   private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
@@ -36,18 +34,26 @@ public final class Dispatcher {
 
   private final AccessPolicy accessPolicy;
   private final int requestCountLimit;
+  private final MemoryPool bodyPool;
   private final ObjIntConsumer<Exchange> completionListener;
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
   private final AtomicInteger activeRequestCount = new AtomicInteger();
   private volatile @Nullable Routes routes;
 
-  /** The listener receives every exchange that reached its handler, with the response status. */
+  /**
+   * Creates a dispatcher without routes.
+   *
+   * @param bodyByteLimit bounds the sum of the large request bodies that handlers read into memory
+   * @param completionListener receives every authorized exchange with its response status
+   */
   public Dispatcher(
       AccessPolicy accessPolicy,
       int requestCountLimit,
+      long bodyByteLimit,
       ObjIntConsumer<Exchange> completionListener) {
     this.accessPolicy = accessPolicy;
     this.requestCountLimit = requestCountLimit;
+    this.bodyPool = new MemoryPool("request bodies", bodyByteLimit);
     this.completionListener = completionListener;
   }
 
@@ -112,28 +118,27 @@ public final class Dispatcher {
   private void receiveRequest(HttpServerRequest request, Routes.Route route, Principal principal) {
     Context context = requireNonNull(Vertx.currentContext());
     RequestBody body = new RequestBody(request, context);
-    Exchange exchange = new Exchange(request, body, principal);
+    Exchange exchange = new Exchange(request, body, principal, bodyPool);
     long contentLength = Exchange.getContentLength(request);
-    boolean prefetched = contentLength >= 0 && contentLength <= PREFETCHED_BODY_BYTES;
+    boolean prefetched = contentLength >= 0 && contentLength <= Exchange.SMALL_BODY_BYTES;
     request.response().closeHandler(_ -> exchange.markDisconnected());
     request.exceptionHandler(_ -> exchange.markDisconnected());
     request.handler(body::addChunk);
     request.endHandler(_ -> {
       body.markEnded();
       if (prefetched) {
-        startHandler(request, route, exchange, body);
+        startHandler(request, route, exchange);
       }
     });
     if (!prefetched) {
-      startHandler(request, route, exchange, body);
+      startHandler(request, route, exchange);
     }
   }
 
-  private void startHandler(
-      HttpServerRequest request, Routes.Route route, Exchange exchange, RequestBody body) {
+  private void startHandler(HttpServerRequest request, Routes.Route route, Exchange exchange) {
     if (activeRequestCount.incrementAndGet() > requestCountLimit) {
       activeRequestCount.decrementAndGet();
-      body.discardRemainder();
+      exchange.releaseRequestBody();
       sendError(
           request.response(),
           new HttpException(503, "the node is at its limit of " + requestCountLimit + " requests"));
@@ -145,7 +150,7 @@ public final class Dispatcher {
           try {
             completionListener.accept(exchange, runHandler(request, route, exchange));
           } finally {
-            body.discardRemainder();
+            exchange.releaseRequestBody();
             activeRequestCount.decrementAndGet();
           }
         })

@@ -1,9 +1,11 @@
 package org.nunatak.server.http;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.google.common.io.ByteStreams;
 import com.google.common.net.MediaType;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,11 +17,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.MemoryPool;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
 public final class Exchange {
   /** The response header with the snapshot that was read, or the commit timestamp. */
   public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
+
+  /** A body up to this size is received before its handler starts, and needs no reservation. */
+  static final int SMALL_BODY_BYTES = 64 << 10;
 
   private static final int IDEMPOTENCY_KEY_LENGTH_LIMIT = 256;
   private static final int JSON_BYTES_LIMIT = 64 << 20;
@@ -29,14 +35,21 @@ public final class Exchange {
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
   private final Principal principal;
+  private final MemoryPool bodyPool;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
   private @Nullable Parameters parameters;
+  private long reservedBodyBytes;
   private String operation = "other";
   private String description = "";
 
-  Exchange(HttpServerRequest request, RequestBody requestBody, Principal principal) {
+  Exchange(
+      HttpServerRequest request,
+      RequestBody requestBody,
+      Principal principal,
+      MemoryPool bodyPool) {
     this.request = request;
+    this.bodyPool = bodyPool;
     this.requestBody = requestBody;
     this.principal = principal;
     String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
@@ -136,21 +149,43 @@ public final class Exchange {
     return new GZIPInputStream(requestBody, 64 << 10);
   }
 
-  /** Reads the whole body, or refuses the request with 413 if it exceeds {@code byteLimit}. */
+  /**
+   * Reads the whole body. Refuses the request with 413 if it exceeds {@code byteLimit}, and with
+   * 503 if the bodies of other requests leave no memory for it.
+   */
   public byte[] readBytes(int byteLimit) throws IOException {
+    long effectiveLimit = Math.min(byteLimit, bodyPool.getLimitBytes());
     long contentLength = getContentLength(request);
-    if (contentLength <= byteLimit) {
-      try (InputStream body = openRequestBody()) {
-        boolean lengthKnown = contentLength >= 0 && body instanceof RequestBody;
-        byte[] bytes = body.readNBytes(lengthKnown ? (int) contentLength : byteLimit + 1);
-        if (bytes.length <= byteLimit) {
-          return bytes;
-        }
-      } catch (ZipException | EOFException e) {
-        throw new HttpException(400, "the request body is not valid gzip: " + e.getMessage());
+    try (InputStream body = openRequestBody()) {
+      if (contentLength >= 0 && body instanceof RequestBody) {
+        reserveBodyBytes(contentLength, effectiveLimit);
+        byte[] bytes = new byte[(int) contentLength];
+        ByteStreams.readFully(body, bytes);
+        return bytes;
       }
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      for (byte[] block = body.readNBytes(SMALL_BODY_BYTES);
+          block.length > 0;
+          block = body.readNBytes(SMALL_BODY_BYTES)) {
+        reserveBodyBytes(bytes.size() + block.length, effectiveLimit);
+        bytes.write(block);
+      }
+      return bytes.toByteArray();
+    } catch (ZipException | EOFException e) {
+      throw new HttpException(400, "the request body is not valid gzip: " + e.getMessage());
     }
-    throw new HttpException(413, "the request body exceeds the limit of " + byteLimit + " bytes");
+  }
+
+  private void reserveBodyBytes(long totalBytes, long byteLimit) {
+    if (totalBytes > byteLimit) {
+      throw new HttpException(413, "the request body exceeds the limit of " + byteLimit + " bytes");
+    }
+    if (totalBytes > SMALL_BODY_BYTES) {
+      if (!bodyPool.tryReserve(totalBytes - reservedBodyBytes)) {
+        throw new HttpException(503, "the node has no memory for another large request body");
+      }
+      reservedBodyBytes = totalBytes;
+    }
   }
 
   /** Reads the whole body as UTF-8. */
@@ -244,6 +279,13 @@ public final class Exchange {
 
   ResponseBody getResponseBody() {
     return responseBody;
+  }
+
+  void releaseRequestBody() {
+    requestBody.discardRemainder();
+    if (reservedBodyBytes > 0) {
+      bodyPool.release(reservedBodyBytes);
+    }
   }
 
   void markDisconnected() {

@@ -1,19 +1,19 @@
 import { createElement, sendRequest } from "./elements.js";
 import { EXAMPLES } from "./examples.js";
 
-function listOptionArguments() {
-  return document.querySelector("#union-graph").checked ? [{ name: "union-graph", value: "true" }] : [];
+function getEndpoint() {
+  const path = document.querySelector("#union-graph").checked ? "sparql?union-graph=true" : "sparql";
+  return new URL(path, location.href).href;
 }
 
 async function showPlan(query, mode) {
   const plan = document.querySelector("#plan");
   const body = new URLSearchParams({ query, explain: mode });
-  for (const { name, value } of listOptionArguments()) body.append(name, value);
   document.querySelector("#plan-panel").hidden = false;
   plan.className = "";
   plan.textContent = "…";
   try {
-    plan.textContent = await (await sendRequest("sparql", { method: "POST", body })).text();
+    plan.textContent = await (await sendRequest(getEndpoint(), { method: "POST", body })).text();
   } catch (error) {
     plan.className = "error";
     plan.textContent = error.message;
@@ -25,12 +25,9 @@ export function startEditor() {
   Yasgui.Yasqe.defaults.autocompleters = ["variables"];
   Yasgui.Yasqe.defaults.value = Object.values(EXAMPLES)[0];
   Yasgui.Yasqe.defaults.editorHeight = "240px";
-  const yasgui = new Yasgui(document.querySelector("#editor"), {
-    requestConfig: {
-      endpoint: new URL("sparql", location.origin + location.pathname).href,
-      args: listOptionArguments,
-    },
-  });
+  // Results stay out of the browser's storage.
+  Yasgui.Yasr.defaults.maxPersistentResponseSize = 0;
+  const yasgui = new Yasgui(document.querySelector("#editor"), { requestConfig: { endpoint: getEndpoint } });
 
   const examples = document.querySelector("#examples");
   examples.append(...Object.keys(EXAMPLES).map((name) => createElement("option", {}, name)));

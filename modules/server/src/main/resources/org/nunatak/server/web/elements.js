@@ -12,7 +12,7 @@ export function createElement(tag, attributes, ...children) {
 
 /** Returns the response to a request to this node, or throws the node's error message. */
 export async function sendRequest(path, options) {
-  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  const response = await fetch(path, options);
   if (!response.ok) throw new Error(await response.text());
   return response;
 }

@@ -1,0 +1,195 @@
+package org.nunatak.server.protocol;
+
+import com.google.common.net.MediaType;
+import com.google.common.primitives.Booleans;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.MediaTypes;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.sparql.GraphChange;
+import org.nunatak.sparql.GraphStore;
+import org.nunatak.sparql.QueryForm;
+import org.nunatak.sparql.RdfDocument;
+import org.nunatak.sparql.RequestOptions;
+
+/** The SPARQL 1.1 Graph Store HTTP Protocol, with indirect and direct graph identification. */
+public record GraphStoreRoutes(
+    GraphStore store, RunningRequests runningRequests, SharedSettings settings) {
+  private static final String PATH = "/data";
+  private static final String OPERATION = "graph-store";
+
+  /** An upload takes as long as its size demands, unless it has a timeout parameter. */
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofDays(7);
+
+  @FunctionalInterface
+  private interface GraphHandler {
+    /** A null {@code graphIri} is the default graph. */
+    void handle(Exchange exchange, @Nullable String graphIri, RequestOptions options)
+        throws IOException;
+  }
+
+  public void addTo(Routes routes) {
+    for (String path : List.of(PATH, PATH + "/*")) {
+      routes.add(
+          "GET",
+          path,
+          Role.READ,
+          exchange -> serve(exchange, settings.maximumQueryAge, this::readGraph));
+      routes.add(
+          "DELETE",
+          path,
+          Role.WRITE,
+          exchange -> serve(exchange, settings.maximumQueryAge, this::deleteGraph));
+      routes.add(
+          "PUT", path, Role.WRITE, exchange -> serve(exchange, UPLOAD_TIMEOUT, this::replaceGraph));
+      routes.add(
+          "POST", path, Role.WRITE, exchange -> serve(exchange, UPLOAD_TIMEOUT, this::appendGraph));
+    }
+  }
+
+  private void serve(Exchange exchange, Duration defaultTimeout, GraphHandler handler)
+      throws IOException {
+    String graphIri = identifyGraph(exchange);
+    exchange.describe(
+        OPERATION, exchange.getMethod() + " " + (graphIri == null ? "default graph" : graphIri));
+    try (var registration = runningRequests.registerRequest(exchange, defaultTimeout)) {
+      String baseIri = Objects.requireNonNullElse(graphIri, ProtocolOptions.BASE_IRI);
+      handler.handle(
+          exchange,
+          graphIri,
+          ProtocolOptions.createOptions(
+              exchange, registration.getDeadline(), List.of(), List.of(), baseIri));
+    }
+  }
+
+  private void readGraph(Exchange exchange, @Nullable String graphIri, RequestOptions options) {
+    ResultResponse response = new ResultResponse(exchange, QueryForm.CONSTRUCT);
+    if (!store.readGraph(graphIri, options, response.getFormat(), response)) {
+      throw createMissingGraphException(graphIri);
+    }
+  }
+
+  private void deleteGraph(Exchange exchange, @Nullable String graphIri, RequestOptions options) {
+    GraphChange change = store.deleteGraph(graphIri, options);
+    if (!change.existed() && graphIri != null) {
+      throw createMissingGraphException(graphIri);
+    }
+    exchange.setSnapshot(change.timestamp());
+    exchange.setStatus(204);
+  }
+
+  private void replaceGraph(Exchange exchange, @Nullable String graphIri, RequestOptions options)
+      throws IOException {
+    reportChange(
+        exchange, graphIri, store.replaceGraph(graphIri, openDocuments(exchange), options));
+  }
+
+  private void appendGraph(Exchange exchange, @Nullable String graphIri, RequestOptions options)
+      throws IOException {
+    reportChange(exchange, graphIri, store.appendGraph(graphIri, openDocuments(exchange), options));
+  }
+
+  private static void reportChange(
+      Exchange exchange, @Nullable String graphIri, GraphChange change) {
+    exchange.setSnapshot(change.timestamp());
+    exchange.setStatus(change.existed() || graphIri == null ? 204 : 201);
+  }
+
+  /** Returns the IRI of the graph that the request addresses, or null for the default graph. */
+  private static @Nullable String identifyGraph(Exchange exchange) {
+    String graphIri = exchange.getParameters().get("graph");
+    boolean defaultGraph = exchange.getParameters().getFlag("default");
+    boolean direct = exchange.getPath().length() > PATH.length() + 1;
+    int identifierCount = Booleans.countTrue(graphIri != null, defaultGraph, direct);
+    if (identifierCount == 0 && exchange.getMethod().equals("POST")) {
+      return chooseTargetGraph(exchange);
+    }
+    if (identifierCount != 1) {
+      throw new HttpException(
+          400, "expected exactly one of ?default, ?graph=IRI and a path below " + PATH);
+    }
+    if (direct) {
+      graphIri = exchange.getUrl();
+    }
+
+    return graphIri;
+  }
+
+  /** A POST to the store itself adds quads to their own graphs, and triples to a new graph. */
+  private static @Nullable String chooseTargetGraph(Exchange exchange) {
+    MediaType contentType = exchange.getContentType();
+    RdfFormat format =
+        contentType == null
+            ? null
+            : RdfFormat.findByMediaType(MediaTypes.getUtf8Essence(contentType));
+    if (format == RdfFormat.NQUADS || format == RdfFormat.TRIG) {
+      return null;
+    }
+    // A retry with the same key must name the graph that the first attempt created.
+    String key = exchange.getIdempotencyKey();
+    String graphIri =
+        "urn:uuid:"
+            + (key == null
+                ? UUID.randomUUID()
+                : UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)));
+    exchange.setHeader("Location", graphIri);
+    return graphIri;
+  }
+
+  private List<RdfDocument> openDocuments(Exchange exchange) throws IOException {
+    MediaType contentType = exchange.getContentType();
+    String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
+    if (contentType == null || !mediaType.equals("multipart/form-data")) {
+      RdfFormat format = requireFormat(RdfFormat.findByMediaType(mediaType), mediaType);
+      return List.of(new RdfDocument(exchange.openRequestBody(), format.getMediaType()));
+    }
+    return MultipartBody.parseParts(
+            contentType, exchange.readBytes((int) settings.maximumRequestBytes))
+        .stream()
+        .map(GraphStoreRoutes::openPart)
+        .toList();
+  }
+
+  /** Browsers and curl label most RDF files as plain text or bytes, so the name goes first. */
+  private static RdfDocument openPart(MultipartBody.Part part) {
+    RdfFormat format = RdfFormat.findByFileName(part.fileName());
+    if (format == null) {
+      format = RdfFormat.findByMediaType(part.contentType());
+    }
+    return new RdfDocument(
+        new ByteArrayInputStream(part.content()),
+        requireFormat(format, part.contentType()).getMediaType());
+  }
+
+  private static RdfFormat requireFormat(@Nullable RdfFormat format, String mediaType) {
+    if (format == null) {
+      throw new HttpException(
+          415,
+          "Content-Type is '%s', expected one of %s"
+              .formatted(
+                  mediaType,
+                  Stream.of(RdfFormat.values())
+                      .map(RdfFormat::getMediaType)
+                      .collect(Collectors.joining(", "))));
+    }
+    return format;
+  }
+
+  private static HttpException createMissingGraphException(@Nullable String graphIri) {
+    return new HttpException(404, "graph " + graphIri + " has no statements");
+  }
+}

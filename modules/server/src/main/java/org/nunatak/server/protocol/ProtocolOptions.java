@@ -1,0 +1,32 @@
+package org.nunatak.server.protocol;
+
+import java.util.List;
+import org.nunatak.expression.Deadline;
+import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.Parameters;
+import org.nunatak.sparql.RequestOptions;
+
+/** Reads the parameters and headers that all SPARQL and Graph Store requests share. */
+final class ProtocolOptions {
+  /** The base of relative IRIs. It is not the request URL, so that every node resolves alike. */
+  static final String BASE_IRI = "http://nunatak.invalid/";
+
+  private ProtocolOptions() {}
+
+  static RequestOptions createOptions(
+      Exchange exchange,
+      Deadline deadline,
+      List<String> defaultGraphs,
+      List<String> namedGraphs,
+      String baseIri) {
+    Parameters parameters = exchange.getParameters();
+    return new RequestOptions(
+        deadline,
+        parameters.getLong("snapshot"),
+        exchange.getIdempotencyKey(),
+        defaultGraphs,
+        namedGraphs,
+        parameters.getFlag("union-graph"),
+        baseIri);
+  }
+}

@@ -1,0 +1,129 @@
+package org.nunatak.server.protocol;
+
+import com.google.common.net.MediaType;
+import java.io.IOException;
+import java.util.function.LongConsumer;
+import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.MediaTypes;
+import org.nunatak.server.http.Parameters;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RequestMetrics;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.sparql.ParsedQuery;
+import org.nunatak.sparql.RequestOptions;
+import org.nunatak.sparql.SparqlService;
+
+/** The SPARQL 1.1 Protocol. */
+public record SparqlRoutes(
+    SparqlService service,
+    RunningRequests runningRequests,
+    SharedSettings settings,
+    LongConsumer latencyListener) {
+  private static final String FORM_TYPE = "application/x-www-form-urlencoded";
+  private static final String QUERY_TYPE = "application/sparql-query";
+  private static final String UPDATE_TYPE = "application/sparql-update";
+
+  public void addTo(Routes routes) {
+    routes.add("GET", "/sparql", Role.READ, this::handleGet);
+    routes.add("POST", "/sparql", Role.READ, exchange -> handlePost(exchange, true));
+    routes.add("POST", "/update", Role.WRITE, exchange -> handlePost(exchange, false));
+  }
+
+  private void handleGet(Exchange exchange) throws IOException {
+    Parameters parameters = exchange.getParameters();
+    if (parameters.get("update") != null) {
+      throw new HttpException(400, "an update must be sent with POST");
+    }
+    String query = parameters.get("query");
+    if (query == null) {
+      ServiceDescription.sendDescription(exchange);
+    } else {
+      executeQuery(exchange, query);
+    }
+  }
+
+  private void handlePost(Exchange exchange, boolean acceptsQueries) throws IOException {
+    Parameters parameters = exchange.getParameters();
+    int byteLimit = (int) settings.maximumRequestBytes;
+    String mediaType = readMediaType(exchange);
+    if (mediaType.equals(FORM_TYPE)) {
+      parameters.addEncoded(exchange.readBytes(byteLimit));
+    } else if (mediaType.equals(QUERY_TYPE) || mediaType.equals(UPDATE_TYPE)) {
+      parameters.addValue(
+          mediaType.equals(QUERY_TYPE) ? "query" : "update", exchange.readText(byteLimit));
+    } else {
+      throw new HttpException(
+          415,
+          "Content-Type is '%s', expected %s, %s or %s"
+              .formatted(mediaType, QUERY_TYPE, UPDATE_TYPE, FORM_TYPE));
+    }
+    String query = parameters.get("query");
+    String update = parameters.get("update");
+    if (query != null && update == null && acceptsQueries) {
+      executeQuery(exchange, query);
+    } else if (query == null && update != null) {
+      executeUpdate(exchange, update);
+    } else {
+      throw new HttpException(
+          400,
+          acceptsQueries
+              ? "expected exactly one of the parameters query and update"
+              : "expected an update; queries go to /sparql");
+    }
+  }
+
+  private void executeQuery(Exchange exchange, String text) throws IOException {
+    exchange.describe(RequestMetrics.QUERY, text);
+    try (var registration = runningRequests.registerRequest(exchange, settings.requestTimeout)) {
+      RequestOptions options =
+          createOptions(exchange, registration, "default-graph-uri", "named-graph-uri");
+      ParsedQuery query = service.parseQuery(text, options);
+      switch (exchange.getParameters().get("explain")) {
+        case null -> {
+          ResultResponse response = new ResultResponse(exchange, query.getForm());
+          service.executeQuery(query, options, response.getFormat(), response);
+          latencyListener.accept(exchange.getElapsedNanos());
+        }
+        case "plan" -> exchange.sendText("text/plain", service.explainQuery(query, options, false));
+        case "analyze" ->
+            exchange.sendText("text/plain", service.explainQuery(query, options, true));
+        default -> throw new HttpException(400, "parameter explain must be plan or analyze");
+      }
+    }
+  }
+
+  private void executeUpdate(Exchange exchange, String text) {
+    exchange.requireRole(Role.WRITE);
+    if (exchange.getParameters().get("explain") != null) {
+      throw new HttpException(400, "parameter explain applies to queries only");
+    }
+    exchange.describe(RequestMetrics.UPDATE, text);
+    try (var registration = runningRequests.registerRequest(exchange, settings.requestTimeout)) {
+      RequestOptions options =
+          createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri");
+      exchange.setSnapshot(service.executeUpdate(text, options));
+      exchange.setStatus(204);
+    }
+  }
+
+  private static RequestOptions createOptions(
+      Exchange exchange,
+      RunningRequests.Registration registration,
+      String defaultGraphParameter,
+      String namedGraphParameter) {
+    return ProtocolOptions.createOptions(
+        exchange,
+        registration.getDeadline(),
+        exchange.getParameters().getAll(defaultGraphParameter),
+        exchange.getParameters().getAll(namedGraphParameter),
+        ProtocolOptions.BASE_IRI);
+  }
+
+  private static String readMediaType(Exchange exchange) {
+    MediaType contentType = exchange.getContentType();
+    return contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
+  }
+}

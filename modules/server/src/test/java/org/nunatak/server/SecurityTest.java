@@ -1,0 +1,257 @@
+package org.nunatak.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.rpc.MutualTls;
+import org.nunatak.rpc.NettyTransport;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.server.http.Principal;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.security.ClusterCredentials;
+import org.nunatak.server.settings.ServerSettings;
+
+@Timeout(300)
+class SecurityTest {
+  /** Written out, so that a new route or a changed role needs a decision here. */
+  private static final Map<Role, List<String>> ROUTES_BY_ROLE =
+      Map.of(
+          Role.NONE, List.of("GET /", "GET /assets/*", "GET /health"),
+          Role.READ,
+              List.of(
+                  "GET /sparql",
+                  "POST /sparql",
+                  "GET /data",
+                  "GET /data/*",
+                  "GET /status",
+                  "GET /metrics",
+                  "POST /cancel",
+                  "GET /export",
+                  "GET /changes"),
+          Role.WRITE,
+              List.of(
+                  "POST /update",
+                  "PUT /data",
+                  "POST /data",
+                  "DELETE /data",
+                  "PUT /data/*",
+                  "POST /data/*",
+                  "DELETE /data/*",
+                  "POST /load/close",
+                  "POST /load/nodes",
+                  "POST /load/open",
+                  "POST /load/part",
+                  "POST /load/poll",
+                  "POST /load/retract",
+                  "POST /load/sort",
+                  "POST /load/stage",
+                  "POST /load/synchronize"),
+          Role.ADMIN,
+              List.of(
+                  "POST /decommission",
+                  "POST /check",
+                  "POST /backup",
+                  "GET /restore",
+                  "POST /restore"));
+
+  @RegisterExtension
+  static final ClusterExtension CLUSTER = ClusterExtension.createSecuredCluster(3);
+
+  @Test
+  void assignsTheExpectedRoleToEveryRoute() {
+    Map<Role, List<String>> actual =
+        listRoutes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    Routes.Route::role,
+                    Collectors.mapping(
+                        route -> route.method() + " " + route.path(), Collectors.toList())));
+
+    ROUTES_BY_ROLE.forEach((role, routes) ->
+        assertThat(actual.get(role)).as("%s", role).containsExactlyInAnyOrderElementsOf(routes));
+  }
+
+  @Test
+  void enforcesTheRoleOfEveryRoute() throws Exception {
+    for (Routes.Route route : listRoutes()) {
+      for (Role role : Role.values()) {
+        TestClient client =
+            role == Role.NONE ? CLUSTER.createClient(1) : CLUSTER.createClient(1, role.toString());
+        HttpResponse<InputStream> response =
+            client
+                .client()
+                .send(
+                    client
+                        .createRequest(route.path().replace("*", "page.css"))
+                        .method(route.method(), HttpRequest.BodyPublishers.noBody())
+                        .build(),
+                    HttpResponse.BodyHandlers.ofInputStream());
+        response.body().close();
+        var status =
+            assertThat(response.statusCode()).as("%s %s as %s", route.method(), route.path(), role);
+        if (role.includes(route.role())) {
+          status.isNotIn(401, 403).isLessThan(500);
+        } else {
+          status.isEqualTo(role == Role.NONE ? 401 : 403);
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesUpdatesThatAReaderSendsToTheQueryRoute() throws Exception {
+    TestClient reader = CLUSTER.createClient(0, "read");
+    String update = "INSERT DATA { <urn:refused> <urn:p> 1 }";
+
+    assertThat(reader.sendText("POST", "/sparql", "application/sparql-update", update).statusCode())
+        .isEqualTo(403);
+    assertThat(
+            reader
+                .sendText(
+                    "POST", "/sparql", "application/x-www-form-urlencoded", "update=" + update)
+                .statusCode())
+        .isEqualTo(403);
+    assertThat(reader.selectRows("SELECT * { <urn:refused> ?p ?o }")).isEmpty();
+  }
+
+  @Test
+  void acceptsBasicOnlyWithTheUsersOwnToken() throws Exception {
+    String token = CLUSTER.readToken("read");
+
+    assertThat(fetchStatusCode(encodeBasic("read:" + token))).isEqualTo(200);
+    for (String authorization :
+        List.of(
+            encodeBasic("admin:" + token),
+            encodeBasic(token),
+            encodeBasic("read:"),
+            "Basic !",
+            "Bearer",
+            "Bearer " + token + "x",
+            token)) {
+      assertThat(fetchStatusCode(authorization)).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void reloadsUsersWhileRunning() throws Exception {
+    CLUSTER.getCredentials().addUser(new Principal("ada", Role.READ));
+    String authorization = "Bearer " + CLUSTER.readToken("ada");
+    while (fetchStatusCode(authorization) != 200) {
+      Thread.sleep(50);
+    }
+
+    CLUSTER.getCredentials().removeUser("ada");
+    while (fetchStatusCode(authorization) == 200) {
+      Thread.sleep(50);
+    }
+    assertThat(fetchStatusCode(authorization)).isEqualTo(401);
+  }
+
+  @Test
+  void keepsTheIdempotencyKeysOfUsersApart() throws Exception {
+    for (String user : List.of("write", "admin")) {
+      CLUSTER
+          .createClient(0, user)
+          .withHeaders("Idempotency-Key", "1")
+          .sendUpdate("INSERT DATA { <urn:keys> <urn:user> '" + user + "' }");
+    }
+
+    assertThat(CLUSTER.createClient(2, "read").selectRows("SELECT ?o { <urn:keys> ?p ?o }"))
+        .containsExactlyInAnyOrder("write", "admin");
+  }
+
+  @Test
+  void storesNoTokenOnNodesAndKeepsFilesPrivate() throws IOException {
+    try (Stream<Path> files = Files.walk(CLUSTER.getCredentials().directory())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .isEqualTo("rw-------");
+        if (!file.endsWith("admin.token")) {
+          assertThat(file).content().doesNotContain(CLUSTER.readToken("admin"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void acceptsOnlyThisClustersCertificateOnTheInternalPort(@TempDir Path directory)
+      throws Exception {
+    ClusterCredentials foreign = new ClusterCredentials(directory);
+    foreign.createCredentials(List.of());
+    // The foreign node trusts this cluster, so that only the cluster's own check can refuse it.
+    Files.copy(
+        CLUSTER.getCredentials().getCaFile(),
+        foreign.getNodeCredentials().getCaFile(),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(callInternalPort(CLUSTER.getCredentials().getNodeCredentials().readMutualTls()))
+        .isTrue();
+    assertThat(callInternalPort(foreign.getNodeCredentials().readMutualTls())).isFalse();
+    assertThat(callInternalPort(null)).isFalse();
+  }
+
+  private static boolean callInternalPort(@Nullable MutualTls tls) {
+    RpcMethod<Empty, Empty> method =
+        RpcMethod.of("test.ping." + UUID.randomUUID(), Empty.class, Empty.class);
+    CLUSTER
+        .getCluster()
+        .getNode(0)
+        .getGateway()
+        .getTransport()
+        .register(method, Runnable::run, CompletableFuture::completedFuture);
+    int port =
+        URI.create(CLUSTER.getCluster().getUrl(0)).getPort() + ServerSettings.INTERNAL_PORT_OFFSET;
+    try (NettyTransport transport =
+        new NettyTransport(NettyTransport.Options.of("127.0.0.1", 0).withTls(tls))) {
+      return transport
+          .call(
+              new Peer(Peer.ANY_NODE, "127.0.0.1", port),
+              method,
+              Empty.INSTANCE,
+              Duration.ofSeconds(30))
+          .handle((_, failure) -> failure == null)
+          .join();
+    }
+  }
+
+  private static List<Routes.Route> listRoutes() {
+    return CLUSTER.getCluster().getServer(1).getRoutes().listRoutes();
+  }
+
+  private static int fetchStatusCode(String authorization) throws Exception {
+    return CLUSTER
+        .createClient(0)
+        .withHeaders("Authorization", authorization)
+        .sendRequest("GET", "/status")
+        .statusCode();
+  }
+
+  private static String encodeBasic(String text) {
+    return "Basic " + Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.UTF_8));
+  }
+}
