@@ -1,5 +1,6 @@
 package org.nunatak.cli;
 
+import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -32,10 +33,8 @@ final class JvmOptions {
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
     }
-    if (budget.getHeapBytes() < SMALL_HEAP_BYTES) {
-      options.add("-XX:+UseSerialGC");
-    } else {
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+    if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(listCollectorOptions(budget));
     }
     options.addAll(
         List.of(
@@ -50,5 +49,18 @@ final class JvmOptions {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
     return options;
+  }
+
+  /** Returns the user's own options, which follow and so override the derived ones. */
+  static List<String> listAdditionalOptions() {
+    return Splitter.on(' ')
+        .omitEmptyStrings()
+        .splitToList(System.getenv().getOrDefault("NUNATAK_JAVA_OPTIONS", ""));
+  }
+
+  private static List<String> listCollectorOptions(MemoryBudget budget) {
+    return budget.getHeapBytes() < SMALL_HEAP_BYTES
+        ? List.of("-XX:+UseSerialGC")
+        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
   }
 }

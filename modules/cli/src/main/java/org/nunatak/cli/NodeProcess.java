@@ -1,6 +1,5 @@
 package org.nunatak.cli;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.File;
@@ -55,10 +54,7 @@ record NodeProcess(Path clusterDirectory, int index) {
     // The marker comes first, because the JDK truncates the command lines that it reports.
     command.add(getMarkerOption());
     command.addAll(jvmOptions);
-    command.addAll(
-        Splitter.on(' ')
-            .omitEmptyStrings()
-            .splitToList(System.getenv().getOrDefault("NUNATAK_JAVA_OPTIONS", "")));
+    command.addAll(JvmOptions.listAdditionalOptions());
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "server"));
     command.addAll(serverArguments);

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,7 +101,7 @@ class ProtocolSuiteTest {
       for (RDFNode content : listValues(request, HTTP + "body")) {
         body =
             getText(content, CONTENT + "chars")
-                .getBytes(getText(content, CONTENT + "characterEncoding"));
+                .getBytes(Charset.forName(getText(content, CONTENT + "characterEncoding")));
       }
       String target =
           getText(request, HTTP + "absolutePath")
