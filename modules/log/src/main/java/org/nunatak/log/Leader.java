@@ -100,7 +100,8 @@ final class Leader {
   }
 
   boolean hasQuorum() {
-    return getVoters().hasMajority(this::isResponsive);
+    return getVoters()
+        .hasMajority(nodeId -> nodeId == selfNodeId || !getReplicator(nodeId).isSilent());
   }
 
   /** Returns whether the target excludes this leader and needs no further step from it. */

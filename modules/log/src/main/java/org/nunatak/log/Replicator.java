@@ -55,15 +55,19 @@ final class Replicator {
     return syncedPosition;
   }
 
+  /** Returns whether the follower has failed to respond for long enough to end a leadership. */
+  boolean isSilent() {
+    return silentTicks >= Timing.QUORUM_TICKS;
+  }
+
+  /** Returns whether the follower has just responded. Unlike silence, this needs evidence. */
   boolean isResponsive() {
-    return silentTicks < Timing.QUORUM_TICKS;
+    return incarnation != 0 && silentTicks <= Timing.RESEND_TICKS;
   }
 
   /** Returns whether the follower has just responded and all entries are on their way to it. */
   boolean isCurrent() {
-    return isAttached
-        && silentTicks <= Timing.RESEND_TICKS
-        && nextPosition > store.getOutline().getLastPosition();
+    return isAttached && isResponsive() && nextPosition > store.getOutline().getLastPosition();
   }
 
   /** Sends the entries that the window allows, and the commit position if it has advanced. */

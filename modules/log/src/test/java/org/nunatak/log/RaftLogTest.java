@@ -171,6 +171,22 @@ final class RaftLogTest {
   }
 
   @Test
+  void doesNotLetANewLeaderRemoveALiveVoterBeforeTheDeadOnes() {
+    for (int seed = 0; seed < 10; seed++) {
+      LogCluster cluster = new LogCluster(seed, 5, 5);
+      List<LogNode> survivors = cluster.nodes.subList(1, 4);
+      cluster.nodes.getFirst().machine.crash();
+      cluster.nodes.getLast().machine.crash();
+      List<LogNode> target = List.of(cluster.awaitLeaderAmong(survivors));
+
+      cluster.changeVoters(target);
+      cluster.commitEntries(1, target);
+
+      assertThat(target.getFirst().log.getVoters()).containsExactly(target.getFirst().peer);
+    }
+  }
+
+  @Test
   void catchesUpARolledBackFollowerUnderTheSameLeader() {
     LogCluster cluster = new LogCluster(8, 3, 3);
     LogNode leader = cluster.awaitLeader();

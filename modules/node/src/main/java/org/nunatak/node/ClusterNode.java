@@ -84,7 +84,8 @@ final class ClusterNode implements Node {
             peer,
             storage,
             sequencer::getSyncedPosition,
-            settings.lexiconBytes());
+            settings.lexiconBytes(),
+            settings.cluster().rangeByteLimit());
     sequencer.setSyncListener(replica::reportNewProgress);
     gateway =
         new NodeGateway(

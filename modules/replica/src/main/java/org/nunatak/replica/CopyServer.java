@@ -14,16 +14,24 @@ import org.nunatak.term.TermBatchBuilder;
 
 /** Serves the copies with which other nodes fill their gaps. */
 final class CopyServer {
-  private static final int VERSION_CHUNK_BYTES = 4 << 20;
+  private static final int MAX_VERSION_CHUNK_BYTES = 4 << 20;
 
   /** Small, because the receiver interns a chunk on its apply loop. */
-  private static final int TERM_CHUNK_BYTES = 256 << 10;
+  private static final int MAX_TERM_CHUNK_BYTES = 256 << 10;
+
+  private static final int MIN_CHUNKS_PER_FULL_RANGE = 8;
 
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   private final ReplicaContext context;
 
-  CopyServer(ReplicaContext context) {
+  private final int versionChunkBytes;
+  private final int termChunkBytes;
+
+  CopyServer(ReplicaContext context, long rangeByteLimit) {
+    versionChunkBytes =
+        Math.clamp(rangeByteLimit / MIN_CHUNKS_PER_FULL_RANGE, 1, MAX_VERSION_CHUNK_BYTES);
+    termChunkBytes = Math.min(versionChunkBytes, MAX_TERM_CHUNK_BYTES);
     this.context = context;
   }
 
@@ -60,7 +68,7 @@ final class CopyServer {
               gap.span().interval(),
               gap.afterTimestamp(),
               throughTimestamp,
-              VERSION_CHUNK_BYTES);
+              versionChunkBytes);
       return new ReplicaMethods.CopiedVersions(chunk, context.getState().cluster().getWatermark());
     }
   }
@@ -77,7 +85,7 @@ final class CopyServer {
       long firstIndex = copy.firstIndexes()[index];
       TermBatch shardTerms =
           lexicon.readTerms(
-              shards[index], firstIndex, Math.max(1, TERM_CHUNK_BYTES - terms.getSizeInBytes()));
+              shards[index], firstIndex, Math.max(1, termChunkBytes - terms.getSizeInBytes()));
       for (int termIndex = 0; termIndex < shardTerms.getCount(); termIndex++) {
         terms.addTerm(shardTerms, termIndex);
       }

@@ -47,7 +47,8 @@ public final class Replica {
       Peer self,
       ReplicaStorage storage,
       LongSupplier logSyncedPosition,
-      long stagedTermByteLimit) {
+      long stagedTermByteLimit,
+      long rangeByteLimit) {
     this.logSyncedPosition = logSyncedPosition;
     EventLoop loop = environment.createEventLoop("apply");
     ReplicaWriter writer = new ReplicaWriter(environment, loop, storage, logSyncedPosition);
@@ -57,7 +58,7 @@ public final class Replica {
     follower = new LogFollower(context, filler::isImporting);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::reportNewProgress);
-    new CopyServer(context).registerHandlers();
+    new CopyServer(context, rangeByteLimit).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
     loop.execute(this::tick);

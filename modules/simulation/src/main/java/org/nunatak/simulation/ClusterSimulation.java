@@ -53,6 +53,7 @@ final class ClusterSimulation {
     faults.stop();
     workload.stop();
     recovery.checkRecovery();
+    new BoundedStall(context, checkers, workload).checkStalls(recovery.awaitSettled());
     SimulatedNetwork network = simulation.getNetwork();
     return new Summary(
         simulation.getTraceHash(),

@@ -175,7 +175,8 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
               machine.createPeer(nodeId),
               storage,
               () -> 0,
-              RECOVERY_MEMORY_BYTES);
+              RECOVERY_MEMORY_BYTES,
+              context.scenario().settings().rangeByteLimit());
       try (LocalRead read = replica.openLatestRead()) {
         boolean isReplayable =
             isInLocalLog(directory.openDirectory("log"), read.getTimestamp(), id, timestamp);

@@ -2,15 +2,22 @@ package org.nunatak.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.Range;
 
 /**
  * Chooses faults within the promised model. Transient ones may hit any number of machines at once.
- * Synced data is lost on one machine at a time, and again only after the cluster has repaired it.
+ * Synced data is lost on a minority of each quorum, and again only after the cluster has repaired
+ * it.
  */
 final class FaultSchedule {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(300);
@@ -30,6 +37,7 @@ final class FaultSchedule {
   private long lastLossNanos;
   private int addedNodeCount;
   private boolean hasFormed;
+  private boolean isRepaired;
   private boolean isLossDue;
   private boolean isStopped;
 
@@ -66,6 +74,7 @@ final class FaultSchedule {
     switch (random.nextInt(20)) {
       case 0 -> diskFaults.failWrites(target);
       case 1 -> addNode();
+      case 5 -> loseDiskUnannounced(target);
       case 2, 3, 4 -> prepareLoss();
       default -> transientFaults.injectFault(target, hasFormed);
     }
@@ -77,6 +86,19 @@ final class FaultSchedule {
     cluster.setReshaping(false);
     transientFaults.healNetworkAndDisks();
     quietUntilNanos = context.getNanoTime() + QUIET_TIME.toNanos();
+  }
+
+  /** Loses one disk amid whatever else is going on, if the previous loss has been repaired. */
+  private void loseDiskUnannounced(Member target) {
+    if (isRepaired && !isLossDue) {
+      recordLoss();
+      diskFaults.wipeDisk(target);
+    }
+  }
+
+  private void recordLoss() {
+    isRepaired = false;
+    lastLossNanos = context.getNanoTime();
   }
 
   private void addNode() {
@@ -131,12 +153,13 @@ final class FaultSchedule {
         || members.stream().anyMatch(member -> member.isCorrupt() || member.hasFailingDisk())) {
       return;
     }
+    isRepaired = true;
     if (isLossDue && transientFaults.areAllRunning() && isCaughtUp(status)) {
       endLossPreparation();
-      lastLossNanos = context.getNanoTime();
+      recordLoss();
       injectLoss(status, pickTarget());
     } else if (random.nextInt(4) == 0) {
-      diskFaults.takeBackup(pickTarget());
+      Choices.pickSeveral(random, members, 3).forEach(diskFaults::takeBackup);
     }
   }
 
@@ -151,9 +174,9 @@ final class FaultSchedule {
             > Math.max(MIN_NODE_COUNT_FOR_DATA_LOSS, status.metadata().replicationFactor());
     quietUntilNanos = context.getNanoTime();
     switch (random.nextInt(hasSpareNode ? 6 : 4)) {
-      case 0 -> diskFaults.wipeDisk(target);
+      case 0 -> pickMinority(status, target).forEach(diskFaults::wipeDisk);
       case 1 -> runQuietly(() -> diskFaults.corruptDisk(target));
-      case 2 -> runQuietly(() -> diskFaults.rollBackDisk(target));
+      case 2 -> runQuietly(() -> pickMinority(status, target).forEach(diskFaults::rollBackDisk));
       case 3 ->
           runQuietly(() ->
               diskFaults.rollBackBareMajority(
@@ -166,6 +189,24 @@ final class FaultSchedule {
       case 4 -> cluster.retireMember(target);
       default -> decommissionMember(target);
     }
+  }
+
+  /** Returns {@code target} and as many others as keep a majority of everything intact. */
+  private List<Member> pickMinority(ClusterStatus status, Member target) {
+    List<List<Long>> quorums =
+        new ArrayList<>(Lists.transform(status.metadata().ranges(), Range::voters));
+    quorums.add(status.metadata().logVoters());
+    quorums.add(Lists.transform(status.metadata().nodes(), NodeInfo::getNodeId));
+    Map<Long, Member> group = new LinkedHashMap<>(Map.of(target.getNodeId(), target));
+    for (Member other : cluster.listMembers()) {
+      if (group.putIfAbsent(other.getNodeId(), other) == null
+          && quorums.stream()
+              .anyMatch(nodeIds ->
+                  2 * nodeIds.stream().filter(group::containsKey).count() >= nodeIds.size())) {
+        group.remove(other.getNodeId());
+      }
+    }
+    return List.copyOf(group.values());
   }
 
   private void runQuietly(Runnable fault) {

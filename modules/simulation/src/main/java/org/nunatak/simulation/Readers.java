@@ -78,6 +78,13 @@ final class Readers {
             }));
   }
 
+  /** Reads the current snapshot once. */
+  CompletableFuture<Void> runShortQuery(Session session) {
+    return openSnapshot(session)
+        .thenCompose(snapshot ->
+            readSpan(session, snapshot, drawSpan()).whenComplete((_, _) -> snapshot.close()));
+  }
+
   /** Reads {@code span} from the local replica and through the router, and decodes some rows. */
   CompletableFuture<Void> readSpan(Session session, Snapshot snapshot, Span span) {
     long timestamp = snapshot.getTimestamp();

@@ -72,7 +72,7 @@ final class Recovery {
     for (Member member :
         Choices.pickSeveral(context.getRandom(), cluster.listMembers(), CHECKED_GATEWAY_COUNT)) {
       awaitSuccess(
-          "a transaction", member, session -> workload.getWriters().runTransaction(session, 0));
+          "a transaction", member, session -> workload.getWriters().runPlainTransaction(session));
       awaitSuccess("a query", member, this::readEverything);
     }
     Member member = Choices.pick(context.getRandom(), cluster.listMembers());

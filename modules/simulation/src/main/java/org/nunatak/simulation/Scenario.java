@@ -41,7 +41,7 @@ record Scenario(
             collects ? Duration.ofMillis(random.nextInt(1000, 6000)) : LONG_RETENTION,
             Duration.ofSeconds(10),
             collects && random.nextBoolean() ? 256 << 10 : LARGE_LOG_BYTES,
-            Duration.ofMillis(random.nextInt(1000, 8000)),
+            Duration.ofMillis(random.nextInt(4) == 0 ? 15_000 : random.nextInt(1000, 8000)),
             Duration.ofSeconds(4),
             1L << random.nextInt(12, 17),
             true);

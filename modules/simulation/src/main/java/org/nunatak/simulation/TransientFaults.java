@@ -31,7 +31,11 @@ final class TransientFaults {
 
   /** Injects one fault, which ends by itself, at {@code target} or at a group that includes it. */
   void injectFault(Member target, boolean hasFormed) {
-    Duration duration = Choices.drawDuration(random, MAX_DURATION_MILLIS);
+    // A long outage makes loads, garbage collection and log truncation go on without the node.
+    Duration duration =
+        random.nextInt(15) == 0
+            ? Duration.ofMillis(random.nextLong(MAX_DURATION_MILLIS, 2 * MAX_DURATION_MILLIS))
+            : Choices.drawDuration(random, MAX_DURATION_MILLIS);
     SimulatedNode machine = target.getMachine();
     switch (random.nextInt(12)) {
       case 0 -> stopMembers("power loss", List.of(target), SimulatedNode::crash, duration);

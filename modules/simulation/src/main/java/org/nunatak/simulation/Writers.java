@@ -33,23 +33,18 @@ final class Writers {
 
   /** Commits new and earlier quads, often with retractions, sometimes under an idempotency key. */
   CompletableFuture<Long> runTransaction(Session session, int retractionCount) {
+    Duration timeout =
+        random.nextInt(10) == 0 ? Choices.drawDuration(random, 200) : Readers.TIMEOUT;
     return createChange(session, 1 + random.nextInt(4), retractionCount)
         .thenCompose(
             change -> context.delay(Choices.drawDuration(random, 500)).thenApply(_ -> change))
-        .thenCompose(change -> {
-          context.history().registerCommit(change);
-          String key = random.nextBoolean() ? change.getMarker().toString() : null;
-          Transaction transaction =
-              new Transaction(
-                  key,
-                  change.baseSnapshot(),
-                  Quads.flatten(change.adds()),
-                  Quads.flatten(change.retractions()));
-          Duration timeout =
-              random.nextInt(10) == 0 ? Choices.drawDuration(random, 200) : Readers.TIMEOUT;
-          return submitChange(
-              session, change, key != null, gateway -> gateway.commit(transaction, timeout));
-        });
+        .thenCompose(change -> commitChange(session, change, timeout));
+  }
+
+  /** Commits new and earlier quads, without a retraction or a delay. */
+  CompletableFuture<Long> runPlainTransaction(Session session) {
+    return createChange(session, 4, 0)
+        .thenCompose(change -> commitChange(session, change, Readers.TIMEOUT));
   }
 
   CompletableFuture<Change> createChange(Session session, int newQuadCount, int retractionCount) {
@@ -90,6 +85,19 @@ final class Writers {
           }
           checkAnswer(change, timestamp, error, !retries);
         });
+  }
+
+  private CompletableFuture<Long> commitChange(Session session, Change change, Duration timeout) {
+    context.history().registerCommit(change);
+    String key = random.nextBoolean() ? change.getMarker().toString() : null;
+    Transaction transaction =
+        new Transaction(
+            key,
+            change.baseSnapshot(),
+            Quads.flatten(change.adds()),
+            Quads.flatten(change.retractions()));
+    return submitChange(
+        session, change, key != null, gateway -> gateway.commit(transaction, timeout));
   }
 
   private void retryChange(Change change, Function<Gateway, CompletableFuture<Long>> submission) {
