@@ -1,6 +1,5 @@
 package org.nunatak.load;
 
-import com.google.common.collect.Lists;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,11 +13,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.sparql.core.Quad;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.client.LoadConnection;
+import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.Retries;
@@ -127,6 +128,15 @@ public final class TestCluster implements AutoCloseable {
     public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
       try {
         checkRunning();
+        if (methodName.equals(LoadMethods.LIST_NODES.name())) {
+          // In-process nodes have no URL, so their index stands for it.
+          return LoadMethods.LIST_NODES
+              .responseCodec()
+              .encode(
+                  new LoadMethods.NodeList(
+                      IntStream.range(0, services.size()).mapToObj(String::valueOf).toList(),
+                      index));
+        }
         ByteArrayOutputStream request = new ByteArrayOutputStream();
         body.writeBody(request);
         byte[] response =
@@ -160,14 +170,7 @@ public final class TestCluster implements AutoCloseable {
 
     @Override
     public LoadConnection connectTo(String url) {
-      long nodeId =
-          writers.getFirst().getGateway().getClusterState().getNodes().stream()
-              .filter(node -> node.httpUrl().equals(url))
-              .findAny()
-              .orElseThrow()
-              .getNodeId();
-      return connect(
-          Lists.transform(writers, writer -> writer.getGateway().getNodeId()).indexOf(nodeId));
+      return connect(Integer.parseInt(url));
     }
 
     @Override

@@ -13,10 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.commons.compress.compressors.CompressorException;
-import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
@@ -24,15 +21,6 @@ import org.nunatak.runtime.StoreException;
 
 /** A file or pipe to load, which can be read more than once. Used by one thread at a time. */
 final class InputDocument implements AutoCloseable {
-  private static final int BUFFER_BYTES = 64 << 10;
-  private static final int DETECTION_BYTES = 8 << 10;
-  private static final Set<String> COMPRESSIONS =
-      Set.of(
-          CompressorStreamFactory.GZIP,
-          CompressorStreamFactory.BZIP2,
-          CompressorStreamFactory.ZSTANDARD,
-          CompressorStreamFactory.XZ);
-
   private final String name;
   private final LoadOptions options;
   private final @Nullable Path path;
@@ -83,16 +71,9 @@ final class InputDocument implements AutoCloseable {
   /** Opens the decompressed contents. */
   InputStream openStream() throws IOException {
     readByteCount.set(0);
-    InputStream input = new BufferedInputStream(new CountingStream(openRawStream()), BUFFER_BYTES);
+    InputStream rawInput = new CountingStream(openRawStream());
     try {
-      String compression = detectCompression(input);
-      if (compression != null) {
-        input =
-            new BufferedInputStream(
-                new CompressorStreamFactory(/* decompressUntilEof= */ true)
-                    .createCompressorInputStream(compression, input),
-                BUFFER_BYTES);
-      }
+      BufferedInputStream input = Decompression.decompress(rawInput);
       if (source == null) {
         String baseIri =
             options.baseIri() != null || path == null
@@ -107,7 +88,7 @@ final class InputDocument implements AutoCloseable {
       }
       return input;
     } catch (IOException | RuntimeException failure) {
-      input.close();
+      rawInput.close();
       throw failure;
     }
   }
@@ -133,26 +114,9 @@ final class InputDocument implements AutoCloseable {
     return new FileInputStream(path.toFile());
   }
 
-  private static @Nullable String detectCompression(InputStream input) throws IOException {
-    // Detection reports a read error as an unknown format, so the error must surface here.
-    peekBytes(input);
-    try {
-      String compression = CompressorStreamFactory.detect(input);
-      return COMPRESSIONS.contains(compression) ? compression : null;
-    } catch (CompressorException _) {
-      return null;
-    }
-  }
-
-  private RdfFormat detectFormat(InputStream input) throws IOException {
-    return FormatDetection.detectFormat(name, new String(peekBytes(input), StandardCharsets.UTF_8));
-  }
-
-  private static byte[] peekBytes(InputStream input) throws IOException {
-    input.mark(DETECTION_BYTES);
-    byte[] bytes = input.readNBytes(DETECTION_BYTES);
-    input.reset();
-    return bytes;
+  private RdfFormat detectFormat(BufferedInputStream input) throws IOException {
+    return FormatDetection.detectFormat(
+        name, new String(Decompression.peekBytes(input), StandardCharsets.UTF_8));
   }
 
   @Override

@@ -26,7 +26,7 @@ final class DocumentProfile extends ParserProfileStd {
         context,
         /* checking= */ false,
         /* strictMode= */ true);
-    isTurtleFamily = source.format() == RdfFormat.TURTLE || source.format() == RdfFormat.TRIG;
+    isTurtleFamily = source.format().isTurtleFamily();
   }
 
   long getLineNumber() {
@@ -48,7 +48,7 @@ final class DocumentProfile extends ParserProfileStd {
             .error("an IRI contains the character U+%04X".formatted((int) character), line, column);
       }
     }
-    if (IriSyntax.hasScheme(iri) && !iri.contains("/.")) {
+    if (IriSyntax.hasScheme(iri) ) {
       return iri;
     }
     String resolved = super.resolveIRI(iri, line, column);

@@ -3,40 +3,44 @@ package org.nunatak.load.parse;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
 /**
  * Protects a parser that buffers whole tokens and replaces invalid UTF-8 silently. It limits the
- * bytes that are read between two statements, and optionally checks the encoding.
+ * bytes that are read between two statements, and checks the encoding of formats other than XML.
  */
 final class GuardedInput extends InputStream {
   private static final int BUFFER_BYTES = 16 << 10;
-  private static final int MAX_SEQUENCE_LENGTH = 4;
+  private static final int LOOKAHEAD_BYTES = 12;
+  private static final Pattern SURROGATE_ESCAPES =
+      Pattern.compile("\\\\u((?i)d[89ab]\\p{XDigit}{2})\\\\u((?i)d[c-f]\\p{XDigit}{2})");
 
   private final InputStream input;
   private final RdfSource source;
-  private final boolean checksUtf8;
+
   private final long byteLimit;
   private final String limitDescription;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int offset;
   private int checkedEnd;
+  private int scannedEnd;
   private int end;
+  private boolean isEscaped;
   private long byteCount;
   private long lineNumber = 1;
   private long columnNumber = 1;
   private @Nullable Exception readFailure;
 
-  GuardedInput(
-      InputStream input,
-      RdfSource source,
-      boolean checksUtf8,
-      long byteLimit,
-      String limitDescription) {
+  GuardedInput(InputStream input, RdfSource source, long byteLimit, String limitDescription) {
+
     this.input = input;
     this.source = source;
-    this.checksUtf8 = checksUtf8;
+
     this.byteLimit = byteLimit;
     this.limitDescription = limitDescription;
   }
@@ -79,8 +83,8 @@ final class GuardedInput extends InputStream {
   }
 
   private boolean readBuffer() throws IOException {
-    end -= checkedEnd;
-    System.arraycopy(buffer, checkedEnd, buffer, 0, end);
+    end -= scannedEnd;
+    System.arraycopy(buffer, scannedEnd, buffer, 0, end);
     int readCount = input.readNBytes(buffer, end, buffer.length - end);
     end += readCount;
     byteCount += readCount;
@@ -93,31 +97,62 @@ final class GuardedInput extends InputStream {
               "%s exceeds the limit of %d bytes".formatted(limitDescription, byteLimit)));
     }
     offset = 0;
-    checkedEnd = scanText(end == buffer.length ? end - MAX_SEQUENCE_LENGTH : end);
+    scanText(end == buffer.length ? end - LOOKAHEAD_BYTES : end);
     return checkedEnd > 0;
   }
 
-  /** Scans the characters that start before {@code limit} and returns the end of the last. */
-  private int scanText(int limit) {
-    int index = 0;
-    while (index < limit) {
+  /** Moves the characters that start before {@code limit} to {@code buffer[0, checkedEnd)}. */
+  private void scanText(int limit) {
+    checkedEnd = 0;
+    scannedEnd = 0;
+    while (scannedEnd < limit) {
+      byte value = buffer[scannedEnd];
       int length =
-          buffer[index] < 0 && checksUtf8 ? TextScanner.getSequenceLength(buffer, index, end) : 1;
+          value < 0 && source.format() != RdfFormat.RDF_XML
+              ? TextScanner.getSequenceLength(buffer, scannedEnd, end)
+              : 1;
       if (length == 0) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
             source.describeError(
                 lineNumber,
                 columnNumber,
-                "expected UTF-8 text, found byte 0x%02X".formatted(buffer[index])));
+                "expected UTF-8 text, found byte 0x%02X".formatted(value)));
       }
-      columnNumber++;
-      if (buffer[index] == '\n') {
-        lineNumber++;
-        columnNumber = 1;
+      lineNumber += value == '\n' ? 1 : 0;
+      columnNumber = value == '\n' ? 1 : columnNumber + 1;
+      isEscaped = value == '\\' && !isEscaped;
+      if (isEscaped && source.format().isTurtleFamily() && joinSurrogateEscapes()) {
+        isEscaped = false;
+        continue;
       }
-      index += length;
+      for (; length > 0; length--) {
+        buffer[checkedEnd++] = buffer[scannedEnd++];
+      }
     }
-    return index;
+  }
+
+  /** Rewrites an escaped surrogate pair, which Jena rejects, as one escape. */
+  private boolean joinSurrogateEscapes() {
+    Matcher pair =
+        SURROGATE_ESCAPES.matcher(
+            new String(
+                buffer,
+                scannedEnd,
+                Math.min(LOOKAHEAD_BYTES, end - scannedEnd),
+                StandardCharsets.ISO_8859_1));
+    if (!pair.matches()) {
+      return false;
+    }
+    int codePoint =
+        Character.toCodePoint(
+            (char) HexFormat.fromHexDigits(pair.group(1)),
+            (char) HexFormat.fromHexDigits(pair.group(2)));
+    byte[] escape = "\\U%08X".formatted(codePoint).getBytes(StandardCharsets.ISO_8859_1);
+    System.arraycopy(escape, 0, buffer, checkedEnd, escape.length);
+    checkedEnd += escape.length;
+    scannedEnd += LOOKAHEAD_BYTES;
+    columnNumber += LOOKAHEAD_BYTES - 1;
+    return true;
   }
 }

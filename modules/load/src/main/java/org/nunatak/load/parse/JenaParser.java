@@ -82,14 +82,12 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
       return new GuardedInput(
           new SequenceInputStream(new ByteArrayInputStream(prefix), rawInput),
           source,
-          false,
           byteLimit + (32 << 10),
           statement);
     }
     return source.format() == RdfFormat.JSON_LD
-        ? new GuardedInput(
-            rawInput, source, true, ParseLimits.MAX_JSON_LD_BYTES, "the JSON-LD document")
-        : new GuardedInput(rawInput, source, true, ParseLimits.MAX_STATEMENT_BYTES, statement);
+        ? new GuardedInput(rawInput, source, ParseLimits.MAX_JSON_LD_BYTES, "the JSON-LD document")
+        : new GuardedInput(rawInput, source, ParseLimits.MAX_STATEMENT_BYTES, statement);
   }
 
   private void runParser(InputStream bytes, DocumentProfile documentProfile) {

@@ -53,6 +53,10 @@ public enum RdfFormat {
     return names.getFirst();
   }
 
+  boolean isTurtleFamily() {
+    return this == TURTLE || this == TRIG;
+  }
+
   /** Returns whether every line is independent, so that a document can be cut between lines. */
   public boolean isLineBased() {
     return this == NTRIPLES || this == NQUADS;

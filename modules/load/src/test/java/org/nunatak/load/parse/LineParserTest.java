@@ -21,6 +21,7 @@ import org.apache.jena.riot.lang.LabelToNode;
 import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.apache.jena.riot.system.StreamRDFBase;
 import org.apache.jena.sparql.core.Quad;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.runtime.StoreException;
@@ -42,7 +43,7 @@ class LineParserTest {
     "\\n",
     "\\r",
     "\\\\u0041",
-    "\\uD834\\uDD1E",
+    "\\U0001D11E",
     "\\u0000",
     "中",
     "𝄞",
@@ -107,6 +108,16 @@ class LineParserTest {
     assertThat(quads).isEqualTo(parse(SOURCE, document));
     assertThat(lineCount)
         .isEqualTo((new String(document, StandardCharsets.UTF_8) + "#").lines().count() - 1);
+  }
+
+  @Test
+  void joinsEscapedSurrogatePairs() {
+    assertThat(
+            parse(RdfFormat.NTRIPLES, "<u:s> <u:p> \"\\uD834\\udd1e\" .")
+                .getFirst()
+                .getObject()
+                .getLiteralLexicalForm())
+        .isEqualTo("𝄞");
   }
 
   @ParameterizedTest
