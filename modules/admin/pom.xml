@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-sparql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
       <artifactId>nunatak-load</artifactId>
     </dependency>
     <dependency>

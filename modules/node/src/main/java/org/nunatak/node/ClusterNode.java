@@ -20,6 +20,7 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.sequencer.Sequencer;
+import org.nunatak.storage.StoreMaintenance;
 
 /** The roles of one node, wired together. Constructed on the control loop. */
 final class ClusterNode implements Node {
@@ -109,6 +110,11 @@ final class ClusterNode implements Node {
   @Override
   public Gateway getGateway() {
     return gateway;
+  }
+
+  @Override
+  public StoreMaintenance getStoreMaintenance() {
+    return replica.getStoreMaintenance();
   }
 
   @Override

@@ -3,10 +3,13 @@ package org.nunatak.node;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.storage.StoreMaintenance;
 
 /** A running cluster member. Thread-safe. */
 public interface Node extends AutoCloseable {
   Gateway getGateway();
+
+  StoreMaintenance getStoreMaintenance();
 
   /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
   boolean isReady();

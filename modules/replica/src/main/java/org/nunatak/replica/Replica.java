@@ -17,6 +17,7 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
+import org.nunatak.storage.StoreMaintenance;
 
 /**
  * The storage role of one node: it follows the log, copies what the log does not deliver, reports
@@ -87,6 +88,10 @@ public final class Replica {
   /** Returns the keys that are served now. The same object is returned until they change. */
   public SpanSet getServedSpans() {
     return context.getState().coverage().served();
+  }
+
+  public StoreMaintenance getStoreMaintenance() {
+    return context.storage().store;
   }
 
   public Lexicon getLexicon() {

@@ -42,6 +42,7 @@ final class DataServices implements AutoCloseable {
             budget.getPool(MemoryBudget.Share.LOADS));
     closer.register(bulkWriters::close);
     bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
+    node.getStoreMaintenance().setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
     loadService = new LoadService(bulkWriters, settings.loadTimeout);
     closer.register(loadService::close);
     new LoadRoutes(loadService).addTo(routes);

@@ -2,13 +2,22 @@ package org.nunatak.storage;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
 
 /** Runs the compactions of a store, one at a time. Thread-safe. */
 final class Compactor {
-  /** After an optional job, no other optional job starts for this multiple of its duration. */
+  /** An optional job waits for this multiple of the previous job's duration. */
   private static final int OPTIONAL_PAUSE_FACTOR = 4;
+
+  /**
+   * Under pressure, a required job waits for this multiple, which leaves it a quarter of a core.
+   */
+  private static final int PRESSURE_PAUSE_FACTOR = 3;
 
   private final StateManager states;
   private final SegmentDirectory directory;
@@ -17,8 +26,12 @@ final class Compactor {
 
   private boolean isRunning;
   private boolean isRequested;
-  private boolean isTimerSet;
-  private long optionalStartNanos;
+  private @Nullable Cancellable timer;
+  private long timerDeadlineNanos;
+  private long lastEndNanos;
+  private long lastDurationNanos;
+  private volatile BooleanSupplier isUnderPressure = () -> false;
+  private final AtomicLong compactedRowCount = new AtomicLong();
 
   Compactor(
       StateManager states, SegmentDirectory directory, EventLoop eventLoop, int segmentRowCount) {
@@ -26,7 +39,15 @@ final class Compactor {
     this.directory = directory;
     this.eventLoop = eventLoop;
     this.segmentRowCount = segmentRowCount;
-    optionalStartNanos = eventLoop.getNanoTime();
+    lastEndNanos = eventLoop.getNanoTime();
+  }
+
+  void setPressureSignal(BooleanSupplier signal) {
+    isUnderPressure = signal;
+  }
+
+  long getCompactedRowCount() {
+    return compactedRowCount.get();
   }
 
   /** Looks for work now, or after the running job. */
@@ -39,16 +60,21 @@ final class Compactor {
     }
   }
 
-  /** Looks for work after {@code delay}, unless an earlier call's delay has yet to pass. */
+  /** Looks for work after at most {@code delay}. */
   synchronized void requestCompactionAfter(Duration delay) {
-    if (!isTimerSet) {
-      isTimerSet = true;
-      eventLoop.schedule(delay, this::handleTimer);
+    long deadlineNanos = eventLoop.getNanoTime() + delay.toNanos();
+    if (timer != null) {
+      if (timerDeadlineNanos - deadlineNanos <= 0) {
+        return;
+      }
+      timer.cancel();
     }
+    timerDeadlineNanos = deadlineNanos;
+    timer = eventLoop.schedule(delay, this::handleTimer);
   }
 
   private synchronized void handleTimer() {
-    isTimerSet = false;
+    timer = null;
     requestCompaction();
   }
 
@@ -85,8 +111,9 @@ final class Compactor {
 
   private void runJob(StateManager.Task task, CompactionJob job) {
     long startNanos = eventLoop.getNanoTime();
-    if (!job.isRequired() && startNanos - optionalStartNanos < 0) {
-      requestCompactionAfter(Duration.ofNanos(optionalStartNanos - startNanos));
+    long delayNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos - startNanos;
+    if (delayNanos > 0) {
+      requestCompactionAfter(Duration.ofNanos(delayNanos));
       return;
     }
     Rewrite rewrite =
@@ -97,8 +124,16 @@ final class Compactor {
     } finally {
       rewrite.releaseFiles();
     }
-    long endNanos = eventLoop.getNanoTime();
-    optionalStartNanos = endNanos + OPTIONAL_PAUSE_FACTOR * (endNanos - startNanos);
+    compactedRowCount.addAndGet(rewrite.inputs().stream().mapToLong(Slice::getRowCount).sum());
+    lastEndNanos = eventLoop.getNanoTime();
+    lastDurationNanos = lastEndNanos - startNanos;
     requestCompaction();
+  }
+
+  private int getPauseFactor(CompactionJob job) {
+    int factor = job.isRequired() ? 0 : OPTIONAL_PAUSE_FACTOR;
+    return !job.isOverdue() && isUnderPressure.getAsBoolean()
+        ? (factor + 1) * (PRESSURE_PAUSE_FACTOR + 1) - 1
+        : factor;
   }
 }

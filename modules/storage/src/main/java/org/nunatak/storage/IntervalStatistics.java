@@ -56,7 +56,7 @@ final class IntervalStatistics {
   long estimateByteCount() {
     long byteCount = memtableRowCount * FLUSHED_BYTES_PER_ROW;
     for (Slice slice : slices) {
-      byteCount += slice.prorate(slice.getSegment().getByteCount());
+      byteCount += slice.getByteCount();
     }
     return byteCount;
   }

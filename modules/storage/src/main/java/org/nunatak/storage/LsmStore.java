@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class LsmStore implements StatementStore {
   /**
    * Opens the store in {@code directory} at its last checkpoint, or creates it.
    *
-   * @throws CorruptDataException if a file is damaged, or was found damaged by an earlier process
+   * @throws CorruptDataException if a manifest or the index of a segment is damaged
    */
   public static StatementStore open(
       Environment environment, Disk directory, long memtableByteLimit) {
@@ -212,6 +213,38 @@ public final class LsmStore implements StatementStore {
     states.close();
     checkpointer.close();
     loads.close();
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    long currentBytes = 0;
+    long historyBytes = 0;
+    long rowCount = 0;
+    double weightedDepth = 0;
+    try (LsmView view = new LsmView(states.retainState())) {
+      for (IndexOrder order : IndexOrder.values()) {
+        for (Partition partition : view.getIndex(order).getPartitions()) {
+          currentBytes += partition.slices().stream().mapToLong(Slice::getByteCount).sum();
+          rowCount += partition.getRowCount();
+          weightedDepth += (double) partition.getDepth() * partition.getRowCount();
+        }
+        historyBytes +=
+            view.getIndex(order).getHistory().stream()
+                .mapToLong(entry -> entry.slice().getByteCount())
+                .sum();
+      }
+    }
+    return new Statistics(
+        currentBytes,
+        historyBytes,
+        countMemtableBytes(true),
+        weightedDepth / Math.max(1, rowCount),
+        compactor.getCompactedRowCount());
+  }
+
+  @Override
+  public void setPressureSignal(BooleanSupplier isUnderPressure) {
+    compactor.setPressureSignal(isUnderPressure);
   }
 
   /** Returns the current state, whose files must not be read. */

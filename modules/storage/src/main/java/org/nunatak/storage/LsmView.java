@@ -101,7 +101,7 @@ final class LsmView implements StoreView {
     return new IntervalStatistics(getIndex(order), memtablesByOrder.get(order.ordinal()), interval);
   }
 
-  private SegmentIndex getIndex(IndexOrder order) {
+  SegmentIndex getIndex(IndexOrder order) {
     checkState(!isClosed.get(), "the view is closed");
     return state.getOrder(order).index();
   }

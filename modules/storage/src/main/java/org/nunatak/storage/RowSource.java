@@ -28,7 +28,7 @@ abstract class RowSource {
 
   /**
    * Copies further rows to {@code columns} without buffering them, while they are certainly visible
-   * and below {@code bound}. Requires an empty buffer. Returns the row count.
+   * and below the current row of {@code bound}. Requires an empty buffer. Returns the row count.
    */
   int readUnbuffered(
       long[] @Nullable [] columns, int columnOffset, int rowLimit, @Nullable RowSource bound) {
@@ -54,11 +54,16 @@ abstract class RowSource {
     }
   }
 
+  /** Makes the next fill minimal, because the rows after it can probably bypass the buffer. */
+  final void shortenNextFill() {
+    fillRowCount = 1;
+  }
+
   /** Empties the buffer and returns how many rows, up to {@code rowLimit}, to write into it. */
   final int prepareBuffer(int rowLimit) {
     int rowCount = Math.min(rowLimit, fillRowCount);
     if (rows.length < rowCount * Rows.WIDTH) {
-      rows = new long[fillRowCount * Rows.WIDTH];
+      rows = new long[Math.min(fillRowCount, 2 * rowCount) * Rows.WIDTH];
     }
     fillRowCount = Math.min(2 * fillRowCount, SegmentFormat.BLOCK_ROW_COUNT);
     offset = 0;

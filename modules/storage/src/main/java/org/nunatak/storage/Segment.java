@@ -161,22 +161,18 @@ final class Segment {
     return Key.of(key, 0);
   }
 
-  /**
-   * Returns whether the first key of {@code block} is less than the key at {@code keys[offset]}.
-   */
-  boolean isFirstKeyBelow(int block, long[] keys, int offset) {
+  /** Returns whether the first key of {@code block} is less than {@code key}. */
+  boolean isFirstKeyBelow(int block, long[] key) {
     long first = readFirstKey(block, 0);
-    if (first != keys[offset]) {
-      return first < keys[offset];
+    if (first != key[0]) {
+      return first < key[0];
     }
     long second = readFirstKey(block, 1);
-    if (second != keys[offset + 1] || (keys[offset + 2] | keys[offset + 3]) == 0) {
-      return second < keys[offset + 1];
+    if (second != key[1] || (key[2] | key[3]) == 0) {
+      return second < key[1];
     }
     long third = readFirstKey(block, 2);
-    return third != keys[offset + 2]
-        ? third < keys[offset + 2]
-        : readFirstKey(block, 3) < keys[offset + 3];
+    return third != key[2] ? third < key[2] : readFirstKey(block, 3) < key[3];
   }
 
   /** Like {@link #isFirstKeyBelow}, for the first block of {@code group}. */
@@ -186,7 +182,7 @@ final class Segment {
       return first < key[0];
     }
     long second = groupPrefixes[2 * group + 1];
-    return second != key[1] ? second < key[1] : isFirstKeyBelow(group << GROUP_SHIFT, key, 0);
+    return second != key[1] ? second < key[1] : isFirstKeyBelow(group << GROUP_SHIFT, key);
   }
 
   /**

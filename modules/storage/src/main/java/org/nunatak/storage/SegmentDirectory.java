@@ -15,9 +15,6 @@ final class SegmentDirectory {
   static final String SEGMENT_SUFFIX = ".segment";
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
-  /** Makes the next start fail, because a start does not verify every block. */
-  private static final String CORRUPTION_MARKER = "corrupt";
-
   private final Environment environment;
   private final Disk disk;
   private final AtomicLong lastFileNumber = new AtomicLong();
@@ -26,9 +23,7 @@ final class SegmentDirectory {
   SegmentDirectory(Environment environment, Disk disk) {
     this.environment = environment;
     this.disk = disk;
-    if (disk.exists(CORRUPTION_MARKER)) {
-      throw new CorruptDataException("a segment in %s failed its checksum".formatted(disk));
-    }
+
     for (String name : disk.listNames()) {
       if (name.endsWith(TEMPORARY_SUFFIX)) {
         disk.delete(name);
@@ -68,7 +63,7 @@ final class SegmentDirectory {
     }
     MappedFile mappedFile = disk.mapFile(name);
     try {
-      Segment segment = new Segment(mappedFile.getMemory(), name, this::handleCorruption);
+      Segment segment = new Segment(mappedFile.getMemory(), name, environment::halt);
       return new SegmentFile(this, name, mappedFile, segment);
     } catch (RuntimeException failure) {
       mappedFile.close();
@@ -113,14 +108,5 @@ final class SegmentDirectory {
   /** Stops all changes to the directory. Files released from now on are only unmapped. */
   void close() {
     isClosed = true;
-  }
-
-  private void handleCorruption(CorruptDataException failure) {
-    try {
-      getDisk().openFile(CORRUPTION_MARKER).close();
-      disk.syncDirectory();
-    } finally {
-      environment.halt(failure);
-    }
   }
 }

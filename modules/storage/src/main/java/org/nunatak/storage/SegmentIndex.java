@@ -62,6 +62,11 @@ final class SegmentIndex {
     return low;
   }
 
+  /** Returns the current slices in partition order. */
+  List<Slice> listSlices() {
+    return partitions.stream().flatMap(partition -> partition.slices().stream()).toList();
+  }
+
   /** Returns the non-empty parts of the current slices in {@code range}, in partition order. */
   List<Slice> clipSlices(KeyRange range) {
     List<Slice> result = new ArrayList<>();

@@ -32,7 +32,7 @@ final class SegmentSearch {
     }
     int block = fromRow >>> BLOCK_SHIFT;
     int blockStart = block << BLOCK_SHIFT;
-    if (blockStart + BLOCK_ROW_COUNT < toRow && segment.isFirstKeyBelow(block + 1, key, 0)) {
+    if (blockStart + BLOCK_ROW_COUNT < toRow && segment.isFirstKeyBelow(block + 1, key)) {
       return searchBlocks(segment, key, block + 1, fromRow, toRow);
     }
     int blockOffset = segment.openBlock(block);
@@ -73,7 +73,7 @@ final class SegmentSearch {
     prefetchSum += segment.prefetchIndex(block, highBlock);
     while (block < highBlock) {
       int middle = (block + highBlock + 1) >>> 1;
-      if (segment.isFirstKeyBelow(middle, key, 0)) {
+      if (segment.isFirstKeyBelow(middle, key)) {
         block = middle;
       } else {
         highBlock = middle - 1;

@@ -8,9 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions in a key range of some consecutive rows of a segment. */
 final class SegmentSource extends RowSource {
+  /** From this length on, searching for the end of a span is cheaper than buffering its rows. */
+  private static final int LONG_SPAN_ROW_COUNT = 24;
+
   private final SegmentSearch search = new SegmentSearch();
   private Segment segment;
   private long[] values = SortedRows.NO_ROWS;
+  private long @Nullable [] boundKey;
   private int firstRow;
   private int rowLimit;
 
@@ -77,7 +81,7 @@ final class SegmentSource extends RowSource {
   boolean fillBuffer() {
     while (nextRow < endRow) {
       int blockOffset = segment.openBlock(nextRow >>> BLOCK_SHIFT);
-      int blockRowCount = getRemainingBlockRowCount();
+      int blockRowCount = getRemainingBlockRowCount(endRow);
       if (!isUnfiltered
           && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.afterTimestamp()) {
         nextRow += blockRowCount;
@@ -85,15 +89,7 @@ final class SegmentSource extends RowSource {
       }
       int rowCount = prepareBuffer(blockRowCount);
       int decodedLimit = rowCount * Rows.WIDTH;
-      if (values.length < rowCount) {
-        values = new long[SortedRows.getRowCount(rows)];
-      }
-      for (int column = 0; column < Rows.WIDTH; column++) {
-        segment.decodeColumn(blockOffset, column, nextRow & BLOCK_MASK, rowCount, values, 0);
-        for (int row = 0; row < rowCount; row++) {
-          rows[row * Rows.WIDTH + column] = values[row];
-        }
-      }
+      decodeRows(blockOffset, rowCount);
       nextRow += rowCount;
       if (loadTimestamp != 0) {
         for (int i = Rows.VERSION_COLUMN; i < decodedLimit; i += Rows.WIDTH) {
@@ -117,20 +113,16 @@ final class SegmentSource extends RowSource {
   @Override
   int readUnbuffered(
       long[] @Nullable [] columns, int columnOffset, int maxRowCount, @Nullable RowSource bound) {
+    int spanEnd = bound == null ? endRow : findSpanEnd(bound);
     int readCount = 0;
-    while (nextRow < endRow && readCount < maxRowCount) {
+    while (nextRow < spanEnd && readCount < maxRowCount) {
       int block = nextRow >>> BLOCK_SHIFT;
-      if (bound != null
-          && ((block + 1) << BLOCK_SHIFT >= segment.getRowCount()
-              || !segment.isFirstKeyBelow(block + 1, bound.rows, bound.offset))) {
-        break;
-      }
       boolean isSegmentVisible = isUnfiltered && segment.getRetractionCount() == 0;
       int blockOffset = isSegmentVisible && columns.length == 0 ? -1 : segment.openBlock(block);
       if (!isSegmentVisible && !isBlockVisible(blockOffset)) {
         break;
       }
-      int rowCount = Math.min(getRemainingBlockRowCount(), maxRowCount - readCount);
+      int rowCount = Math.min(getRemainingBlockRowCount(spanEnd), maxRowCount - readCount);
       int blockRow = nextRow & BLOCK_MASK;
       int targetOffset = columnOffset + readCount;
       for (int column = 0; column < columns.length; column++) {
@@ -144,7 +136,34 @@ final class SegmentSource extends RowSource {
       nextRow += rowCount;
       readCount += rowCount;
     }
+    if (readCount >= LONG_SPAN_ROW_COUNT) {
+      shortenNextFill();
+    }
     return readCount;
+  }
+
+  private void decodeRows(int blockOffset, int rowCount) {
+    if (rowCount > 1 && values.length < rowCount) {
+      values = new long[SortedRows.getRowCount(rows)];
+    }
+    for (int column = 0; column < Rows.WIDTH; column++) {
+      if (rowCount == 1) {
+        rows[column] = segment.readValue(blockOffset, column, nextRow & BLOCK_MASK);
+      } else {
+        segment.decodeColumn(blockOffset, column, nextRow & BLOCK_MASK, rowCount, values, 0);
+        for (int row = 0; row < rowCount; row++) {
+          rows[row * Rows.WIDTH + column] = values[row];
+        }
+      }
+    }
+  }
+
+  private int findSpanEnd(RowSource bound) {
+    if (boundKey == null) {
+      boundKey = new long[Rows.KEY_WIDTH];
+    }
+    Rows.copyKey(bound.rows, bound.offset, boundKey, 0);
+    return search.findRowAhead(segment, boundKey, nextRow, endRow);
   }
 
   private boolean isBlockVisible(int blockOffset) {
@@ -153,7 +172,7 @@ final class SegmentSource extends RowSource {
         && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.throughTimestamp();
   }
 
-  private int getRemainingBlockRowCount() {
-    return Math.min(BLOCK_ROW_COUNT - (nextRow & BLOCK_MASK), endRow - nextRow);
+  private int getRemainingBlockRowCount(int toRow) {
+    return Math.min(BLOCK_ROW_COUNT - (nextRow & BLOCK_MASK), toRow - nextRow);
   }
 }

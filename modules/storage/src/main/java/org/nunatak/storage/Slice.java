@@ -36,6 +36,10 @@ record Slice(SegmentFile file, int firstRow, int rowLimit, long loadTimestamp) {
     return Math.ceilDiv(segmentQuantity * getRowCount(), getSegment().getRowCount());
   }
 
+  long getByteCount() {
+    return prorate(getSegment().getByteCount());
+  }
+
   long getMinTimestamp() {
     return getSegment().getMinTimestamp() + loadTimestamp;
   }

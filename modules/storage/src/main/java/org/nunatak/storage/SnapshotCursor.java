@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges the sources of an index into the statements that are visible at one snapshot. Each source
  * yields at most one version per key. Rows are copied in spans that end at the next source's key,
- * and whole blocks below that key are decoded straight into the caller's arrays.
+ * and long spans are decoded straight into the caller's arrays.
  */
 final class SnapshotCursor implements StatementCursor {
   private static final long[][] NO_COLUMNS = {};

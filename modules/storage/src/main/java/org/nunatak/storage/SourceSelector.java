@@ -150,6 +150,12 @@ final class SourceSelector {
     while (firstIndex > 0 && history.get(firstIndex - 1).obsoleteTimestamp() > timestamp) {
       firstIndex--;
     }
-    return firstIndex == history.size() ? List.of() : history.subList(firstIndex, history.size());
+    return firstIndex == history.size()
+        ? List.of()
+        : history.subList(firstIndex, history.size()).stream()
+            .filter(entry ->
+                filter.overlapsTimestamps(
+                    entry.slice().getMinTimestamp(), entry.slice().getMaxTimestamp()))
+            .toList();
   }
 }

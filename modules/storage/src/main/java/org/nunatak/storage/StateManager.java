@@ -62,7 +62,7 @@ final class StateManager {
             collectedTimestamp);
     for (SegmentIndex index : indexes) {
       maxTimestamp = Math.max(maxTimestamp, index.getMaxObsoleteTimestamp());
-      for (Slice slice : index.clipSlices(KeyRange.of(KeyInterval.ALL))) {
+      for (Slice slice : index.listSlices()) {
         maxTimestamp = Math.max(maxTimestamp, slice.getMaxTimestamp());
       }
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * unless noted; none of its calls waits for the disk. A restart returns to the last checkpoint, and
  * the caller then repeats the later calls from its write-ahead log.
  */
-public interface StatementStore extends AutoCloseable {
+public interface StatementStore extends StoreMaintenance, AutoCloseable {
   /** Adds versions for {@code keys}, which are unsorted and in the column order of the index. */
   void addVersions(IndexOrder order, long[] keys, long timestamp, boolean isRetraction);
 

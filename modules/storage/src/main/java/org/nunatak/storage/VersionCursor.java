@@ -64,6 +64,12 @@ final class VersionCursor {
     return isNewKey;
   }
 
+  /** Returns whether the next row has the key of the current one. */
+  boolean hasOlderVersion() {
+    return heap.getSize() > 0
+        && Rows.compareKeys(row, 0, heap.getFirst().rows, heap.getFirst().offset) == 0;
+  }
+
   long getVersion() {
     return row[Rows.VERSION_COLUMN];
   }

@@ -21,7 +21,7 @@ record VersionRewriter(
   }
 
   Rewrite compactSlices(CompactionJob job, SegmentIndex index) {
-    List<Slice> inputs = job.inputs().clipSlices(KeyRange.of(KeyInterval.ALL));
+    List<Slice> inputs = job.inputs().listSlices();
     // A block may have been read from the disk again since its first verification.
     inputs.forEach(slice -> slice.getSegment().verifyRows(slice.firstRow(), slice.rowLimit()));
     long rowCount = inputs.stream().mapToLong(Slice::getRowCount).sum();
@@ -66,7 +66,9 @@ record VersionRewriter(
       } else if (!Rows.isRetraction(version)) {
         current.addVersion(input.row, Math.max(version, minAddVersion));
       } else if (timestamp > flushedTimestamp
-          || (!isMajor && otherSlices.findNewestVersion(input.row) >= 0)) {
+          || (!isMajor
+              && (!input.hasOlderVersion() || otherSlices.findNewestVersion(input.row) >= 0))) {
+        // If the retracted add is not in the input, a search would nearly always find it.
         current.addVersion(input.row, version);
       } else if (timestamp > watermark || hasHistory) {
         history.addVersion(input.row, version);

@@ -126,6 +126,7 @@ public final class StoreBenchmark {
       previousNanos = backgroundNanos;
       backgroundNanos = getBackgroundCpuNanos();
     }
+    System.out.println(store.getStatistics());
     double rowCount = (double) commitCount * COMMIT_TRIPLE_COUNT * ORDERS.size();
     System.out.printf(
         "commits: %.0f ns/row to apply, %.0f ns/row to flush and compact%n",

@@ -20,6 +20,7 @@ import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Dispatcher;
+import org.nunatak.storage.StoreMaintenance;
 
 /** The gauges of one node. Those that come from the leader are NaN while there is none. */
 public final class NodeMetrics implements AutoCloseable {
@@ -51,6 +52,10 @@ public final class NodeMetrics implements AutoCloseable {
           .tag("use", share.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
+
+    addStoreGauges(
+        Suppliers.memoizeWithExpiration(
+            node.getStoreMaintenance()::getStatistics, STATUS_CACHE_DURATION));
 
     Supplier<Optional<ClusterStatus>> status =
         Suppliers.memoizeWithExpiration(statusService::fetchLeaderStatus, STATUS_CACHE_DURATION);
@@ -129,6 +134,29 @@ public final class NodeMetrics implements AutoCloseable {
   @Override
   public void close() {
     collectorMetrics.close();
+  }
+
+  private void addStoreGauges(Supplier<StoreMaintenance.Statistics> store) {
+    addGauge(
+        "store.current.bytes",
+        "Segments that new snapshots read",
+        () -> store.get().currentBytes());
+    addGauge(
+        "store.history.bytes",
+        "Segments that only old snapshots read",
+        () -> store.get().historyBytes());
+    addGauge(
+        "store.memtable.bytes",
+        "Versions that are not in segments yet",
+        () -> store.get().memtableBytes());
+    addGauge(
+        "store.depth",
+        "Mean number of segment runs that a seek consults",
+        () -> store.get().meanDepth());
+    addGauge(
+        "store.compacted.rows",
+        "Rows compacted since the node started",
+        () -> store.get().compactedRowCount());
   }
 
   private <T> void addGauge(

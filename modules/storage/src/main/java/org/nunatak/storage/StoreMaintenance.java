@@ -1,0 +1,25 @@
+package org.nunatak.storage;
+
+import java.util.function.BooleanSupplier;
+
+/** Observes and paces the background work of a store. Thread-safe. */
+public interface StoreMaintenance {
+  /**
+   * The shape of a store, summed over its index orders.
+   *
+   * @param historyBytes the size of the versions that only old snapshots read
+   * @param meanDepth the number of segment runs that a seek consults, weighted by rows
+   * @param compactedRowCount the rows that compactions have read since the store was opened
+   */
+  record Statistics(
+      long currentBytes,
+      long historyBytes,
+      long memtableBytes,
+      double meanDepth,
+      long compactedRowCount) {}
+
+  Statistics getStatistics();
+
+  /** Slows compaction down to its guaranteed share while {@code isUnderPressure} holds. */
+  void setPressureSignal(BooleanSupplier isUnderPressure);
+}

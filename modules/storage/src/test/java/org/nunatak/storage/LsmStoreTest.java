@@ -1,0 +1,189 @@
+package org.nunatak.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulator.SimulatedNode;
+import org.nunatak.simulator.Simulation;
+
+class LsmStoreTest {
+  private static final IndexOrder ORDER = IndexOrder.POS;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNode node = simulation.addNode("node");
+  private StatementStore store = openStore();
+
+  @Test
+  void addingAndRetractingTheSameKeysLeavesNothingBehind() {
+    long[] keys = StoreReads.flattenKeys(createKeys(0, 1000));
+    for (int timestamp = 1; timestamp <= 200; timestamp++) {
+      store.addVersions(ORDER, keys, timestamp, timestamp % 2 == 0);
+      runMaintenance(Duration.ofMillis(10));
+    }
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(store.getStatistics().currentBytes()).isZero();
+    assertThat(readKeys(101)).hasSize(1000);
+
+    store.setWatermark(200);
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(node.getDisk().listNames()).containsExactly("manifest");
+    assertThatThrownBy(() -> readKeys(101))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            failure ->
+                assertThat(failure.getCode()).isEqualTo(StoreException.Code.SNAPSHOT_COLLECTED));
+  }
+
+  @Test
+  void repeatedLoadsShrinkToTheSizeOfAFreshOne() {
+    loadKeys(1, createKeys(0, 50_000));
+    long freshByteCount = node.getDisk().getUsedBytes();
+    for (int load = 2; load <= 10; load++) {
+      loadKeys(load, createKeys(0, 50_000));
+      runMaintenance(Duration.ofSeconds(1));
+      assertThat(store.getStatistics().meanDepth()).isEqualTo(1);
+    }
+    store.setWatermark(10);
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(node.getDisk().getUsedBytes()).isLessThan(freshByteCount * 5 / 4);
+    assertThat(readKeys(10)).isEqualTo(createKeys(0, 50_000));
+  }
+
+  @Test
+  void scatteredCommitsKeepTheDepthAndTheRewrittenRowsBounded() {
+    loadKeys(1, createKeys(0, 200_000));
+    Random random = new Random(1);
+    for (int timestamp = 2; timestamp < 2000; timestamp++) {
+      List<Key> keys =
+          random
+              .ints(100, 0, 200_000)
+              .mapToObj(i -> new Key(i, 9, random.nextInt(1000), 0))
+              .toList();
+      store.addVersions(ORDER, StoreReads.flattenKeys(keys), timestamp, false);
+      runMaintenance(Duration.ofMillis(50));
+      assertThat(store.getStatistics().meanDepth()).isLessThanOrEqualTo(5);
+    }
+    assertThat(store.getStatistics().compactedRowCount()).isLessThan(15 * 200_000);
+  }
+
+  @Test
+  void runsOfALargeMemtableMergeWithoutLosingRows() {
+    store = LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 30);
+    List<Key> keys = new ArrayList<>(createKeys(0, 100_000));
+    Collections.shuffle(keys, new Random(1));
+    int timestamp = 0;
+    for (List<Key> batch : Lists.partition(keys, 50)) {
+      store.addVersions(ORDER, StoreReads.flattenKeys(batch), ++timestamp, false);
+      simulation.runFor(Duration.ofNanos(timestamp % 700 == 0 ? 1_000_000_000 : 1));
+    }
+    assertThat(readKeys(timestamp)).isEqualTo(createKeys(0, 100_000));
+    assertThat(readKeys(1000)).isEqualTo(keys.subList(0, 50_000).stream().sorted().toList());
+  }
+
+  @Test
+  void aDamagedBlockHaltsTheNode() {
+    loadKeys(1, createKeys(0, 1000));
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    node.crash();
+    node.getDisk()
+        .corruptByte(
+            node.getDisk().listNames().stream()
+                .filter(name -> name.endsWith(".segment"))
+                .findAny()
+                .orElseThrow(),
+            100);
+    node.restart();
+    List<Throwable> haltCauses = new ArrayList<>();
+    node.setHaltHandler(haltCauses::add);
+    store = openStore();
+    assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
+    assertThat(haltCauses).singleElement().isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void refusesADamagedSegmentAndAnIncompleteLoad() {
+    byte[] segment = StoreReads.encodeLoadSegment(createKeys(0, 1000), false);
+    segment[100] ^= 1;
+    assertThatThrownBy(() -> simulation.await(store.stageSegment(1, 0, ORDER, segment)))
+        .hasMessageContaining("checksum");
+    assertThatThrownBy(() -> simulation.await(store.sealLoad(1, new long[] {0})))
+        .hasMessageContaining("not staged");
+    assertThat(store.publishLoad(1, 1)).isFalse();
+  }
+
+  @Test
+  void aCheckpointIsDurableOnlyAfterItsPrerequisite() {
+    store.addVersions(ORDER, StoreReads.flattenKeys(createKeys(0, 10)), 1, false);
+    store.checkpoint(new byte[1], new CompletableFuture<>());
+    simulation.runFor(Duration.ofSeconds(10));
+    node.kill();
+    node.restart();
+    store = openStore();
+    assertThat(store.getRecoveredMetadata()).isNull();
+    assertThat(readKeys(1)).isEmpty();
+  }
+
+  @Test
+  void estimatesAreExactForOneRun() {
+    loadKeys(1, createKeys(0, 4000));
+    KeyInterval interval = new KeyInterval(new Key(1000, 0, 0, 0), new Key(2000, 0, 0, 0));
+    try (StoreView view = store.openView()) {
+      assertThat(view.estimateRowCount(ORDER, interval)).isEqualTo(1000);
+      assertThat(view.estimatePrefixCount(ORDER, interval, 1)).isEqualTo(1000);
+      List<Key> samples = view.sampleKeys(ORDER, interval, 9);
+      for (int i = 0; i < 9; i++) {
+        assertThat(samples.get(i).first()).isBetween(1075L + 100L * i, 1125L + 100L * i);
+      }
+    }
+  }
+
+  private StatementStore openStore() {
+    return LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 20, 8192);
+  }
+
+  private static List<Key> createKeys(int first, int end) {
+    return IntStream.range(first, end)
+        .mapToObj(i -> new Key(i, i % 7, i * 7919L % 100_003, 0))
+        .toList();
+  }
+
+  private void loadKeys(long timestamp, List<Key> keys) {
+    List<List<Key>> segments = Lists.partition(keys, 8192);
+    for (int i = 0; i < segments.size(); i++) {
+      simulation.await(
+          store.stageSegment(
+              timestamp, i, ORDER, StoreReads.encodeLoadSegment(segments.get(i), false)));
+    }
+    simulation.await(store.sealLoad(timestamp, LongStream.range(0, segments.size()).toArray()));
+    assertThat(store.publishLoad(timestamp, timestamp)).isTrue();
+  }
+
+  private List<Key> readKeys(long snapshot) {
+    try (StoreView view = store.openView()) {
+      return StoreReads.readKeys(view.openCursor(ORDER, snapshot), KeyInterval.ALL, 1000);
+    }
+  }
+
+  private void runMaintenance(Duration duration) {
+    for (int step = 0; step < 10; step++) {
+      if (store.needsCheckpoint()) {
+        simulation.await(store.checkpoint(new byte[0], DONE));
+      }
+      simulation.runFor(duration.dividedBy(10));
+    }
+  }
+}
