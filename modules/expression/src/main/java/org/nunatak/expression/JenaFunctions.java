@@ -56,7 +56,7 @@ final class JenaFunctions {
                     .copy(constants)
                     .eval(BindingFactory.empty(), ENVIRONMENT);
           };
-      if (value.isBoolean() && !value.hasNode()) {
+      if (value.isBoolean() && (!value.hasNode() || function instanceof E_Function)) {
         return result.setBoolean(value.getBoolean());
       }
       result.setNodeValue(value);

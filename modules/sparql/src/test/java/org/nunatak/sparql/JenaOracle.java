@@ -1,0 +1,99 @@
+package org.nunatak.sparql;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.jena.graph.Node;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryFactory;
+import org.apache.jena.query.Syntax;
+import org.apache.jena.riot.out.NodeFmtLib;
+import org.apache.jena.sparql.algebra.Algebra;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.OpVars;
+import org.apache.jena.sparql.algebra.Table;
+import org.apache.jena.sparql.algebra.TableFactory;
+import org.apache.jena.sparql.algebra.TransformCopy;
+import org.apache.jena.sparql.algebra.Transformer;
+import org.apache.jena.sparql.algebra.op.OpDistinct;
+import org.apache.jena.sparql.algebra.op.OpProject;
+import org.apache.jena.sparql.algebra.op.OpTable;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DynamicDatasets;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.engine.binding.BindingFactory;
+
+/** Evaluates queries with Jena's reference engine, which follows the algebra bottom-up. */
+final class JenaOracle {
+  private JenaOracle() {}
+
+  /** Returns a description of how {@code actualRows} differ from Jena's, or an empty string. */
+  static String findDifference(String text, DatasetGraph stored, Iterator<Binding> actualRows) {
+    Query query =
+        QueryFactory.create(
+            TestCluster.PREFIXES + text,
+            TestCluster.createOptions().baseIri(),
+            Syntax.syntaxSPARQL_11);
+    DatasetGraph dataset =
+        query.hasDatasetDescription()
+            ? DynamicDatasets.dynamicDataset(query.getDatasetDescription(), stored, false)
+            : stored;
+    Op pattern = Transformer.transform(new Corrections(), Algebra.compile(query));
+    List<String> expected = formatRows(Algebra.execRef(pattern, dataset), query.getProjectVars());
+    List<String> actual = formatRows(actualRows, query.getProjectVars());
+    Multiset<String> missing =
+        Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual));
+    Multiset<String> extra =
+        Multisets.difference(HashMultiset.create(actual), HashMultiset.create(expected));
+    if (missing.isEmpty() && extra.isEmpty()) {
+      return !query.hasOrderBy() || expected.equals(actual) ? "" : text + "\n  order: " + actual;
+    }
+    return "%s\n  of %d rows, missing %d: %s\n  extra %d: %s"
+        .formatted(
+            text,
+            expected.size(),
+            missing.size(),
+            missing.stream().limit(3).toList(),
+            extra.size(),
+            extra.stream().limit(3).toList());
+  }
+
+  private static List<String> formatRows(Iterator<Binding> rows, List<Var> variables) {
+    List<String> lines = new ArrayList<>();
+    rows.forEachRemaining(row ->
+        lines.add(
+            variables.stream()
+                .filter(row::contains)
+                .map(variable -> variable + "=" + formatNode(row.get(variable)))
+                .collect(Collectors.joining(" "))));
+    return lines;
+  }
+
+  private static String formatNode(Node node) {
+    return node.isBlank() ? "_:" : NodeFmtLib.strTTL(node).replace("http://example.org/", "");
+  }
+
+  /** Avoids the cases in which the reference engine departs from the specification. */
+  private static final class Corrections extends TransformCopy {
+    /** Its unit table drops the left row of an OPTIONAL whose filter fails. */
+    @Override
+    public Op transform(OpTable table) {
+      Table oneRow = TableFactory.create();
+      oneRow.addBinding(BindingFactory.empty());
+      return table.isJoinIdentity() ? OpTable.create(oneRow) : table;
+    }
+
+    /** It lets the variables that stand for blank nodes take part in SELECT DISTINCT *. */
+    @Override
+    public Op transform(OpDistinct distinct, Op child) {
+      List<Var> variables =
+          OpVars.visibleVars(child).stream().filter(variable -> Var.isNamedVar(variable)).toList();
+      return new OpDistinct(new OpProject(child, variables));
+    }
+  }
+}

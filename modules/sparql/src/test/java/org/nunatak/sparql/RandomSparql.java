@@ -1,0 +1,312 @@
+package org.nunatak.sparql;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Generates statements, queries and updates over a small vocabulary, so that patterns match. */
+final class RandomSparql {
+  private static final List<String> RESOURCES =
+      List.of(":n1", ":n2", ":n3", ":n4", ":n007", ":alpha", ":beta", ":gamma", ":delta");
+  private static final List<String> LITERALS =
+      List.of(
+          "1",
+          "2",
+          "3",
+          "-4",
+          "02",
+          "'3'^^xsd:int",
+          "1.5",
+          "2.0",
+          "0.12345678",
+          "2.5e0",
+          "25E-1",
+          "true",
+          "'a'",
+          "'ab'",
+          "'B'",
+          "'a'@en",
+          "'b'@en-GB",
+          "'2020-01-01'^^xsd:date",
+          "'2021-01-01T00:00:00Z'^^xsd:dateTime",
+          "'x'^^:type",
+          "100000000000000000000");
+  private static final List<String> PREDICATES = List.of(":p", ":q", ":r", ":v", ":w", "a");
+  private static final List<String> GRAPHS = List.of(":g1", ":g2", ":alpha");
+  private static final List<String> VARIABLES = List.of("?a", "?b", "?c", "?d", "?e");
+
+  private final Random random;
+  private int freshCount;
+
+  RandomSparql(long seed) {
+    random = new Random(seed);
+  }
+
+  /** Returns the body of INSERT DATA or DELETE DATA. */
+  String generateQuads(int count) {
+    return repeatText(
+        count,
+        "\n",
+        () -> {
+          String predicate = choose(PREDICATES);
+          boolean hasLiteral =
+              predicate.equals(":v") || (predicate.equals(":w") && random.nextBoolean());
+          String triple =
+              choose(RESOURCES)
+                  + " "
+                  + predicate
+                  + " "
+                  + choose(hasLiteral ? LITERALS : RESOURCES)
+                  + " .";
+          return random.nextInt(3) == 0
+              ? "GRAPH " + choose(GRAPHS) + " { " + triple + " }"
+              : triple;
+        });
+  }
+
+  String generateQuery() {
+    String dataset =
+        random.nextInt(10) > 0
+            ? ""
+            : choose(
+                "FROM :g1 FROM :g2", "FROM :g1 FROM NAMED :g2", "FROM NAMED :g1 FROM NAMED :alpha");
+    return generateSelect(1 + random.nextInt(3), dataset);
+  }
+
+  String generateUpdate() {
+    return repeatText(1 + random.nextInt(3), " ;\n", this::generateOperation);
+  }
+
+  private String generateOperation() {
+    return switch (random.nextInt(12)) {
+      case 0, 1, 2 -> "INSERT DATA { " + generateQuads(20) + " }";
+      case 3, 4 -> "DELETE DATA { " + generateQuads(40) + " }";
+      case 5 -> "DELETE WHERE { " + choose(RESOURCES) + " ?a ?b . ?b :p ?c }";
+      case 6 ->
+          "ADD SILENT "
+              + choose(":g1", ":g2", "DEFAULT")
+              + " TO "
+              + choose(":g1", ":g2", "DEFAULT");
+      case 7 -> choose("CLEAR SILENT GRAPH " + choose(GRAPHS), "COPY DEFAULT TO :g2");
+      default ->
+          "%s DELETE { ?a %s ?b } INSERT { ?b %s ?c . GRAPH :g2 { ?a :w ?d } } WHERE { ?a %s ?b . ?b ?e ?c BIND(%s AS ?d) %s }"
+              .formatted(
+                  choose("", "", "WITH :g1"),
+                  choose(PREDICATES),
+                  choose(PREDICATES),
+                  choose(PREDICATES),
+                  choose("STRLEN(STR(?a))", "CONCAT(STR(?a), '!')", "?c"),
+                  "FILTER(?a = " + choose(RESOURCES) + ")");
+    };
+  }
+
+  private String generateSelect(int depth, String dataset) {
+    String where = dataset + " " + generateGroup(depth);
+    String key = choose(VARIABLES);
+    String other = choose(VARIABLES.stream().filter(variable -> !variable.equals(key)).toList());
+    return switch (random.nextInt(8)) {
+      case 0 -> "SELECT DISTINCT " + key + " " + other + " " + where;
+      case 1 -> "SELECT " + key + " " + other + " " + where;
+      case 2 ->
+          "SELECT %s %s %s GROUP BY %s %s"
+              .formatted(
+                  key, generateAggregates(), where, key, choose("", "", "HAVING (COUNT(*) > 1)"));
+      case 3 -> "SELECT " + generateAggregates() + " " + where;
+      // Only IRIs are sorted, because the order of equal values would decide which row is kept.
+      case 4 ->
+          "SELECT %s %s %s %s { %s FILTER(!BOUND(%s) || isIRI(%s)) FILTER(isIRI(%s)) } ORDER BY %s(%s) %s LIMIT %d OFFSET %d"
+              .formatted(
+                  choose("", "DISTINCT"),
+                  key,
+                  other,
+                  dataset,
+                  generateGroup(depth),
+                  key,
+                  key,
+                  other,
+                  choose("ASC", "DESC"),
+                  key,
+                  other,
+                  1 + random.nextInt(8),
+                  random.nextInt(3));
+      default -> "SELECT " + choose("*", "*", "DISTINCT *") + " " + where;
+    };
+  }
+
+  private String generateAggregates() {
+    return repeatText(
+        1 + random.nextInt(2),
+        " ",
+        () -> {
+          String variable = choose(VARIABLES);
+          String aggregate =
+              choose(
+                  "COUNT(*)",
+                  "COUNT(%s)",
+                  "COUNT(DISTINCT %s)",
+                  "SUM(STRLEN(STR(%s)))",
+                  "MIN(STR(%s))",
+                  "MAX(STR(%s))",
+                  "AVG(DISTINCT STRLEN(STR(%s)))",
+                  "SUM(IF(%s > 1, 2, 1))");
+          return "(" + aggregate.formatted(variable) + " AS ?n" + freshCount++ + ")";
+        });
+  }
+
+  private String generateGroup(int depth) {
+    return "{ "
+        + (random.nextInt(5) > 0 ? generateTriples() : "")
+        + repeatText(depth == 0 ? 0 : 1 + random.nextInt(2), " ", () -> generateElement(depth - 1))
+        + " }";
+  }
+
+  private String generateElement(int depth) {
+    return switch (random.nextInt(14)) {
+      case 0, 1 -> "OPTIONAL " + generateGroup(depth);
+      case 2 -> "OPTIONAL { " + generateTriples() + " FILTER(" + generateCondition(1) + ") }";
+      case 3 -> generateGroup(depth) + " UNION " + generateGroup(depth);
+      case 4 -> "MINUS " + generateGroup(depth);
+      case 5, 6 -> "FILTER(" + generateCondition(2) + ")";
+      case 7 ->
+          "GRAPH "
+              + choose(choose(GRAPHS), "?g", "?a")
+              + " { "
+              + generateTriples()
+              + generateOptionalTail()
+              + " }";
+      case 8 -> "{ " + generateSelect(depth, "") + " }";
+      case 9 -> generateValues();
+      case 10 -> generateBind();
+      case 11 -> generatePathPattern();
+      case 12 -> generateGroup(depth);
+      default -> generateTriples();
+    };
+  }
+
+  private String generateOptionalTail() {
+    return choose(
+        "", "", "OPTIONAL { " + generateTriples() + " }", "FILTER(" + generateCondition(0) + ")");
+  }
+
+  private String generateBind() {
+    String value =
+        choose(
+            "STRLEN(STR(%s))",
+            "%s", "%s + 1", "IRI(STR(%s))", "COALESCE(%s, :n1)", "'ab'", "LCASE(%s)");
+    String target = "?n" + freshCount++;
+    String bind = "BIND(" + value.formatted(choose(VARIABLES)) + " AS " + target + ") ";
+    return bind
+        + choose(
+            "",
+            "",
+            "OPTIONAL { " + choose(VARIABLES) + " :w " + target + " }",
+            "?e :v " + target + " .");
+  }
+
+  private String generateValues() {
+    int first = random.nextInt(VARIABLES.size() - 1);
+    Supplier<String> cell =
+        () -> choose("UNDEF", choose(RESOURCES), choose(RESOURCES), generateConstant());
+    return "VALUES (%s %s) { %s }"
+        .formatted(
+            VARIABLES.get(first),
+            VARIABLES.get(first + 1),
+            repeatText(random.nextInt(4), " ", () -> "(" + cell.get() + " " + cell.get() + ")"));
+  }
+
+  private String generateTriples() {
+    return repeatText(
+        1 + random.nextInt(2) + random.nextInt(4) / 3,
+        "",
+        () -> {
+          String predicate = random.nextInt(10) == 0 ? choose(VARIABLES) : choose(PREDICATES);
+          String object =
+              random.nextInt(6) == 0
+                  ? choose(generateConstant(), choose(RESOURCES), "[]")
+                  : choose(VARIABLES);
+          return generateSubject() + " " + predicate + " " + object + " . ";
+        });
+  }
+
+  private String generateSubject() {
+    return random.nextInt(6) == 0 ? choose(RESOURCES) : choose(VARIABLES.subList(0, 4));
+  }
+
+  /** Jena drops the duplicates of a path with the same variable at both ends. */
+  private String generatePathPattern() {
+    String subject = generateSubject();
+    String object = generateSubject();
+    String pattern = "{ " + subject + " " + generatePath(2) + " " + object + " }";
+    return subject.equals(object) ? "{ SELECT DISTINCT * " + pattern + " }" : pattern;
+  }
+
+  private String generatePath(int depth) {
+    if (depth == 0) {
+      return choose(PREDICATES);
+    }
+    String path = generatePath(depth - 1);
+    return switch (random.nextInt(8)) {
+      case 0 -> "(" + path + ")+";
+      case 1 -> "(" + path + ")*";
+      case 2 -> "(" + path + ")?";
+      case 3 -> "^(" + path + ")";
+      case 4 -> "(" + path + "/" + generatePath(depth - 1) + ")";
+      case 5 -> "(" + path + "|" + generatePath(depth - 1) + ")";
+      case 6 -> choose("!(:p|:v|:w)", "!(:q|^:r)", "!^a");
+      default -> path;
+    };
+  }
+
+  private String generateCondition(int depth) {
+    String variable = choose(VARIABLES);
+    return switch (random.nextInt(depth == 0 ? 7 : 12)) {
+      case 0 -> variable + choose(" < ", " > ", " >= ", " <= ") + choose(LITERALS.subList(0, 19));
+      case 1 -> variable + choose(" = ", " != ") + generateConstant();
+      case 2 -> variable + choose(" = ", " != ", " = ") + choose(VARIABLES);
+      case 3 -> choose("BOUND", "!BOUND", "isIRI", "isLiteral", "isNumeric") + "(" + variable + ")";
+      case 4 ->
+          variable
+              + choose(" IN (", " NOT IN (")
+              + repeatText(1 + random.nextInt(3), ", ", this::generateConstant)
+              + ")";
+      case 5 ->
+          choose(
+                  "CONTAINS(STR(%s), 'a')",
+                  "REGEX(%s, '^b', 'i')", "LANG(%s) = 'en'", "STR(%s) > 'b'")
+              .formatted(variable);
+      case 6 -> "sameTerm(" + variable + ", " + choose(choose(VARIABLES), generateConstant()) + ")";
+      case 7, 8 ->
+          choose("EXISTS", "NOT EXISTS")
+              + " { "
+              + generateTriples()
+              + generateOptionalTail()
+              + " }";
+      case 9 -> "!(" + generateCondition(depth - 1) + ")";
+      default ->
+          "("
+              + generateCondition(depth - 1)
+              + choose(" && ", " || ")
+              + generateCondition(depth - 1)
+              + ")";
+    };
+  }
+
+  private String generateConstant() {
+    return choose(
+        choose(RESOURCES), choose(RESOURCES), choose(LITERALS), choose(LITERALS), ":absent");
+  }
+
+  private String choose(String... options) {
+    return choose(List.of(options));
+  }
+
+  private String choose(List<String> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  private static String repeatText(int count, String separator, Supplier<String> generator) {
+    return Stream.generate(generator).limit(count).collect(Collectors.joining(separator));
+  }
+}

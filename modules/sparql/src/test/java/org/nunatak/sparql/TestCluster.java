@@ -1,0 +1,128 @@
+package org.nunatak.sparql;
+
+import com.google.common.base.Splitter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.ResultSetMgr;
+import org.apache.jena.riot.resultset.ResultSetLang;
+import org.apache.jena.sparql.exec.RowSet;
+import org.apache.jena.sparql.exec.RowSetRewindable;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.node.LocalCluster;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.MemoryPool;
+
+/** In-process nodes with a service each. Requests go to the nodes in turn. */
+final class TestCluster implements AutoCloseable {
+  static final String PREFIXES =
+      "PREFIX : <http://example.org/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
+
+  private final LocalCluster cluster;
+  private final List<SparqlService> services = new ArrayList<>();
+  private final List<QueryEngine> engines = new ArrayList<>();
+  private final List<BulkWriters> writers = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  TestCluster(Path directory, int nodeCount, ClusterSettings settings, Predicate<URI> hostPolicy) {
+    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, settings);
+    for (int index = 0; index < nodeCount; index++) {
+      Gateway gateway = cluster.getGateway(index);
+      Path scratch = directory.resolve("scratch-" + index);
+      FileDisk disk = new FileDisk(scratch);
+      engines.add(new QueryEngine(gateway, new MemoryPool("queries", 512 << 20), scratch));
+      writers.add(
+          new BulkWriters(
+              gateway, disk.openDirectory("loads"), new MemoryPool("loads", 128 << 20)));
+      services.add(
+          new SparqlService(
+              gateway,
+              engines.getLast(),
+              writers.getLast(),
+              new SparqlSettings(hostPolicy, scratch)));
+    }
+    cluster.waitUntilSettled();
+  }
+
+  TestCluster(Path directory, int nodeCount) {
+    this(directory, nodeCount, ClusterSettings.DEFAULTS, _ -> false);
+  }
+
+  static RequestOptions createOptions() {
+    return RequestOptions.fromTimeout(Duration.ofMinutes(1));
+  }
+
+  static RequestOptions createOptions(OptionalLong snapshot, String idempotencyKey) {
+    RequestOptions base = createOptions();
+    return new RequestOptions(
+        base.deadline(), snapshot, idempotencyKey, List.of(), List.of(), false, base.baseIri());
+  }
+
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
+  SparqlService getService() {
+    return services.get(requestCount.getAndIncrement() % services.size());
+  }
+
+  long runUpdate(String text) {
+    return runUpdate(text, createOptions());
+  }
+
+  long runUpdate(String text, RequestOptions options) {
+    return getService().executeUpdate(PREFIXES + text, options);
+  }
+
+  byte[] runQuery(String text, ResultFormat format, RequestOptions options) {
+    SparqlService service = getService();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    service.executeQuery(
+        service.parseQuery(PREFIXES + text, options),
+        options,
+        format,
+        (data, length, _) -> body.write(data, 0, length));
+    return body.toByteArray();
+  }
+
+  RowSetRewindable selectRows(String text, RequestOptions options) {
+    byte[] body = runQuery(text, ResultFormat.JSON, options);
+    return RowSet.adapt(ResultSetMgr.read(new ByteArrayInputStream(body), ResultSetLang.RS_JSON))
+        .rewindable();
+  }
+
+  /** Returns the TSV rows without the header, with spaces for tabs and ":" for the namespace. */
+  List<String> selectLines(String text) {
+    String body =
+        new String(runQuery(text, ResultFormat.TSV, createOptions()), StandardCharsets.UTF_8);
+    String compact = body.replaceAll("<http://example.org/([^>]*)>", ":$1").replace('\t', ' ');
+    List<String> lines = Splitter.on('\n').splitToList(compact);
+    return lines.subList(1, lines.size() - 1);
+  }
+
+  Graph constructGraph(String text) {
+    byte[] body = runQuery(text, ResultFormat.N_TRIPLES, createOptions());
+    return RDFParser.source(new ByteArrayInputStream(body)).lang(Lang.NTRIPLES).toGraph();
+  }
+
+  @Override
+  public void close() {
+    engines.forEach(QueryEngine::close);
+    writers.forEach(BulkWriters::close);
+    cluster.close();
+  }
+}

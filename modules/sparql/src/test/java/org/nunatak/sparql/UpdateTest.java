@@ -1,0 +1,112 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.StoreException;
+
+class UpdateTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 4);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void clearData() {
+    cluster.runUpdate("DROP ALL");
+  }
+
+  @Test
+  void laterOperationsSeeEarlierOnes() {
+    cluster.runUpdate(
+        """
+        INSERT DATA { :fresh :freshLabel 'first', 'second' . :series1 :p 1 };
+        DELETE DATA { :fresh :freshLabel 'first' };
+        INSERT { ?s :copy ?label } WHERE { :fresh :freshLabel ?label . ?s :p 1 FILTER(?s = :series1) };
+        DELETE WHERE { ?s :freshLabel ?label }
+        """);
+    assertThat(cluster.selectLines("SELECT ?p ?o { ?s ?p ?o }"))
+        .containsExactlyInAnyOrder(":p 1", ":copy \"second\"");
+  }
+
+  @Test
+  void failedOperationAppliesNothing() {
+    assertThatThrownBy(() -> cluster.runUpdate("INSERT DATA { :a :p 1 }; COPY :absent TO DEFAULT"))
+        .hasMessageContaining("does not exist");
+    assertThat(cluster.selectLines("SELECT * { ?s ?p ?o }")).isEmpty();
+  }
+
+  @Test
+  void retractionThatChangesNothingAtSnapshotStillCollides() {
+    long snapshot = cluster.runUpdate("INSERT DATA { :a :p 1 }");
+    cluster.runUpdate("DELETE DATA { :a :p 1 }; INSERT DATA { :a :p 'later' }");
+    for (String update :
+        List.of(
+            "DELETE DATA { :a :p 'later' }",
+            "DELETE { :a :p 'later' } WHERE {}",
+            "DELETE { :a :p ?v } INSERT { :a :p ?v } WHERE { :a :p ?v }")) {
+      assertThatThrownBy(() ->
+              cluster.runUpdate(update, TestCluster.createOptions(OptionalLong.of(snapshot), null)))
+          .isInstanceOfSatisfying(
+              StoreException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.CONFLICT));
+    }
+  }
+
+  @Test
+  void retriedMoveReturnsFirstOutcome() {
+    cluster.runUpdate("INSERT DATA { GRAPH :g { :a :p 1 } }");
+    RequestOptions options = TestCluster.createOptions(OptionalLong.empty(), "move");
+    assertThat(cluster.runUpdate("MOVE :g TO :h", options))
+        .isEqualTo(cluster.runUpdate("MOVE :g TO :h", options));
+  }
+
+  @Test
+  void templateCreatesBlankNodesPerSolutionAndSkipsInvalidTriples() {
+    cluster.runUpdate(
+        "INSERT { _:n :p ?v; :q ?v . ?v :p 1 . :a :p ?unbound } WHERE { VALUES ?v { 1 2 } }");
+    assertThat(
+            cluster.selectLines("SELECT (COUNT(DISTINCT ?s) AS ?n) (COUNT(*) AS ?m) { ?s ?p ?o }"))
+        .containsExactly("2 4");
+  }
+
+  @Test
+  void updatesLargerThanLogRecordAreAtomic() {
+    String values =
+        IntStream.range(0, 300).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+    String countQuery = "SELECT ?g (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } } GROUP BY ?g";
+    long inserted =
+        cluster.runUpdate(
+            "INSERT { GRAPH :g { ?s :p ?b } } WHERE { VALUES ?a { %s } VALUES ?b { %s } BIND(IRI(CONCAT('urn:s', STR(?a))) AS ?s) }"
+                .formatted(values, values));
+    cluster.runUpdate("MOVE :g TO :h");
+    assertThat(cluster.selectLines(countQuery)).containsExactly(":h 90000");
+    cluster.runUpdate(
+        "INSERT DATA { GRAPH :h { :a :p 1 } }; DROP GRAPH :h; INSERT DATA { GRAPH :h { <urn:s1> :p 1 } }");
+    assertThat(cluster.selectLines(countQuery)).containsExactly(":h 1");
+    assertThat(
+            cluster
+                .selectRows(countQuery, TestCluster.createOptions(OptionalLong.of(inserted), null))
+                .next()
+                .get("n")
+                .getLiteralLexicalForm())
+        .isEqualTo("90000");
+  }
+}
