@@ -29,7 +29,7 @@ import org.nunatak.term.TermBatch;
 /** Exercises the gateway on five nodes with real sockets and files. */
 class LocalClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final int NODE_COUNT = 5;
+  private static final int CLUSTER_SIZE = 5;
   private static final long[] NONE = new long[0];
 
   @TempDir Path directory;
@@ -37,7 +37,7 @@ class LocalClusterTest {
 
   @BeforeEach
   void startCluster() {
-    cluster = LocalCluster.start(directory, NODE_COUNT);
+    cluster = LocalCluster.start(directory, CLUSTER_SIZE);
   }
 
   @AfterEach
@@ -57,13 +57,13 @@ class LocalClusterTest {
     List<long[]> idsByNode =
         Futures.await(
             Futures.collect(
-                IntStream.range(0, NODE_COUNT)
+                IntStream.range(0, CLUSTER_SIZE)
                     .mapToObj(
                         index -> cluster.getGateway(index).getTermResolver().internTerms(terms))
                     .toList()));
 
     assertThat(Arrays.stream(idsByNode.getFirst()).distinct()).hasSize(nodes.size());
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       long[] ids = idsByNode.get(index);
       assertThat(ids).isEqualTo(idsByNode.getFirst());
       TermBatch decoded = cluster.getGateway(index).getDictionary().getTerms(ids, ids.length);
@@ -105,8 +105,8 @@ class LocalClusterTest {
     long[] quad = internQuad("b");
     long timestamp = commit(0, new Transaction("key", 0, quad, NONE));
 
-    IntStream.range(0, NODE_COUNT).forEach(cluster::stopNode);
-    IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
+    IntStream.range(0, CLUSTER_SIZE).forEach(cluster::stopNode);
+    IntStream.range(0, CLUSTER_SIZE).forEach(cluster::startNode);
     cluster.waitUntilSettled();
 
     assertThat(internQuad("b")).isEqualTo(quad);
@@ -127,10 +127,10 @@ class LocalClusterTest {
 
   @Test
   void commitsContinueWithoutAnyOneNode() {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       long[] quad = internQuad("c" + index);
       cluster.stopNode(index);
-      commit((index + 1) % NODE_COUNT, new Transaction(null, 0, quad, NONE));
+      commit((index + 1) % CLUSTER_SIZE, new Transaction(null, 0, quad, NONE));
       cluster.startNode(index);
       cluster.waitUntilSettled();
       assertThat(countReplicasWith(quad)).isEqualTo(3);
@@ -156,7 +156,7 @@ class LocalClusterTest {
     Key key = IndexOrder.SPO.getKey(quad, 0);
     long[] end = {quad[0], quad[1], quad[2], 1};
     int replicaCount = 0;
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       Gateway gateway = cluster.getGateway(index);
       Range range = gateway.getClusterState().getRangeMap().findRange(Keyspace.SPO, key);
       while (range.voters().contains(gateway.getNodeId())) {
