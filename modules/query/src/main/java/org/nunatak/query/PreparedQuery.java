@@ -19,9 +19,9 @@ public final class PreparedQuery {
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
-  PreparedQuery(LogicalQuery query, Statistics statistics) {
+  PreparedQuery(LogicalQuery query, Statistics statistics, long heapByteLimit) {
     this.query = query;
-    this.plans = new PlanCache(query, statistics);
+    this.plans = new PlanCache(query, statistics, heapByteLimit);
     this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
   }
 

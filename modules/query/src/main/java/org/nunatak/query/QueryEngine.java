@@ -85,7 +85,9 @@ public final class QueryEngine implements AutoCloseable {
    */
   public PreparedQuery prepare(Op op, List<Var> resultVariables, List<Var> parameters) {
     return new PreparedQuery(
-        LogicalQuery.translateQuery(op, resultVariables, parameters), statistics);
+        LogicalQuery.translateQuery(op, resultVariables, parameters),
+        statistics,
+        memoryLimits.heapByteLimit());
   }
 
   /** Runs a query on the calling thread and, if it is long, on helper threads. */

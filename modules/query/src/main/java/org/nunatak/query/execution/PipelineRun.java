@@ -1,5 +1,6 @@
 package org.nunatak.query.execution;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -14,6 +15,8 @@ import org.nunatak.query.table.Batch;
 public final class PipelineRun {
   private static final int DEFAULT_FIRST_BATCH_ROW_COUNT = 2048;
   private static final int MIN_FIRST_BATCH_ROW_COUNT = 16;
+
+  private static final int CHUNK_ROW_COUNT = 65_536;
 
   private final Pipeline pipeline;
   private final Execution execution;
@@ -52,10 +55,44 @@ public final class PipelineRun {
         .runSeed(seed, worker);
   }
 
+  /** Processes the indexes from {@code start} to {@code end}. */
+  @FunctionalInterface
+  public interface ChunkAction {
+    void processChunk(int start, int end);
+  }
+
+  /** Applies {@code action} to chunks of the indexes below {@code count}, on several threads. */
+  public static void runChunks(Worker worker, int count, ChunkAction action) {
+    PipelineRun run =
+        new PipelineRun(new Pipeline(List.of()), worker.getExecution(), _ -> _ -> true, 0);
+    boolean isParallel = count > 2 * CHUNK_ROW_COUNT && run.getParallelism() > 1;
+    Lane callerLane = new Lane(worker, 0, run);
+    for (long start = 0; start < count; start += CHUNK_ROW_COUNT) {
+      int first = (int) start;
+      int end = (int) Math.min(count, start + CHUNK_ROW_COUNT);
+      Predicate<Lane> task =
+          lane -> {
+            action.processChunk(first, end);
+            lane.getWorker().addWork((end - first) / 2);
+            return true;
+          };
+      if (isParallel) {
+        run.submitTask(task);
+      } else {
+        run.runTask(task, callerLane);
+      }
+    }
+    run.finishTasks(callerLane);
+  }
+
   private void runSeed(Batch seed, Worker worker) {
     Lane lane = new Lane(worker, firstBatchRowCount, this);
     Operator head = lane.createChain(pipeline, terminalFactory.apply(worker));
     runTask(_ -> head.pushBatch(seed), lane);
+    finishTasks(lane);
+  }
+
+  private void finishTasks(Lane lane) {
     TaskQueue queue = tasks;
     if (queue != null) {
       queue.drainTasks(task -> runTask(task, lane));

@@ -19,6 +19,8 @@ import org.nunatak.query.table.SlotSet;
 
 /** Joins rows with the output of an independent pipeline, which runs once per query. */
 public final class HashJoinStep extends Step {
+  private static final int MAX_PREALLOCATED_ROW_COUNT = 1 << 24;
+
   private final Pipeline pipeline;
   private final SlotSet sharedSlots;
   private final SlotSet outputSlots;
@@ -80,10 +82,19 @@ public final class HashJoinStep extends Step {
     };
   }
 
+  /** Only the estimate of a plain scan is reliable enough to allocate for. */
+  private int getExpectedRowCount() {
+    List<Step> steps = pipeline.steps();
+    return steps.size() == 1 && steps.getFirst() instanceof LookupStep scan
+        ? (int) Math.min(MAX_PREALLOCATED_ROW_COUNT, scan.getEstimatedRowCount() * 1.05)
+        : 0;
+  }
+
   private JoinTable buildTable(Lane lane) {
     Execution execution = lane.getExecution();
     JoinTable table =
-        new JoinTable(execution.getMemory(), tableSlots, sharedSlots.toArray().length);
+        new JoinTable(
+            execution.getMemory(), tableSlots, sharedSlots.toArray().length, getExpectedRowCount());
     SerialOperator terminal = table::addRows;
     PipelineRun.runPipeline(
         pipeline, execution.createUnitBatch(), lane.getWorker(), Long.MAX_VALUE, _ -> terminal);

@@ -7,7 +7,7 @@ import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
-import org.nunatak.query.table.RowTable;
+import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.SlotSet;
 
 /** Joins batches with a {@link JoinTable}, on one thread. */
@@ -19,10 +19,13 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private final @Nullable SlotSet overlapSlots;
   private final boolean stopsAtFirstMatch;
   private final long[][] inputColumns;
-  private final long[][] tableColumns;
   private final Batch matches;
-  private long[] hashes = Buffers.NO_LONGS;
-  private long[] firstEntries = Buffers.NO_LONGS;
+  private @Nullable JoinIndex index;
+  private int indexBoundMask;
+  private long[] positions = Buffers.NO_LONGS;
+  private int[] foundRows = Buffers.NO_INTS;
+  private int[] ranks = Buffers.NO_INTS;
+  private int[] ends = Buffers.NO_INTS;
   private int[] inputRows = Buffers.NO_INTS;
   private int[] tableRows = Buffers.NO_INTS;
 
@@ -41,7 +44,6 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     this.overlapSlots = overlapSlots;
     this.stopsAtFirstMatch = stopsAtFirstMatch;
     this.inputColumns = new long[table.getSlots().length][];
-    this.tableColumns = new long[table.getSlots().length][];
     this.matches = lane.getExecution().createBatch();
   }
 
@@ -52,50 +54,71 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
 
   @Override
   public boolean acceptRows(int boundMask, Batch batch) {
-    int keyMask = table.getKeyMask(boundMask);
-    JoinTable.Index index = table.getIndex(keyMask, lane.getWorker());
+    if (index == null || boundMask != indexBoundMask) {
+      index = table.getIndex(boundMask, lane.getWorker());
+      indexBoundMask = boundMask;
+    }
     int rowCount = batch.getRowCount();
     batch.getColumns(table.getSlots(), inputColumns);
-    hashes = RowTable.hashRows(JoinTable.selectColumns(inputColumns, keyMask), rowCount, hashes);
-    firstEntries = Buffers.ensureLength(firstEntries, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      firstEntries[row] = index.getFirstEntry(hashes[row]);
+    positions = index.getKeyPositions().computePositions(inputColumns, rowCount, positions);
+    foundRows = Buffers.ensureLength(foundRows, rowCount);
+    ranks = Buffers.ensureLength(ranks, rowCount);
+    int foundCount = index.findRanks(positions, rowCount, foundRows, ranks);
+    boolean isExact =
+        overlapSlots == null && index.getKeyPositions().isExact(table.getSharedCount());
+    if (isExact && (index.isUnique() || stopsAtFirstMatch)) {
+      int[] rows = foundCount == rowCount ? Batch.ALL_ROWS : foundRows;
+      gatherMatches(index.getRows(), ranks, foundCount, boundMask);
+      return writer.pushRows(batch, rows, matches, Batch.ALL_ROWS, foundCount);
     }
-    int capacity = Math.min(Batch.MAX_ROW_COUNT, Math.max(64, 2 * rowCount));
-    inputRows = Buffers.ensureLength(inputRows, capacity);
-    tableRows = Buffers.ensureLength(tableRows, capacity);
-    int pairCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int visitedCount = 0;
-      for (long entry = firstEntries[row]; entry != 0; visitedCount++) {
-        int tableRow = (int) entry - 1;
-        if ((int) (entry >>> 32) == (int) hashes[row] && matchesRow(row, tableRow)) {
-          inputRows[pairCount] = row;
-          tableRows[pairCount++] = tableRow;
-          if (pairCount == capacity) {
-            if (!writePairs(batch, pairCount)) {
-              return false;
-            }
-            pairCount = 0;
-          }
-          if (stopsAtFirstMatch) {
-            break;
-          }
-        }
-        entry = index.links().getValue(tableRow);
-      }
-      if (visitedCount > 16) {
-        lane.getWorker().addWork(visitedCount);
-      }
-    }
-    return writePairs(batch, pairCount);
+    return expandRanks(index, batch, foundCount, isExact);
   }
 
-  private boolean matchesRow(int row, int tableRow) {
+  private boolean expandRanks(JoinIndex source, Batch batch, int foundCount, boolean isExact) {
+    ends = Buffers.ensureLength(ends, foundCount);
+    int[] starts = ranks;
+    long candidateCount = 0;
+    for (int i = 0; i < foundCount; i++) {
+      ends[i] = source.getStart(ranks[i] + 1);
+      starts[i] = source.getStart(ranks[i]);
+      candidateCount += ends[i] - starts[i];
+    }
+    int capacity = Math.clamp(candidateCount, 1, Batch.MAX_ROW_COUNT);
+    inputRows = Buffers.ensureLength(inputRows, capacity);
+    tableRows = Buffers.ensureLength(tableRows, capacity);
+    RowStore rows = source.getRows();
+    int pairCount = 0;
+    for (int i = 0; i < foundCount; i++) {
+      int row = foundRows[i];
+      int tableRow = starts[i];
+      for (int end = ends[i]; tableRow < end; tableRow++) {
+        if (!isExact && !matchesRow(rows, row, tableRow)) {
+          continue;
+        }
+        inputRows[pairCount] = row;
+        tableRows[pairCount++] = tableRow;
+        if (pairCount == capacity) {
+          if (!writePairs(rows, batch, pairCount)) {
+            return false;
+          }
+          pairCount = 0;
+        }
+        if (stopsAtFirstMatch) {
+          break;
+        }
+      }
+      if (!isExact && tableRow - starts[i] > 16) {
+        lane.getWorker().addWork(tableRow - starts[i]);
+      }
+    }
+    return writePairs(rows, batch, pairCount);
+  }
+
+  private boolean matchesRow(RowStore rows, int row, int tableRow) {
     boolean overlaps = overlapSlots == null;
     for (int column = 0; column < table.getSharedCount(); column++) {
       long value = inputColumns[column][row];
-      long tableValue = table.getRows().getValue(tableRow, column);
+      long tableValue = rows.getValue(tableRow, column);
       if (!Batch.areCompatible(value, tableValue)) {
         return false;
       }
@@ -106,9 +129,21 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     return overlaps;
   }
 
-  private boolean writePairs(Batch batch, int pairCount) {
-    table.getRows().gatherRows(tableRows, 0, pairCount, tableColumns);
-    matches.setColumns(table.getSlots(), tableColumns);
+  private boolean writePairs(RowStore rows, Batch batch, int pairCount) {
+    gatherMatches(rows, tableRows, pairCount, indexBoundMask);
     return writer.appendRows(batch, inputRows, matches, Batch.ALL_ROWS, pairCount);
+  }
+
+  /** Reads the table's columns apart from those in {@code boundMask}, which the input has. */
+  private void gatherMatches(RowStore rows, int[] rowIndexes, int count, int boundMask) {
+    int[] slots = table.getSlots();
+    for (int column = 0; column < slots.length; column++) {
+      long[] values = null;
+      if (column >= keySlots.length || (boundMask >> column & 1) == 0) {
+        values = Buffers.ensureLength(matches.findColumn(slots[column]), count);
+        rows.gatherColumn(column, rowIndexes, count, values);
+      }
+      matches.setColumn(slots[column], values);
+    }
   }
 }

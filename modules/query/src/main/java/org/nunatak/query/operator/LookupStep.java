@@ -1,6 +1,7 @@
 package org.nunatak.query.operator;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
@@ -10,6 +11,7 @@ import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
@@ -18,7 +20,8 @@ import org.nunatak.storage.KeyInterval;
 
 /**
  * Joins rows with a triple pattern by looking up their sorted, distinct keys in an index. With no
- * bound variable it is a scan.
+ * bound variable it is a scan. Once it has had so many rows that reading the whole pattern into a
+ * hash table costs less than further lookups, it switches to that.
  */
 public final class LookupStep extends Step {
   /** From this many rows on, an order that starts with the constants keeps lookups together. */
@@ -28,7 +31,18 @@ public final class LookupStep extends Step {
   private static final int MORSELS_PER_THREAD = 8;
   private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
 
+  /** Smaller batches do not count toward the switch, so that they touch no shared counter. */
+  private static final int MIN_COUNTED_ROW_COUNT = 128;
+
+  /**
+   * The hash join that replaces the lookups after {@code rowCount} input rows.
+   *
+   * @param isExpected whether the planner expects that many
+   */
+  public record HashSwitch(Pipeline pipeline, long rowCount, boolean isExpected) {}
+
   private final Pattern.Quad quad;
+  private final @Nullable HashSwitch hashSwitch;
   private final SlotSet boundSlots;
   private final boolean isLargeScan;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
@@ -39,7 +53,9 @@ public final class LookupStep extends Step {
    * @param boundSlots the variables that the input is expected to bind
    * @param isLargeScan whether one key is expected to match enough rows for several threads
    */
-  public LookupStep(Pattern.Quad quad, SlotSet boundSlots, boolean isLargeScan) {
+  public LookupStep(
+      Pattern.Quad quad, SlotSet boundSlots, boolean isLargeScan, @Nullable HashSwitch hashSwitch) {
+    this.hashSwitch = hashSwitch;
     this.quad = quad;
     this.boundSlots = boundSlots;
     this.isLargeScan = isLargeScan;
@@ -48,6 +64,9 @@ public final class LookupStep extends Step {
   @Override
   protected Demand propagateDemand(Demand outputDemand) {
     demand = outputDemand;
+    if (hashSwitch != null) {
+      hashSwitch.pipeline.applyDemand(demand);
+    }
     int[] keySlots = quad.scope().certain().intersect(boundSlots).toArray();
     return new Demand(
         demand.slots().union(quad.scope().certain()),
@@ -63,27 +82,54 @@ public final class LookupStep extends Step {
   }
 
   @Override
+  public List<Pipeline> getChildren() {
+    return hashSwitch != null && hashSwitch.isExpected ? List.of(hashSwitch.pipeline) : List.of();
+  }
+
+  @Override
   protected Operator createOperator(Lane lane, Operator next) {
-    return new LookupOperator(lane, new BatchWriter(lane, getLiveSlots(), next));
+    return new LookupOperator(lane, next);
   }
 
   private final class LookupOperator implements Operator, BoundMasks.MaskConsumer {
     private final Lane lane;
     private final BatchWriter writer;
+    private final Operator next;
     private final int entryIndex;
 
     /** The most recently used variant, which links to the others. */
     private @Nullable Variant variants;
 
-    LookupOperator(Lane lane, BatchWriter writer) {
+    private @Nullable AtomicLong inputRowCount;
+    private @Nullable Operator hashJoin;
+
+    LookupOperator(Lane lane, Operator next) {
       this.lane = lane;
-      this.writer = writer;
+      this.next = next;
+      this.writer = new BatchWriter(lane, getLiveSlots(), next);
       this.entryIndex = lane.addEntryPoint(this);
     }
 
     @Override
     public boolean pushBatch(Batch batch) {
-      return BoundMasks.splitBatch(batch, quad.operands(), this);
+      if (hashJoin == null && hashSwitch != null && batch.getRowCount() >= MIN_COUNTED_ROW_COUNT) {
+        countInput(hashSwitch, batch.getRowCount());
+      }
+      return hashJoin != null
+          ? hashJoin.pushBatch(batch)
+          : BoundMasks.splitBatch(batch, quad.operands(), this);
+    }
+
+    private void countInput(HashSwitch target, int rowCount) {
+      if (inputRowCount == null) {
+        inputRowCount =
+            lane.getExecution()
+                .getSharedValues()
+                .getValue(LookupStep.this, AtomicLong.class, AtomicLong::new);
+      }
+      if (inputRowCount.addAndGet(rowCount) > target.rowCount) {
+        hashJoin = lane.createNestedChain(target.pipeline, next);
+      }
     }
 
     @Override

@@ -72,7 +72,7 @@ public final class ServiceStep extends Step {
   private boolean joinRows(Lane lane, Batch batch, BatchWriter writer) {
     int[] slots = service.slots();
     Execution execution = lane.getExecution();
-    JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length);
+    JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length, 0);
     Batch results = execution.createBatch();
     for (List<Binding> part : Lists.partition(callService(lane, batch), Batch.MAX_ROW_COUNT)) {
       for (int i = 0; i < slots.length; i++) {

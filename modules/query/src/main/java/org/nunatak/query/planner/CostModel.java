@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
-import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.storage.IndexOrder;
 
@@ -20,12 +22,18 @@ import org.nunatak.storage.IndexOrder;
 final class CostModel {
   static final double OUTPUT_ROW_COST = 2;
   static final double SORT_KEY_COST = 3;
-  static final double HASH_BUILD_COST = 10;
-  static final double HASH_PROBE_COST = 5;
+  static final double HASH_BUILD_COST = 8;
+  static final double HASH_PROBE_COST = 3;
 
-  private static final double LOCAL_SEEK_COST = 30;
-  private static final double REMOTE_SEEK_COST = 60;
+  private static final double LOCAL_SEEK_COST = 50;
+  private static final double REMOTE_SEEK_COST = 80;
   private static final double REMOTE_ROW_COST = 3;
+  private static final int MIN_SWITCH_ROW_COUNT = 2048;
+  private static final int HASH_TABLE_BYTES_PER_ROW = 64;
+
+  /** If the hash join is expected to win, the lookups end at this share of the break-even point. */
+  private static final double EXPECTED_SWITCH_SHARE = 0.1;
+
   private static final double LARGE_SCAN_ROW_COUNT = 8192;
 
   /** A pattern that closes a cycle keeps at least this share, as its variables are correlated. */
@@ -36,13 +44,19 @@ final class CostModel {
 
   private final Statistics statistics;
   private final StatementSource source;
+  private final long hashTableRowLimit;
+  private final boolean stopsEarly;
   private final IdentityHashMap<Pattern.Quad, QuadEstimate> estimates;
   private final Map<JoinKey, Double> selectivities = new HashMap<>();
 
   CostModel(
       Statistics statistics,
       Bindings bindings,
-      IdentityHashMap<Pattern.Quad, QuadEstimate> estimates) {
+      IdentityHashMap<Pattern.Quad, QuadEstimate> estimates,
+      long heapByteLimit,
+      boolean stopsEarly) {
+    this.hashTableRowLimit = heapByteLimit / HASH_TABLE_BYTES_PER_ROW;
+    this.stopsEarly = stopsEarly;
     this.statistics = statistics;
     this.source = bindings.source();
     this.estimates = estimates;
@@ -75,14 +89,20 @@ final class CostModel {
     double rowCount = input.rowCount() * fanout;
     SlotSet boundSlots = input.possible();
     double seekCost = source.isLocal() ? LOCAL_SEEK_COST : REMOTE_SEEK_COST;
-    double cost = rowCount * (OUTPUT_ROW_COST + (source.isLocal() ? 1 : REMOTE_ROW_COST));
-    if (quad.scope().certain().intersects(boundSlots)) {
-      // Sorted keys that are about as many as the pattern's rows read it almost sequentially.
-      double keysPerBatch = Math.min(input.rowCount(), Batch.MAX_ROW_COUNT);
-      double skippedRowCount = estimate.rowCount() / keysPerBatch;
-      cost +=
-          input.rowCount() * (SORT_KEY_COST + Math.min(seekCost, seekCost / 4 + skippedRowCount));
-    }
+    double readCost = source.isLocal() ? 1 : REMOTE_ROW_COST;
+    boolean hasKeys = quad.scope().certain().intersects(boundSlots);
+    double buildCost = estimate.rowCount() * (readCost + HASH_BUILD_COST);
+    double breakEvenRowCount =
+        hasKeys && estimate.rowCount() <= hashTableRowLimit
+            ? Math.max(MIN_SWITCH_ROW_COUNT, buildCost / seekCost)
+            : Double.POSITIVE_INFINITY;
+    boolean expectsSwitch = input.rowCount() > breakEvenRowCount * 1.2 && !stopsEarly;
+    double switchRowCount = breakEvenRowCount * (expectsSwitch ? EXPECTED_SWITCH_SHARE : 1);
+    double cost =
+        rowCount * OUTPUT_ROW_COST
+            + (expectsSwitch
+                ? switchRowCount * seekCost + buildCost + input.rowCount() * HASH_PROBE_COST
+                : rowCount * readCost + (hasKeys ? input.rowCount() * seekCost : 0));
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
       if (Operands.isVariable(quad.operands()[position])) {
@@ -91,11 +111,35 @@ final class CostModel {
     }
     return input
         .addStep(
-            () -> new LookupStep(quad, boundSlots, fanout >= LARGE_SCAN_ROW_COUNT),
+            () ->
+                new LookupStep(
+                    quad,
+                    boundSlots,
+                    fanout >= LARGE_SCAN_ROW_COUNT,
+                    Double.isFinite(switchRowCount)
+                        ? new LookupStep.HashSwitch(
+                            buildHashJoin(quad, boundSlots), (long) switchRowCount, expectsSwitch)
+                        : null),
             rowCount,
             cost + seekCost)
         .bindSlots(quad.scope())
         .addOrigins(origins);
+  }
+
+  private Pipeline buildHashJoin(Pattern.Quad quad, SlotSet boundSlots) {
+    long rowCount = getEstimate(quad).rowCount();
+    Step scan = new LookupStep(quad, SlotSet.EMPTY, rowCount >= LARGE_SCAN_ROW_COUNT, null);
+    scan.setEstimatedRowCount((double) rowCount);
+    SlotSet slots = quad.scope().certain();
+    return new Pipeline(
+        List.of(
+            new HashJoinStep(
+                new Pipeline(List.of(scan)), slots, slots.intersect(boundSlots), null)));
+  }
+
+  /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */
+  boolean stopsEarly() {
+    return stopsEarly;
   }
 
   /** Joins {@code input} with {@code build}, which starts from the unit row, in a hash table. */

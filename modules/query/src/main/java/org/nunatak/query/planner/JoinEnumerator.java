@@ -74,7 +74,7 @@ final class JoinEnumerator {
           input.isUnit()
               && cost > MIN_BUSHY_COST
               && itemCount <= MAX_BUSHY_ITEM_COUNT
-              && !planner.stopsEarly();
+              && !planner.getCosts().stopsEarly();
       Candidate improved = searchPlans(start, beamWidth, cost, isBushy);
       best = improved != null && improved.getScore() < best.getScore() ? improved : best;
     }

@@ -42,6 +42,7 @@ public final class PlanCache {
 
   private final LogicalQuery query;
   private final Statistics statistics;
+  private final long heapByteLimit;
   private final List<Pattern.Quad> quads = new ArrayList<>();
 
   /** For each quad, the positions that hold a parameter. */
@@ -49,7 +50,8 @@ public final class PlanCache {
 
   private final Map<LongArrayList, Entry> entries = new ConcurrentHashMap<>();
 
-  public PlanCache(LogicalQuery query, Statistics statistics) {
+  public PlanCache(LogicalQuery query, Statistics statistics, long heapByteLimit) {
+    this.heapByteLimit = heapByteLimit;
     this.query = query;
     this.statistics = statistics;
     Patterns.visitQuads(query.pattern(), quads::add);
@@ -83,7 +85,15 @@ public final class PlanCache {
       }
       entry =
           new Entry(
-              Planner.planQuery(query, new CostModel(statistics, bindings, estimatesByQuad)), now);
+              Planner.planQuery(
+                  query,
+                  new CostModel(
+                      statistics,
+                      bindings,
+                      estimatesByQuad,
+                      heapByteLimit,
+                      Planner.stopsEarly(query))),
+              now);
       if (entries.size() >= MAX_PLAN_COUNT) {
         entries.remove(entries.keySet().stream().findAny().orElse(key));
       }

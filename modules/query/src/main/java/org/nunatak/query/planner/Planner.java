@@ -50,15 +50,15 @@ final class Planner {
 
   private final Symbols symbols;
   private final CostModel costs;
-  private final boolean stopsEarly;
+
   private final PartialPlan unit;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
 
-  private Planner(Symbols symbols, CostModel costs, boolean stopsEarly) {
+  private Planner(Symbols symbols, CostModel costs) {
     this.symbols = symbols;
     this.costs = costs;
-    this.stopsEarly = stopsEarly;
+
     this.unit = PartialPlan.createUnit(symbols.getSlotCount());
   }
 
@@ -71,13 +71,11 @@ final class Planner {
       offset = slice.offset();
       limit = slice.limit();
     }
-    boolean stopsEarly =
-        LongMath.saturatedAdd(offset, limit) <= SMALL_LIMIT && !(pattern instanceof Pattern.Group);
-    Planner planner = new Planner(query.symbols(), costs, stopsEarly);
+    Planner planner = new Planner(query.symbols(), costs);
     PartialPlan plan = planner.joinPattern(planner.unit, pattern);
     Pipeline pipeline = plan.buildPipeline();
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
-    double share = stopsEarly ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
+    double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
     return new Plan(pipeline, offset, limit, plan.cost() * share);
   }
 
@@ -89,9 +87,21 @@ final class Planner {
     return conditions;
   }
 
-  /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */
-  boolean stopsEarly() {
-    return stopsEarly;
+  /** Returns whether {@code query} streams its rows and ends after a few. */
+  static boolean stopsEarly(LogicalQuery query) {
+    return query.pattern() instanceof Pattern.Slice slice
+        && slice.keys().isEmpty()
+        && LongMath.saturatedAdd(slice.offset(), slice.limit()) <= SMALL_LIMIT
+        && !isBlocking(slice.input());
+  }
+
+  private static boolean isBlocking(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Extend extend -> isBlocking(extend.input());
+      case Pattern.Distinct distinct -> isBlocking(distinct.input());
+      case Pattern.Join join -> join.items().size() == 1 && isBlocking(join.items().getFirst());
+      default -> pattern instanceof Pattern.Modifier;
+    };
   }
 
   /** Returns the cheapest plan that joins the output of {@code input} with {@code pattern}. */
@@ -147,7 +157,7 @@ final class Planner {
     boolean isRequired =
         !substitutedSlots.isEmpty()
             || pattern instanceof Pattern.Service
-            || (stopsEarly && !passedSlots.isEmpty());
+            || (costs.stopsEarly() && !passedSlots.isEmpty());
     if (isRequired || passing.cost() < NEGLIGIBLE_COST) {
       return passing;
     }

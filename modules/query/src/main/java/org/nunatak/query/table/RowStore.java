@@ -77,14 +77,23 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
-  /** Copies the rows {@code rows[offset...]} to {@code columns}, growing them as needed. */
-  public void gatherRows(int[] rows, int offset, int count, long[][] columns) {
+  /** Copies one column of the rows {@code rows[0..count)} to {@code target}. */
+  public void gatherColumn(int column, int[] rows, int count, long[] target) {
+    for (int i = 0; i < count; i++) {
+      target[i] = getValue(rows[i], column);
+    }
+  }
+
+  /** Appends rows of zeros, which threads may then fill with {@link #copyRow}. */
+  public void addEmptyRows(int count) {
+    reserveRows(count);
+    rowCount += count;
+  }
+
+  /** Overwrites the row {@code targetRow} with a row of a store of the same width. */
+  public void copyRow(RowStore source, int sourceRow, int targetRow) {
     for (int column = 0; column < width; column++) {
-      long[] target = Buffers.ensureLength(columns[column], count);
-      columns[column] = target;
-      for (int i = 0; i < count; i++) {
-        target[i] = getValue(rows[offset + i], column);
-      }
+      values.setValue((long) targetRow * width + column, source.getValue(sourceRow, column));
     }
   }
 
