@@ -48,9 +48,12 @@ final class Checkpointer {
       return false;
     }
     long watermark = states.getWatermark();
-    return states.getChangeCount() != lastChangeCount
-        || states.peekState().getOrders().stream()
-            .anyMatch(order -> order.getFlushedTimestamp() < watermark);
+    for (OrderState order : states.peekState().getOrders()) {
+      if (order.getFlushedTimestamp() < watermark) {
+        return true;
+      }
+    }
+    return states.getChangeCount() != lastChangeCount;
   }
 
   synchronized CompletableFuture<Void> writeCheckpoint(

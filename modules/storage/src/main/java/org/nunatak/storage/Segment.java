@@ -10,8 +10,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
@@ -83,8 +83,7 @@ final class Segment {
       throw new CorruptDataException(
           "%s cannot hold %d rows and %d filter words".formatted(name, rowCount, filterWordCount));
     }
-    int checksumOffset = data.limit() - Integer.BYTES;
-    verifyChecksum(prefixesOffset, checksumOffset, data.getInt(checksumOffset));
+    verifyIndex();
     verifiedBlocks = new int[blockCount / Integer.SIZE + 1];
     groupPrefixes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
     for (int i = 0; i < groupPrefixes.length; i++) {
@@ -212,6 +211,16 @@ final class Segment {
     return getBlockOffset(block);
   }
 
+  void verifyIndex() {
+    int checksumOffset = data.limit() - Integer.BYTES;
+    verifyChecksum(prefixesOffset, checksumOffset, data.getInt(checksumOffset));
+  }
+
+  /** Makes the next access to each block verify it again. */
+  void forgetVerifications() {
+    Arrays.fill(verifiedBlocks, 0);
+  }
+
   /** Verifies the blocks of the rows [fromRow, toRow), which also brings them into memory. */
   void verifyRows(int fromRow, int toRow) {
     for (int block = fromRow >>> BLOCK_SHIFT; block < SegmentFormat.getBlockCount(toRow); block++) {
@@ -323,8 +332,14 @@ final class Segment {
   }
 
   private void verifyChecksum(int startOffset, int endOffset, int expectedChecksum) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(data.slice(startOffset, endOffset - startOffset));
-    Checksums.verifyChecksum(expectedChecksum, (int) checksum.getValue(), name, startOffset);
+    if (startOffset < 0 || endOffset < startOffset || endOffset > data.limit()) {
+      throw new CorruptDataException(
+          "%s has no bytes from offset %d to %d".formatted(name, startOffset, endOffset));
+    }
+    // A checksum over mapped memory would lock its arena, which all threads share.
+    byte[] bytes = new byte[endOffset - startOffset];
+    data.get(startOffset, bytes);
+    Checksums.verifyChecksum(
+        expectedChecksum, Checksums.computeChecksum(bytes, 0, bytes.length), name, startOffset);
   }
 }

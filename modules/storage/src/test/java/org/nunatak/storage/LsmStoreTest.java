@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulator.SimulatedNode;
 import org.nunatak.simulator.Simulation;
@@ -112,6 +117,20 @@ class LsmStoreTest {
     store = openStore();
     assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
     assertThat(haltCauses).singleElement().isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void damageAfterAVerificationIsFoundByALaterRead(@TempDir Path directory) {
+    store = LsmStore.open(node.getEnvironment(), new FileDisk(directory), 1 << 20);
+    loadKeys(1, createKeys(0, 1000));
+    assertThat(readKeys(1)).hasSize(1000);
+    try (DiskFile file = new FileDisk(directory).openFile("1.staged.1.0.POS.segment")) {
+      file.write(100, ByteBuffer.allocate(100));
+    }
+    simulation.runFor(Duration.ofSeconds(31));
+    node.setHaltHandler(_ -> {});
+    assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
+    store.close();
   }
 
   @Test
