@@ -9,7 +9,7 @@ final class Delivery {
   private final LogStore store;
   private final EventLoop loop;
   private final Consumer<List<LogEntry>> consumer;
-  private volatile long deliveredPosition;
+
   private boolean isBusy;
   private boolean isStopped;
 
@@ -17,11 +17,6 @@ final class Delivery {
     this.store = store;
     this.loop = loop;
     this.consumer = consumer;
-  }
-
-  /** Thread-safe. */
-  long getDeliveredPosition() {
-    return deliveredPosition;
   }
 
   /** Delivers the next batch now if it is in memory, and schedules the rest. */
@@ -43,12 +38,12 @@ final class Delivery {
   }
 
   private long getNextPosition() {
-    return Math.max(deliveredPosition, store.getOutline().getBasePosition()) + 1;
+    return Math.max(store.getDeliveredPosition(), store.getOutline().getBasePosition()) + 1;
   }
 
   private void deliverBatch(List<Entry> entries) {
     if (!isStopped && !entries.isEmpty() && entries.getFirst().position() == getNextPosition()) {
-      deliveredPosition = entries.getLast().position();
+      store.setDeliveredPosition(entries.getLast().position());
       consumer.accept(entries.stream().map(Entry::toLogEntry).toList());
     }
     isBusy = false;

@@ -135,7 +135,11 @@ final class Election {
   }
 
   private void setTimer(int tickCount) {
-    remainingTicks = tickCount + random.nextInt(Timing.ELECTION_JITTER_TICKS + 1);
+    // A member that is replaying its log after a restart lets the others go first.
+    remainingTicks =
+        tickCount
+            + (store.isReplaying() ? Timing.ELECTION_TICKS : 0)
+            + random.nextInt(Timing.ELECTION_JITTER_TICKS + 1);
   }
 
   private void requestVotes(Phase newPhase) {

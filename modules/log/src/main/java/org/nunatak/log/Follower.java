@@ -114,6 +114,7 @@ final class Follower {
     acknowledgedPosition = getDurablePosition();
     messenger.send(
         leader,
-        new Message.Acknowledgement(epoch, incarnation, receivedPosition, acknowledgedPosition));
+        new Message.Acknowledgement(
+            epoch, incarnation, receivedPosition, acknowledgedPosition, store.isReplaying()));
   }
 }

@@ -124,6 +124,7 @@ final class Leader {
         .max(
             Comparator.comparing((Replicator replicator) ->
                     preferred.containsNode(replicator.getPeer().nodeId()))
+                .thenComparing(replicator -> !replicator.isReplaying())
                 .thenComparingLong(Replicator::getSyncedPosition))
         .map(Replicator::getPeer)
         .orElse(null);

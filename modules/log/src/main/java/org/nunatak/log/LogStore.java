@@ -16,6 +16,8 @@ import org.nunatak.runtime.EventLoop;
  * Methods run on the event loop unless noted.
  */
 final class LogStore {
+  private static final long REPLAY_ENTRY_COUNT = 20_000;
+
   private final EventLoop loop;
   private final Executor ioExecutor;
   private final LogOptions options;
@@ -26,6 +28,7 @@ final class LogStore {
   private final List<Entry> stagedEntries = new ArrayList<>();
   private volatile DurableState state;
   private volatile long commitPosition;
+  private volatile long deliveredPosition;
 
   /**
    * Recovers the log in {@code directory}, or creates one that starts with {@code initialVoters}.
@@ -139,6 +142,21 @@ final class LogStore {
 
   void advanceCommitPosition(long position) {
     commitPosition = Math.max(commitPosition, position);
+  }
+
+  /** Thread-safe. */
+  long getDeliveredPosition() {
+    return deliveredPosition;
+  }
+
+  void setDeliveredPosition(long position) {
+    deliveredPosition = position;
+  }
+
+  /** Returns whether so much awaits delivery that this member would be slow to take the lead. */
+  boolean isReplaying() {
+    return commitPosition - Math.max(deliveredPosition, outline.getBasePosition())
+        > REPLAY_ENTRY_COUNT;
   }
 
   long getSyncedPosition() {

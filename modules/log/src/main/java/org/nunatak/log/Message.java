@@ -32,7 +32,8 @@ sealed interface Message {
    *
    * @param incarnation changes whenever the follower may have lost entries
    */
-  record Acknowledgement(long epoch, long incarnation, long receivedPosition, long syncedPosition)
+  record Acknowledgement(
+      long epoch, long incarnation, long receivedPosition, long syncedPosition, boolean isReplaying)
       implements Message {}
 
   /** The follower lacks an append's previous entry and suggests {@code nextPosition} instead. */

@@ -103,7 +103,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public long getSyncedPosition() {
-    return Math.min(delivery.getDeliveredPosition(), store.getSettledPosition());
+    return Math.min(store.getDeliveredPosition(), store.getSettledPosition());
   }
 
   @Override
@@ -123,7 +123,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public List<LogEntry> read(long position, int byteLimit) {
-    long lastPosition = Math.min(delivery.getDeliveredPosition(), store.getCommitPosition());
+    long lastPosition = Math.min(store.getDeliveredPosition(), store.getCommitPosition());
     if (position < getFirstPosition() || position > lastPosition) {
       return List.of();
     }
@@ -135,10 +135,10 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public void truncateBefore(long position) {
     checkArgument(
-        position <= Math.max(delivery.getDeliveredPosition() + 1, getFirstPosition()),
+        position <= Math.max(store.getDeliveredPosition() + 1, getFirstPosition()),
         "position %s is beyond the delivered position %s",
         position,
-        delivery.getDeliveredPosition());
+        store.getDeliveredPosition());
     store.releaseThrough(position - 1);
   }
 

@@ -32,6 +32,7 @@ final class Replicator {
 
   private boolean isAttached;
   private boolean isLoading;
+  private boolean isReplaying;
   private boolean isStopped;
   private int silentTicks;
   private int stalledTicks;
@@ -49,6 +50,10 @@ final class Replicator {
 
   Peer getPeer() {
     return peer;
+  }
+
+  boolean isReplaying() {
+    return isReplaying;
   }
 
   long getSyncedPosition() {
@@ -109,6 +114,7 @@ final class Replicator {
     }
     incarnation = acknowledgement.incarnation();
     silentTicks = 0;
+    isReplaying = acknowledgement.isReplaying();
 
     syncedPosition = Math.max(syncedPosition, acknowledgement.syncedPosition());
     while (!inFlightPositions.isEmpty() && inFlightPositions.getFirst() <= syncedPosition) {

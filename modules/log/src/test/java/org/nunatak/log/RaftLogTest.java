@@ -103,6 +103,28 @@ final class RaftLogTest {
     assertThat(cluster.awaitLeader()).isNotEqualTo(leader);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefersASuccessorThatIsNotReplayingItsLog(boolean isTransfer) {
+    LogCluster cluster = new LogCluster(10, 3, 3);
+    LogNode leader = cluster.awaitLeader();
+    IntStream.range(0, 40_000).forEach(_ -> leader.appendIfLeader(new byte[1]));
+    cluster.simulation.runUntil(
+        () -> cluster.nodes.stream().allMatch(node -> node.log.getSyncedPosition() > 40_000),
+        LogCluster.TIMEOUT);
+
+    LogNode restarted = cluster.nodes.get(1);
+    restarted.start(false);
+    cluster.simulation.runFor(Duration.ofMillis(200));
+    if (isTransfer) {
+      leader.loop.execute(leader.log::transferLeadership);
+    } else {
+      leader.machine.crash();
+    }
+
+    assertThat(cluster.awaitLeaderAmong(cluster.listOthers(leader))).isNotEqualTo(restarted);
+  }
+
   @Test
   void recoversWithAMinorityDown() {
     LogCluster cluster = new LogCluster(4, 5, 5);
