@@ -103,6 +103,7 @@ public final class ProcessCluster implements AutoCloseable {
   /** Sends {@code signal}, such as STOP or CONT, to running nodes. */
   void signalNodes(String signal, Collection<Integer> nodes)
       throws IOException, InterruptedException {
+    checkProcesses();
     String pids =
         nodes.stream()
             .map(node -> Long.toString(requireNonNull(processes.get(node)).pid()))
