@@ -119,7 +119,10 @@ final class FrameWriter {
     if (isPlaintext) {
       ((DirectSocketChannel) target).writeDirectly(chunk);
     }
-    if (!chunk.isReadable()) {
+    if (!target.isOpen() || target.eventLoop().isShuttingDown()) {
+      isClosed = true;
+    }
+    if (isClosed || !chunk.isReadable()) {
       chunk.release();
       return true;
     }

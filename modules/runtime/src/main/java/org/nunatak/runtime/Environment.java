@@ -14,6 +14,9 @@ public interface Environment {
   /** Returns the executor for short blocking operations on the commit path, such as an fsync. */
   Executor getIoExecutor();
 
+  /** Creates a serial executor with its own thread, for fsyncs that must queue behind nothing. */
+  Executor createSyncExecutor(String name);
+
   /** Returns the bounded executor for long work such as flushes, compactions and copies. */
   Executor getBackgroundExecutor();
 

@@ -62,6 +62,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public Executor createSyncExecutor(String name) {
+    return createEventLoop(name);
+  }
+
+  @Override
   public Executor getIoExecutor() {
     return ioExecutor;
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Cancellable;
@@ -34,7 +35,12 @@ final class SimulatedProcess implements Environment {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    return new SimulatedEventLoop();
+    return new SimulatedEventLoop(() -> EVENT_LOOP_LATENCY);
+  }
+
+  @Override
+  public Executor createSyncExecutor(String name) {
+    return new SimulatedEventLoop(node::getIoLatency);
   }
 
   @Override
@@ -127,13 +133,17 @@ final class SimulatedProcess implements Environment {
   }
 
   private final class SimulatedEventLoop implements EventLoop {
+    private final Supplier<Latency> latency;
     private long lastTaskTimeNanos;
+
+    SimulatedEventLoop(Supplier<Latency> latency) {
+      this.latency = latency;
+    }
 
     @Override
     public void execute(Runnable task) {
       lastTaskTimeNanos =
-          Math.max(
-              lastTaskTimeNanos, simulation.getNanoTime() + EVENT_LOOP_LATENCY.drawNanos(random));
+          Math.max(lastTaskTimeNanos, simulation.getNanoTime() + latency.get().drawNanos(random));
       simulation.scheduleAt(lastTaskTimeNanos, () -> runTask(task));
     }
 
