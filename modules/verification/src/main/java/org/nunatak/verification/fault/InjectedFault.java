@@ -11,7 +11,7 @@ import org.nunatak.verification.client.Stall;
 public record InjectedFault(Fault fault, Set<Integer> nodes, long startNanos, long endNanos) {
   /**
    * Returns the longest operation of a client of another node that overlaps the fault, in
-   * milliseconds.
+   * milliseconds. Time before the fault does not count, since the previous fault caused it.
    */
   public double findLongestStall(Collection<Stall> stalls) {
     return stalls.stream()
@@ -19,7 +19,7 @@ public record InjectedFault(Fault fault, Set<Integer> nodes, long startNanos, lo
             !nodes.contains(stall.node())
                 && stall.endNanos() > startNanos
                 && stall.startNanos() < endNanos)
-        .mapToDouble(Stall::getMillis)
+        .mapToDouble(stall -> (stall.endNanos() - Math.max(stall.startNanos(), startNanos)) / 1e6)
         .max()
         .orElse(0);
   }
