@@ -32,7 +32,7 @@ final class HttpLoadConnection implements LoadConnection {
       boolean isRefusal = failure.getHttpStatus() / 100 == 4;
       throw new StoreException(
           isRefusal ? StoreException.Code.INVALID_INPUT : StoreException.Code.UNAVAILABLE,
-          String.valueOf(failure.getMessage()));
+          String.valueOf(failure.getMessage()).replace(" (HTTP 400)", ""));
     }
   }
 

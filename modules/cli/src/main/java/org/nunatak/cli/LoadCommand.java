@@ -126,14 +126,16 @@ final class LoadCommand implements Callable<Integer> {
       }
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    System.out.printf(
-        Locale.ROOT,
-        "Loaded %,d statements from %,d file(s) in %.1f s (%,.0f/s) at snapshot %d%n",
-        result.statementCount(),
-        result.documentCount(),
-        seconds,
-        result.statementCount() / seconds,
-        result.timestamp());
+    // One write keeps the lines of loaders that share a terminal apart.
+    System.out.print(
+        String.format(
+            Locale.ROOT,
+            "Loaded %,d statements from %,d file(s) in %.1f s (%,.0f/s) at snapshot %d%n",
+            result.statementCount(),
+            result.documentCount(),
+            seconds,
+            result.statementCount() / seconds,
+            result.timestamp()));
     if (result.invalidLineCount() > 0) {
       System.out.printf(
           Locale.ROOT,

@@ -192,6 +192,11 @@ public final class BulkLoad implements AutoCloseable {
         throw failure;
       }
     }
+    if (options.replacesGraph() && options.membership() == null && totals.getQuadCount() == 0) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the input has no statements, so the graph is not replaced; to empty it, use CLEAR");
+    }
     // Reading the graph last shortens the time in which a commit can conflict with the load.
     if (needsRetraction()) {
       RemoteSession session = sessions.acquireSession();

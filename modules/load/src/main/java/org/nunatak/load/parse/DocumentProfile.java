@@ -48,7 +48,7 @@ final class DocumentProfile extends ParserProfileStd {
             .error("an IRI contains the character U+%04X".formatted((int) character), line, column);
       }
     }
-    if (IriSyntax.hasScheme(iri) ) {
+    if (IriSyntax.hasScheme(iri)) {
       return iri;
     }
     String resolved = super.resolveIRI(iri, line, column);

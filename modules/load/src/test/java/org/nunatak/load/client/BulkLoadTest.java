@@ -178,9 +178,10 @@ class BulkLoadTest {
         toDocument(createStatements(0, 40_000)) + "<u:s> <u:p> <u:o> <u:other> .");
     loadText(createOptions(true, null, null), toDocument(createStatements(39_000, 41_000)));
     assertGraphEquals(1, createStatements(39_000, 41_000));
-    loadText(createOptions(true, null, null), "");
-    assertGraphEquals(1, List.of());
+    assertThatThrownBy(() -> loadText(createOptions(true, null, null), ""))
+        .hasMessageContaining("no statements");
     loadText(createOptions(false, null, null), "");
+    assertGraphEquals(1, createStatements(39_000, 41_000));
     assertThat(cluster.readGraph(2, "u:other")).containsExactly("<u:s> <u:p> <u:o>");
   }
 
