@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     description =
         "Starts a local 3-node cluster, loads a generated graph, runs a mixed workload with checked answers and stops.")
 final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final long NODE_MEMORY_LIMIT_BYTES = 2L << 30;
   private static final int QUERY_RATE_PER_CORE = 30;
   private static final int COMMIT_RATE_PER_CORE = 15;
@@ -45,18 +45,18 @@ final class DemoCommand implements Callable<Integer> {
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> removeCluster(cluster, directory), "shutdown"));
 
-    System.out.println("Starting " + NODE_COUNT + " nodes");
+    System.out.println("Starting " + CLUSTER_SIZE + " nodes");
     long memoryBytes =
         Math.clamp(
-            JvmOptions.getDefaultMemoryBytes() / NODE_COUNT,
+            JvmOptions.getDefaultMemoryBytes() / CLUSTER_SIZE,
             MemoryBudget.MIN_TOTAL_BYTES,
             NODE_MEMORY_LIMIT_BYTES);
     List<String> urls =
         cluster.startNodes(
-            NODE_COUNT,
+            CLUSTER_SIZE,
             Map.of(
                 "port",
-                Integer.toString(Ports.findFreeBasePort(NODE_COUNT)),
+                Integer.toString(Ports.findFreeBasePort(CLUSTER_SIZE)),
                 "memory",
                 Long.toString(memoryBytes)),
             Duration.ofMinutes(5));

@@ -12,15 +12,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(300)
 class RollingRestartTest {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
 
   @RegisterExtension
-  static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(NODE_COUNT);
+  static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(CLUSTER_SIZE);
 
   @Test
   void failsNoRequestOnTheOtherNodes() throws Exception {
     int commitCount = 0;
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       int restartedIndex = index;
       try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
         Future<?> restart =
@@ -29,8 +29,8 @@ class RollingRestartTest {
               CLUSTER.getCluster().startNodes(restartedIndex);
               return null;
             });
-        TestClient writer = CLUSTER.createClient((index + 1) % NODE_COUNT);
-        TestClient reader = CLUSTER.createClient((index + 2) % NODE_COUNT);
+        TestClient writer = CLUSTER.createClient((index + 1) % CLUSTER_SIZE);
+        TestClient reader = CLUSTER.createClient((index + 2) % CLUSTER_SIZE);
         do {
           HttpResponse<String> response =
               writer.sendUpdate("INSERT DATA { <urn:s> <urn:p> 'value " + ++commitCount + "' }");
