@@ -11,7 +11,7 @@ import org.nunatak.bench.http.HttpResponse;
 
 /** Adds and retracts the same 10,000 triples 1,000 times, and then reads a collected snapshot. */
 final class ChurnScenario {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final int TRIPLE_COUNT = 10_000;
   private static final int CYCLE_COUNT = 1_000;
   private static final int LOOKUP_COUNT = 300;
@@ -31,7 +31,7 @@ final class ChurnScenario {
   }
 
   void runScenario() throws IOException, InterruptedException {
-    cluster.startNodes(NODE_COUNT);
+    cluster.startNodes(CLUSTER_SIZE);
     ItemGraph.loadItems(cluster, 0, options.tripleCount / ItemGraph.TRIPLES_PER_ITEM);
     String triples =
         IntStream.range(0, TRIPLE_COUNT)

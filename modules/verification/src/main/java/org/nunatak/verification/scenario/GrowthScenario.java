@@ -13,8 +13,8 @@ import org.nunatak.bench.driver.Report;
 
 /** Grows a cluster from 6 to 12 nodes and shrinks it again, under the mixed workload. */
 final class GrowthScenario {
-  private static final int SMALL_NODE_COUNT = 6;
-  private static final int LARGE_NODE_COUNT = 12;
+  private static final int SMALL_CLUSTER_SIZE = 6;
+  private static final int LARGE_CLUSTER_SIZE = 12;
   private static final int PHASE_COUNT = 3;
   private static final int WINDOW_SECONDS = 10;
 
@@ -29,7 +29,7 @@ final class GrowthScenario {
   }
 
   void runScenario() throws IOException, InterruptedException {
-    cluster.startNodes(SMALL_NODE_COUNT);
+    cluster.startNodes(SMALL_CLUSTER_SIZE);
     cluster.loadGeneratedGraph(options.tripleCount);
     int phaseSeconds = options.durationSeconds;
     try (ScenarioCluster.Benchmark benchmark =
@@ -37,14 +37,14 @@ final class GrowthScenario {
             "interactive,analytic,commits,load", phaseSeconds, PHASE_COUNT * phaseSeconds)) {
       long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(phaseSeconds);
       observeUntil(startNanos + TimeUnit.SECONDS.toNanos(phaseSeconds));
-      targets.printProgress("growing to %d nodes", LARGE_NODE_COUNT);
-      cluster.startNodes(LARGE_NODE_COUNT);
+      targets.printProgress("growing to %d nodes", LARGE_CLUSTER_SIZE);
+      cluster.startNodes(LARGE_CLUSTER_SIZE);
       targets.checkAtMost(
           "largest over smallest node after growing",
           observeUntil(startNanos + TimeUnit.SECONDS.toNanos(2L * phaseSeconds)),
           1.2);
-      targets.printProgress("decommissioning %d nodes", LARGE_NODE_COUNT - SMALL_NODE_COUNT);
-      cluster.shrinkTo(SMALL_NODE_COUNT);
+      targets.printProgress("decommissioning %d nodes", LARGE_CLUSTER_SIZE - SMALL_CLUSTER_SIZE);
+      cluster.shrinkTo(SMALL_CLUSTER_SIZE);
       targets.checkAtMost(
           "largest over smallest node after shrinking",
           observeUntil(startNanos + TimeUnit.SECONDS.toNanos(3L * phaseSeconds)),

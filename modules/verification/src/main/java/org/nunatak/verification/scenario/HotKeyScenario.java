@@ -19,8 +19,8 @@ import org.nunatak.bench.http.HttpResponse;
 
 /** Sends 80% of the lookups of a 12-node cluster to Zipf-skewed classes or to one subject. */
 final class HotKeyScenario {
-  private static final int NODE_COUNT = 12;
-  private static final int CLIENT_COUNT = 4 * NODE_COUNT;
+  private static final int CLUSTER_SIZE = 12;
+  private static final int CLIENT_COUNT = 4 * CLUSTER_SIZE;
   private static final double HOT_FRACTION = 0.8;
   private static final int MEMBER_LIMIT = 100;
   private static final int WINDOW_SECONDS = 10;
@@ -45,7 +45,7 @@ final class HotKeyScenario {
   }
 
   void runScenario() throws IOException, InterruptedException {
-    cluster.startNodes(NODE_COUNT);
+    cluster.startNodes(CLUSTER_SIZE);
     ItemGraph.loadItems(cluster, 0, itemCount);
     double busiestShare = Double.NaN;
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -12,7 +12,7 @@ import org.nunatak.bench.driver.Report;
 
 /** Runs 10 loads that each re-add 90% of the previous one, beside commits and one long query. */
 final class ReloadScenario {
-  private static final int NODE_COUNT = 5;
+  private static final int CLUSTER_SIZE = 5;
   private static final int LOAD_COUNT = 10;
   private static final long CURATED_TRIPLE_COUNT = 500_000;
   private static final int COMPACTION_SECONDS = 60;
@@ -32,7 +32,7 @@ final class ReloadScenario {
   }
 
   void runScenario() throws Exception {
-    cluster.startNodes(NODE_COUNT);
+    cluster.startNodes(CLUSTER_SIZE);
     cluster.loadGeneratedGraph(CURATED_TRIPLE_COUNT);
     ItemGraph.loadItems(cluster, 0, itemCount);
     try (ScenarioCluster.Benchmark benchmark =
@@ -95,7 +95,7 @@ final class ReloadScenario {
     cluster.runCommand("export", "--endpoint=" + cluster.getUrl(0, ""), "--output=" + export);
     cluster.close();
     try (ScenarioCluster fresh = new ScenarioCluster(cluster.resolveFile("fresh"), options)) {
-      fresh.startNodes(NODE_COUNT);
+      fresh.startNodes(CLUSTER_SIZE);
       fresh.loadFile(export);
       Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
       long freshBytes = fresh.measureDiskBytes();
