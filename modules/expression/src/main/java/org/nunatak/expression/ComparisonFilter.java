@@ -1,7 +1,5 @@
 package org.nunatak.expression;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Map;
 import org.apache.jena.sparql.core.Var;
@@ -15,19 +13,26 @@ import org.nunatak.term.TermKind;
 
 /**
  * Filters a batch by a comparison of a column with a column or a constant. Most rows are decided
- * from their IDs in one loop; the others go to the general evaluator. Immutable.
+ * from their IDs in one loop; the others go to the general evaluator. Not thread-safe.
  */
 final class ComparisonFilter {
-  /** Below this, finding the thresholds costs more than it saves. */
-  static final int MIN_ROW_COUNT = 16;
 
   private final Comparison comparison;
-  private final boolean negated;
+  // 1 if a row with that order passes, otherwise 0.
+  private final int ifLess;
+  private final int ifEqual;
+  private final int ifGreater;
+
   private final int leftColumn;
   private final int rightColumn;
 
   /** The right operand, if it is not a column. */
   private final @Nullable TermBatch constant;
+
+  /** The thresholds of the last right operand, which is usually that of the next batch too. */
+  private long[] thresholds = CandidateIntervals.findThresholds(TermIds.UNBOUND);
+
+  private long thresholdsId;
 
   private ComparisonFilter(
       Comparison comparison,
@@ -36,7 +41,9 @@ final class ComparisonFilter {
       Expr right,
       Map<Var, Integer> columns) {
     this.comparison = comparison;
-    this.negated = negated;
+    ifLess = comparison.acceptsLess != negated ? 1 : 0;
+    ifEqual = comparison.acceptsEqual != negated ? 1 : 0;
+    ifGreater = comparison.acceptsGreater != negated ? 1 : 0;
     this.leftColumn = leftColumn;
     rightColumn = findColumn(right, columns);
     constant =
@@ -63,42 +70,86 @@ final class ComparisonFilter {
 
   /** Writes the frame's rows that pass to {@code selected} and returns their count. */
   int filterRows(Frame frame, Evaluator evaluator, int[] selected) {
+    long rightId = TermIds.UNBOUND;
+    if (constant != null) {
+      rightId = frame.getTerms().resolveTerms(constant)[0];
+    } else if (DistinctInputs.isConstant(frame, rightColumn)) {
+      rightId = frame.columns[rightColumn][0];
+    }
+    return QueryTerms.isCanonical(rightId)
+        ? compareWithConstant(frame, rightId, evaluator, selected)
+        : compareColumns(frame, evaluator, selected);
+  }
+
+  /** The loop has no branch that depends on the outcome, which would be mispredicted. */
+  private int compareWithConstant(Frame frame, long rightId, Evaluator evaluator, int[] selected) {
+    long[] bounds = getThresholds(rightId);
+    // An identical term is equal, except for NaN and for terms that have no order.
+    long equalId = TermIds.isInline(rightId) || areComparedById(rightId, rightId) ? rightId : -1;
     long[] leftIds = frame.columns[leftColumn];
-    long[] rightIds = constant == null ? frame.columns[rightColumn] : null;
-    long usualId =
-        rightIds != null
-            ? rightIds[frame.getRow(0)]
-            : frame.getTerms().resolveTerms(requireNonNull(constant))[0];
-    long[] thresholds = CandidateIntervals.findThresholds(usualId);
-    int ifLess = comparison.acceptsLess != negated ? 1 : 0;
-    int ifEqual = comparison.acceptsEqual != negated ? 1 : 0;
-    int ifGreater = comparison.acceptsGreater != negated ? 1 : 0;
+    int[] rows = frame.selection;
+    int count = frame.selectedCount;
     int selectedCount = 0;
-    for (int position = 0; position < frame.selectedCount; position++) {
-      int row = frame.getRow(position);
+    for (int position = 0; position < count; position++) {
+      int row = rows == null ? position : rows[position];
       long left = leftIds[row];
-      long right = rightIds == null ? usualId : rightIds[row];
-      int tag = TermIds.getTag(left);
-      int passes;
-      if (tag == TermIds.TAG_INTEGER && TermIds.getTag(right) == tag) {
-        passes = left < right ? ifLess : left > right ? ifGreater : ifEqual;
-      } else if (right == usualId
-          && (left < thresholds[2 * tag] || left >= thresholds[2 * tag + 1])) {
-        passes = left < thresholds[2 * tag] ? ifLess : ifGreater;
-      } else if (comparison == Comparison.EQUAL && areComparedById(left, right)) {
-        passes = left == right ? ifEqual : ifLess;
-      } else {
-        frame.moveTo(position);
-        passes = evaluator.evaluateBoolean() == InlineLiterals.TRUE ? 1 : 0;
-      }
+      int index = 2 * TermIds.getTag(left);
+      int isLess = (int) ((left - bounds[index]) >>> 63);
+      int isGreater = (int) (~(left - bounds[index + 1]) >>> 63);
+      int isEqual = Long.numberOfLeadingZeros(left ^ equalId) >>> 6;
       selected[selectedCount] = row;
-      selectedCount += passes;
+      selectedCount +=
+          (isLess | isGreater | isEqual) != 0
+              ? (isLess & ifLess) | (isGreater & ifGreater) | (isEqual & ifEqual)
+              : evaluateRow(frame, evaluator, position);
     }
     return selectedCount;
   }
 
-  private static boolean areComparedById(long left, long right) {
-    if (!QueryTerms.isCanonical(left) || !QueryTerms.isCanonical(right)) {
+  private int compareColumns(Frame frame, Evaluator evaluator, int[] selected) {
+    long[] leftIds = frame.columns[leftColumn];
+    long[] rightIds = frame.columns[rightColumn];
+    int selectedCount = 0;
+    for (int position = 0; position < frame.selectedCount; position++) {
+      int row = frame.getRow(position);
+      long left = leftIds[row];
+      long right = rightIds[row];
+      boolean areIntegers =
+          TermIds.getTag(left) == TermIds.TAG_INTEGER
+              && TermIds.getTag(right) == TermIds.TAG_INTEGER;
+      selected[selectedCount] = row;
+      if (areIntegers || areComparedById(left, right)) {
+        selectedCount += left < right ? ifLess : left > right ? ifGreater : ifEqual;
+      } else {
+        selectedCount += evaluateRow(frame, evaluator, position);
+      }
+    }
+    return selectedCount;
+  }
+
+  private long[] getThresholds(long rightId) {
+    if (rightId != thresholdsId) {
+      thresholds = CandidateIntervals.findThresholds(rightId).clone();
+      thresholdsId = rightId;
+      for (int tag = 1; tag <= TermIds.TAG_FLOAT; tag++) {
+        if (areComparedById(TermIds.createId(tag, 0), rightId)) {
+          thresholds[2 * tag] = rightId;
+          thresholds[2 * tag + 1] = rightId + 1;
+        }
+      }
+    }
+    return thresholds;
+  }
+
+  private static int evaluateRow(Frame frame, Evaluator evaluator, int position) {
+    frame.moveTo(position);
+    return evaluator.evaluateBoolean() == InlineLiterals.TRUE ? 1 : 0;
+  }
+
+  private boolean areComparedById(long left, long right) {
+    if (comparison != Comparison.EQUAL
+        || !QueryTerms.isCanonical(left)
+        || !QueryTerms.isCanonical(right)) {
       return false;
     }
     TermKind kind = TermIds.getKind(right);

@@ -1,6 +1,5 @@
 package org.nunatak.expression;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -20,10 +19,7 @@ import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
-import org.nunatak.term.TermIds;
 
 /** A SPARQL expression, without EXISTS, that is evaluated on columns of IDs. Thread-safe. */
 public final class Expression {
@@ -33,24 +29,18 @@ public final class Expression {
    */
   public static final String SCOPED_BLANK_NODE_IRI = "urn:x-nunatak:scoped-bnode";
 
-  private static final int DEADLINE_CHECK_MASK = 0x3FF;
-
-  /** An evaluator tree with its state. */
-  private record Program(Frame frame, Evaluator root) {}
-
   private final Expr expr;
   private final Map<Var, Integer> columns = new HashMap<>();
 
   /** The operands of a top-level {@code &&}, so that the second decodes only surviving rows. */
   private final List<Expression> conjuncts;
 
-  private final @Nullable ComparisonFilter comparisonFilter;
   private final Deque<Program> idlePrograms = new ConcurrentLinkedDeque<>();
 
   private Expression(Expr expr, ToIntFunction<Var> columnOf) {
     this.expr = expr;
     collectColumns(expr, columnOf);
-    comparisonFilter = ComparisonFilter.compileFilter(expr, columns);
+
     conjuncts =
         expr instanceof E_LogicalAnd and
             ? List.of(compile(and.getArg1(), columnOf), compile(and.getArg2(), columnOf))
@@ -104,46 +94,17 @@ public final class Expression {
    */
   public void evaluate(
       long[][] columns, int rowCount, long[] results, QueryTerms terms, boolean needsStoreIds) {
-    TermBatchBuilder computedTerms = new TermBatchBuilder();
-    IntArrayList computedRows = new IntArrayList();
     Program program = openProgram(columns, null, rowCount, terms);
-    for (int row = 0; row < rowCount; row++) {
-      moveTo(program, row);
-      Value value = program.root.evaluate();
-      long id = value == null ? TermIds.UNBOUND : value.getId();
-      if (value != null && (needsStoreIds ? !QueryTerms.isCanonical(id) : id == TermIds.UNBOUND)) {
-        value.addTo(computedTerms);
-        computedRows.add(row);
-        LocalTermTable.checkSize(computedTerms.getSizeInBytes());
-      }
-      results[row] = id;
-    }
+    program.evaluateIds(results, needsStoreIds);
     closeProgram(program);
-    if (!computedRows.isEmpty()) {
-      TermBatch batch = computedTerms.buildView();
-      long[] ids = needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
-      for (int index = 0; index < ids.length; index++) {
-        results[computedRows.getInt(index)] = ids[index];
-      }
-    }
   }
 
   /** Returns the term of each row, empty for an error. The query does not retain these terms. */
   public TermBatch evaluateTerms(long[][] columns, int rowCount, QueryTerms terms) {
-    TermBatchBuilder results = new TermBatchBuilder(rowCount, 32 * rowCount);
     Program program = openProgram(columns, null, rowCount, terms);
-    for (int row = 0; row < rowCount; row++) {
-      moveTo(program, row);
-      Value value = program.root.evaluate();
-      if (value == null) {
-        results.finishTerm();
-      } else {
-        value.addTo(results);
-        LocalTermTable.checkSize(results.getSizeInBytes());
-      }
-    }
+    TermBatch results = program.evaluateTerms();
     closeProgram(program);
-    return results.buildView();
+    return results;
   }
 
   @Override
@@ -158,38 +119,16 @@ public final class Expression {
       return conjuncts.get(1).filterRows(columns, selected, firstCount, selected, terms);
     }
     Program program = openProgram(columns, rows, count, terms);
-    int selectedCount =
-        comparisonFilter != null && count >= ComparisonFilter.MIN_ROW_COUNT
-            ? comparisonFilter.filterRows(program.frame, program.root, selected)
-            : filterEachRow(program, selected);
+    int selectedCount = program.filterRows(selected);
     closeProgram(program);
     return selectedCount;
-  }
-
-  private static int filterEachRow(Program program, int[] selected) {
-    int selectedCount = 0;
-    for (int position = 0; position < program.frame.selectedCount; position++) {
-      moveTo(program, position);
-      if (program.root.evaluateBoolean() == InlineLiterals.TRUE) {
-        selected[selectedCount++] = program.frame.row;
-      }
-    }
-    return selectedCount;
-  }
-
-  private static void moveTo(Program program, int position) {
-    program.frame.moveTo(position);
-    if ((position & DEADLINE_CHECK_MASK) == DEADLINE_CHECK_MASK) {
-      program.frame.getDeadline().checkActive();
-    }
   }
 
   /** A program whose batch fails is not returned, so no partial state is reused. */
   private Program openProgram(long[][] batch, int @Nullable [] rows, int count, QueryTerms terms) {
     Program program = idlePrograms.pollFirst();
     if (program == null) {
-      Frame frame = new Frame();
-      program = new Program(frame, new EvaluatorCompiler(frame, columns).compileExpression(expr));
+      program = new Program(expr, columns);
     }
     program.frame.openBatch(batch, rows, count, terms);
     return program;

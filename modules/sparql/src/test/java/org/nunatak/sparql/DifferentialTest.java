@@ -7,106 +7,136 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.jena.query.QueryExecException;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.exec.UpdateExec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.runtime.StoreException;
 
 /**
  * Compares random queries and updates with Jena, on a cluster in which no node holds all data. The
  * system properties firstSeed and seedCount select a longer run.
  */
 class DifferentialTest {
-  private static final int QUERIES_PER_SEED = 100;
-  private static final int ROW_LIMIT = 20_000;
+  private static final int ROW_LIMIT = 100_000;
   private static final String ALL_QUADS =
       "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }";
 
   @TempDir Path directory;
 
+  private final List<String> differences = new ArrayList<>();
+
   @Test
-  void agreesWithJena() {
-    ClusterSettings defaults = ClusterSettings.DEFAULTS;
-    ClusterSettings tinyRanges =
-        new ClusterSettings(
-            3,
-            defaults.retention(),
-            defaults.maximumQueryAge(),
-            defaults.logByteLimit(),
-            defaults.repairDelay(),
-            defaults.loadTimeout(),
-            1024,
-            true);
-    List<String> differences = new ArrayList<>();
-    try (TestCluster cluster = new TestCluster(directory, 5, tinyRanges, _ -> false)) {
-      int firstSeed = Integer.getInteger("firstSeed", 0);
-      for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("seedCount", 6); seed++) {
-        for (String difference : findDifferences(cluster, new RandomSparql(seed))) {
-          differences.add("seed " + seed + ": " + difference);
-        }
+  void agreesWithJenaOnSmallGraphs() {
+    try (TestCluster cluster = new TestCluster(directory, 5, createSettings(1024), _ -> false)) {
+      for (int seed : getSeeds(6)) {
+        RandomSparql generator = new RandomSparql(seed, false);
+        compareRequests(cluster, generator, generator.generateQuads(150), 100);
       }
     }
+    assertNoDifferences();
+  }
+
+  /** The data is bulk-loaded, spans many batches, and exceeds the memory of some operators. */
+  @Test
+  void agreesWithJenaOnLargeGraph() {
+    int nodeCount = Integer.getInteger("nodeCount", 5);
+    try (TestCluster cluster =
+        new TestCluster(
+            directory,
+            nodeCount,
+            createSettings(128 << 10),
+            _ -> false,
+            Integer.getInteger("queryMegabytes", 16) << 20)) {
+      for (int seed : getSeeds(1)) {
+        RandomSparql generator = new RandomSparql(seed, true);
+        compareRequests(cluster, generator, generator.generateComponents(1000), 40);
+      }
+    }
+    assertNoDifferences();
+  }
+
+  private static int[] getSeeds(int defaultCount) {
+    int firstSeed = Integer.getInteger("firstSeed", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", defaultCount))
+        .toArray();
+  }
+
+  private static ClusterSettings createSettings(long rangeByteLimit) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    return new ClusterSettings(
+        3,
+        defaults.retention(),
+        defaults.maximumQueryAge(),
+        defaults.logByteLimit(),
+        defaults.repairDelay(),
+        defaults.loadTimeout(),
+        rangeByteLimit,
+        true);
+  }
+
+  private void assertNoDifferences() {
     differences.sort(Comparator.comparingInt(difference -> difference.indexOf('\n')));
     assertThat(String.join("\n", differences.subList(0, Math.min(12, differences.size()))))
         .as("%d differences", differences.size())
         .isEmpty();
   }
 
-  private static List<String> findDifferences(TestCluster cluster, RandomSparql generator) {
-    DatasetGraph expected = DatasetGraphFactory.createTxnMem();
-    List<String> differences = new ArrayList<>();
+  private void compareRequests(
+      TestCluster cluster, RandomSparql generator, String quads, int queryCount) {
+    DatasetGraph expected = DatasetGraphFactory.create();
+    List<String> updates = new ArrayList<>(List.of("DROP ALL", "INSERT DATA { " + quads + " }"));
+    Stream.generate(generator::generateUpdate).limit(4).forEach(updates::add);
     long snapshot = 0;
-    for (int step = 0; step < 5; step++) {
-      String update =
-          step == 0
-              ? "DROP ALL; INSERT DATA { " + generator.generateQuads(150) + " }"
-              : generator.generateUpdate();
+    for (String update : updates) {
       snapshot = cluster.runUpdate(update);
       UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
-      String difference = compareQuery(cluster, ALL_QUADS, expected, snapshot);
-      if (!difference.isEmpty()) {
-        differences.add(difference + "\n  after " + update);
-        return differences;
-      }
     }
+    compareQuery(cluster, ALL_QUADS, expected, snapshot);
     // Versions newer than the snapshot must stay invisible.
     cluster.runUpdate(generator.generateUpdate());
-    for (int index = 0; index < QUERIES_PER_SEED; index++) {
-      differences.add(compareQuery(cluster, generator.generateQuery(), expected, snapshot));
+    for (int index = 0; index < queryCount; index++) {
+      compareQuery(cluster, generator.generateQuery(), expected, snapshot);
     }
-    differences.removeIf(String::isEmpty);
-    return differences;
   }
 
-  private static String compareQuery(
+  private void compareQuery(
       TestCluster cluster, String query, DatasetGraph expected, long snapshot) {
+    RequestOptions options = TestCluster.createOptions(OptionalLong.of(snapshot), null);
+    String sizeProbe =
+        "SELECT * { { "
+            + query.replaceAll("FROM (NAMED )?:\\w+", "")
+            + " } } LIMIT 1 OFFSET "
+            + ROW_LIMIT;
+    String difference;
     try {
-      RequestOptions options = TestCluster.createOptions(OptionalLong.of(snapshot), null);
       // Jena needs minutes for the rare query that is a large cross product.
-      return cluster
-              .selectRows(
-                  "SELECT * { { "
-                      + query.replaceAll("FROM (NAMED )?:\\w+", "")
-                      + " } } LIMIT 1 OFFSET "
-                      + ROW_LIMIT,
-                  options)
-              .hasNext()
-          ? ""
-          : JenaOracle.findDifference(query, expected, cluster.selectRows(query, options));
-    } catch (QueryExecException oracleFailure) {
-      // Jena cannot evaluate an EXISTS pattern whose predicate variable is bound to a literal.
-      assertThat(oracleFailure).hasMessageContaining("Unidentified predicate");
-      return "";
+      boolean isTooLarge =
+          !query.equals(ALL_QUADS) && cluster.selectRows(sizeProbe, options).hasNext();
+      difference =
+          isTooLarge
+              ? ""
+              : JenaOracle.findDifference(query, expected, cluster.selectRows(query, options));
+    } catch (StoreException failure) {
+      difference = query + "\n  " + failure;
     } catch (RuntimeException failure) {
-      return query
-          + "\n  "
-          + failure
-          + " at "
-          + Stream.of(failure.getStackTrace()).limit(3).toList();
+      // Jena cannot evaluate a pattern whose predicate variable is bound to a literal.
+      boolean isOracleFailure = failure.toString().contains("Unidentified predicate");
+      difference =
+          isOracleFailure
+              ? ""
+              : query
+                  + "\n  "
+                  + failure
+                  + " at "
+                  + Stream.of(failure.getStackTrace()).limit(3).toList();
+    }
+    if (!difference.isEmpty()) {
+      differences.add(difference);
     }
   }
 }

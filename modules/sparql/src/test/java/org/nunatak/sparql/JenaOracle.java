@@ -25,11 +25,15 @@ import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DynamicDatasets;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.ExecutionContext;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.apache.jena.sparql.engine.main.QC;
 
-/** Evaluates queries with Jena's reference engine, which follows the algebra bottom-up. */
+/** Evaluates queries with Jena, without its optimizer. */
 final class JenaOracle {
+  private static final int REFERENCE_SIZE_LIMIT = 5000;
+
   private JenaOracle() {}
 
   /** Returns a description of how {@code actualRows} differ from Jena's, or an empty string. */
@@ -44,7 +48,7 @@ final class JenaOracle {
             ? DynamicDatasets.dynamicDataset(query.getDatasetDescription(), stored, false)
             : stored;
     Op pattern = Transformer.transform(new Corrections(), Algebra.compile(query));
-    List<String> expected = formatRows(Algebra.execRef(pattern, dataset), query.getProjectVars());
+    List<String> expected = formatRows(executePattern(pattern, dataset), query.getProjectVars());
     List<String> actual = formatRows(actualRows, query.getProjectVars());
     Multiset<String> missing =
         Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual));
@@ -61,6 +65,13 @@ final class JenaOracle {
             missing.stream().limit(3).toList(),
             extra.size(),
             extra.stream().limit(3).toList());
+  }
+
+  /** The reference engine's nested loops are too slow for large data; the main one hashes. */
+  private static Iterator<Binding> executePattern(Op pattern, DatasetGraph dataset) {
+    return dataset.getDefaultGraph().size() < REFERENCE_SIZE_LIMIT
+        ? Algebra.execRef(pattern, dataset)
+        : QC.execute(pattern, BindingFactory.root(), ExecutionContext.create(dataset));
   }
 
   private static List<String> formatRows(Iterator<Binding> rows, List<Var> variables) {

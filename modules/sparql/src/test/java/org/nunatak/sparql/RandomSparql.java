@@ -1,5 +1,6 @@
 package org.nunatak.sparql;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -40,8 +41,30 @@ final class RandomSparql {
   private final Random random;
   private int freshCount;
 
-  RandomSparql(long seed) {
+  /** Whether all patterns are connected through ?a, so that large data gives no cross product. */
+  private final boolean connected;
+
+  RandomSparql(long seed, boolean connected) {
     random = new Random(seed);
+    this.connected = connected;
+  }
+
+  /** Returns many small graphs with disjoint resources, the first of which queries can name. */
+  String generateComponents(int componentCount) {
+    StringBuilder quads = new StringBuilder(generateQuads(100)).append('\n');
+    for (int component = 1; component < componentCount; component++) {
+      String suffix = String.valueOf(component);
+      for (String line : generateQuads(60).lines().toList()) {
+        int number = random.nextInt(20 * componentCount);
+        String literal =
+            choose("%d", "%d", "%d.25", "'0%d'^^xsd:int", "%de0", "'b%d'", "'a%d'@en")
+                .formatted(number);
+        String renamed =
+            line.replaceAll("(?<!GRAPH )(:n\\d+|:alpha|:beta|:gamma|:delta)", "$1x" + suffix);
+        quads.append(renamed.replaceFirst("(:[vw]) [^: ]\\S*", "$1 " + literal)).append('\n');
+      }
+    }
+    return quads.toString();
   }
 
   /** Returns the body of INSERT DATA or DELETE DATA. */
@@ -104,7 +127,7 @@ final class RandomSparql {
 
   private String generateSelect(int depth, String dataset) {
     String where = dataset + " " + generateGroup(depth);
-    String key = choose(VARIABLES);
+    String key = connected ? "?a" : choose(VARIABLES);
     String other = choose(VARIABLES.stream().filter(variable -> !variable.equals(key)).toList());
     return switch (random.nextInt(8)) {
       case 0 -> "SELECT DISTINCT " + key + " " + other + " " + where;
@@ -157,7 +180,7 @@ final class RandomSparql {
 
   private String generateGroup(int depth) {
     return "{ "
-        + (random.nextInt(5) > 0 ? generateTriples() : "")
+        + (connected || random.nextInt(5) > 0 ? generateTriples() : "")
         + repeatText(depth == 0 ? 0 : 1 + random.nextInt(2), " ", () -> generateElement(depth - 1))
         + " }";
   }
@@ -201,8 +224,8 @@ final class RandomSparql {
         + choose(
             "",
             "",
-            "OPTIONAL { " + choose(VARIABLES) + " :w " + target + " }",
-            "?e :v " + target + " .");
+            "OPTIONAL { " + (connected ? "?a" : choose(VARIABLES)) + " :w " + target + " }",
+            (connected ? "?a :v " : "?e :v ") + target + " .");
   }
 
   private String generateValues() {
@@ -217,6 +240,7 @@ final class RandomSparql {
   }
 
   private String generateTriples() {
+    List<String> reached = new ArrayList<>(List.of("?a"));
     return repeatText(
         1 + random.nextInt(2) + random.nextInt(4) / 3,
         "",
@@ -226,7 +250,15 @@ final class RandomSparql {
               random.nextInt(6) == 0
                   ? choose(generateConstant(), choose(RESOURCES), "[]")
                   : choose(VARIABLES);
-          return generateSubject() + " " + predicate + " " + object + " . ";
+          if (!connected) {
+            return generateSubject() + " " + predicate + " " + object + " . ";
+          }
+          String known = choose(reached);
+          if (object.startsWith("?")) {
+            reached.add(object);
+          }
+          return (random.nextInt(4) > 0 ? "%1$s %2$s %3$s . " : "%3$s %2$s %1$s . ")
+              .formatted(known, predicate, object);
         });
   }
 
@@ -236,7 +268,7 @@ final class RandomSparql {
 
   /** Jena drops the duplicates of a path with the same variable at both ends. */
   private String generatePathPattern() {
-    String subject = generateSubject();
+    String subject = connected ? "?a" : generateSubject();
     String object = generateSubject();
     String pattern = "{ " + subject + " " + generatePath(2) + " " + object + " }";
     return subject.equals(object) ? "{ SELECT DISTINCT * " + pattern + " }" : pattern;

@@ -39,12 +39,21 @@ final class TestCluster implements AutoCloseable {
   private final AtomicInteger requestCount = new AtomicInteger();
 
   TestCluster(Path directory, int nodeCount, ClusterSettings settings, Predicate<URI> hostPolicy) {
+    this(directory, nodeCount, settings, hostPolicy, 512 << 20);
+  }
+
+  TestCluster(
+      Path directory,
+      int nodeCount,
+      ClusterSettings settings,
+      Predicate<URI> hostPolicy,
+      long queryBytes) {
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, settings);
     for (int index = 0; index < nodeCount; index++) {
       Gateway gateway = cluster.getGateway(index);
       Path scratch = directory.resolve("scratch-" + index);
       FileDisk disk = new FileDisk(scratch);
-      engines.add(new QueryEngine(gateway, new MemoryPool("queries", 512 << 20), scratch));
+      engines.add(new QueryEngine(gateway, new MemoryPool("queries", queryBytes), scratch));
       writers.add(
           new BulkWriters(
               gateway, disk.openDirectory("loads"), new MemoryPool("loads", 128 << 20)));

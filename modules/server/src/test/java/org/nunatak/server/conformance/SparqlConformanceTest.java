@@ -44,7 +44,7 @@ import org.nunatak.sparql.ResultFormat;
 /** Runs the W3C SPARQL query, update and syntax suites over HTTP, on each of four nodes in turn. */
 @EnabledIfEnvironmentVariable(named = "NUNATAK_TEST_DATA", matches = ".+")
 class SparqlConformanceTest {
-  private static final int NODE_COUNT = 4;
+  private static final int CLUSTER_SIZE = 4;
 
   private static EmbeddedCluster cluster;
   private static HttpClient client;
@@ -52,7 +52,7 @@ class SparqlConformanceTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = EmbeddedCluster.start(directory, NODE_COUNT);
+    cluster = EmbeddedCluster.start(directory, CLUSTER_SIZE);
     client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   }
 
@@ -186,7 +186,7 @@ class SparqlConformanceTest {
       String path, String contentType, String accept, String body)
       throws IOException, InterruptedException {
     return client.send(
-        HttpRequest.newBuilder(URI.create(cluster.getUrl(requestCount++ % NODE_COUNT) + path))
+        HttpRequest.newBuilder(URI.create(cluster.getUrl(requestCount++ % CLUSTER_SIZE) + path))
             .header("Content-Type", contentType)
             .header("Accept", accept)
             .POST(HttpRequest.BodyPublishers.ofString(body))

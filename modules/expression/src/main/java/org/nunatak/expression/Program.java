@@ -1,0 +1,131 @@
+package org.nunatak.expression;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Map;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.Expr;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/** An evaluator tree with its state, and the loops that run it over a batch. Not thread-safe. */
+final class Program {
+  /** Below this, preparing a batch costs more than it saves. */
+  private static final int MIN_BATCH_SIZE = 16;
+
+  private static final int DEADLINE_CHECK_MASK = 0x3FF;
+
+  final Frame frame = new Frame();
+
+  private final Evaluator root;
+  private final int[] inputColumns;
+  private final boolean isDeterministic;
+  private final @Nullable ComparisonFilter comparisonFilter;
+  private @Nullable DistinctInputs distinctInputs;
+
+  Program(Expr expr, Map<Var, Integer> columns) {
+    root = new EvaluatorCompiler(frame, columns).compileExpression(expr);
+    inputColumns = columns.values().stream().mapToInt(Integer::intValue).toArray();
+    isDeterministic = Expression.isDeterministic(expr);
+    comparisonFilter = ComparisonFilter.compileFilter(expr, columns);
+  }
+
+  /** Writes the passing rows to {@code selected}, which may be the frame's selection. */
+  int filterRows(int[] selected) {
+    int count = frame.selectedCount;
+    if (comparisonFilter != null && count >= MIN_BATCH_SIZE) {
+      return comparisonFilter.filterRows(frame, root, selected);
+    }
+    int[] rows = frame.selection;
+    DistinctInputs distinct = selectRepresentatives();
+    byte[] passes = new byte[frame.selectedCount];
+    for (int position = 0; position < passes.length; position++) {
+      moveTo(position);
+      passes[position] = (byte) (root.evaluateBoolean() == InlineLiterals.TRUE ? 1 : 0);
+    }
+    int selectedCount = 0;
+    for (int position = 0; position < count; position++) {
+      selected[selectedCount] = rows == null ? position : rows[position];
+      selectedCount +=
+          passes[distinct == null ? position : distinct.representativeIndexes[position]];
+    }
+    return selectedCount;
+  }
+
+  /** Writes the ID of each row's value to {@code results}. The frame must select all rows. */
+  void evaluateIds(long[] results, boolean needsStoreIds) {
+    int count = frame.selectedCount;
+    DistinctInputs distinct = selectRepresentatives();
+    TermBatchBuilder computedTerms = new TermBatchBuilder();
+    IntArrayList computedPositions = new IntArrayList();
+    long[] ids = distinct == null ? results : new long[frame.selectedCount];
+    for (int position = 0; position < frame.selectedCount; position++) {
+      moveTo(position);
+      Value value = root.evaluate();
+      long id = value == null ? TermIds.UNBOUND : value.getId();
+      if (value != null && (needsStoreIds ? !QueryTerms.isCanonical(id) : id == TermIds.UNBOUND)) {
+        addTerm(value, computedTerms);
+        computedPositions.add(position);
+      }
+      ids[position] = id;
+    }
+    if (!computedPositions.isEmpty()) {
+      TermBatch batch = computedTerms.buildView();
+      long[] computedIds =
+          needsStoreIds
+              ? frame.getTerms().resolveTerms(batch)
+              : frame.getTerms().registerTerms(batch);
+      for (int index = 0; index < computedIds.length; index++) {
+        ids[computedPositions.getInt(index)] = computedIds[index];
+      }
+    }
+    for (int row = 0; distinct != null && row < count; row++) {
+      results[row] = ids[distinct.representativeIndexes[row]];
+    }
+  }
+
+  TermBatch evaluateTerms() {
+    TermBatchBuilder results = new TermBatchBuilder(frame.selectedCount, 32 * frame.selectedCount);
+    for (int position = 0; position < frame.selectedCount; position++) {
+      moveTo(position);
+      Value value = root.evaluate();
+      if (value == null) {
+        results.finishTerm();
+      } else {
+        addTerm(value, results);
+      }
+    }
+    return results.buildView();
+  }
+
+  /** Narrows the frame to one row per input value. Returns null if it leaves the frame as it is. */
+  private @Nullable DistinctInputs selectRepresentatives() {
+    if (!isDeterministic || frame.selectedCount < MIN_BATCH_SIZE) {
+      return null;
+    }
+    if (distinctInputs == null) {
+      distinctInputs = new DistinctInputs();
+    }
+    int count = distinctInputs.findRepresentatives(frame, inputColumns);
+    if (count < 0) {
+      return null;
+    }
+    frame.selection = distinctInputs.representatives;
+    frame.selectedCount = count;
+    return distinctInputs;
+  }
+
+  private static void addTerm(Value value, TermBatchBuilder terms) {
+    value.addTo(terms);
+    LocalTermTable.checkSize(terms.getSizeInBytes());
+  }
+
+  private void moveTo(int position) {
+    frame.moveTo(position);
+    if ((position & DEADLINE_CHECK_MASK) == DEADLINE_CHECK_MASK) {
+      frame.getDeadline().checkActive();
+    }
+  }
+}
