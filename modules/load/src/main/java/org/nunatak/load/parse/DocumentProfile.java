@@ -13,7 +13,7 @@ import org.apache.jena.sparql.util.Context;
 
 /** Makes Jena keep terms as written, scope blank nodes and report the position of a statement. */
 final class DocumentProfile extends ParserProfileStd {
-  private final boolean isTurtleFamily;
+  private final boolean[] forbiddenCharacters = new boolean[128];
   private long lineNumber;
   private long columnNumber;
 
@@ -26,7 +26,12 @@ final class DocumentProfile extends ParserProfileStd {
         context,
         /* checking= */ false,
         /* strictMode= */ true);
-    isTurtleFamily = source.format().isTurtleFamily();
+    for (int character = 0; character < forbiddenCharacters.length; character++) {
+      // The W3C suites for Turtle and TriG require an error for braces.
+      forbiddenCharacters[character] =
+          IriSyntax.isDelimiter(character)
+              || (source.format().isTurtleFamily() && (character == '{' || character == '}'));
+    }
   }
 
   long getLineNumber() {
@@ -41,9 +46,8 @@ final class DocumentProfile extends ParserProfileStd {
   public String resolveIRI(String iri, long line, long column) {
     for (int index = 0; index < iri.length(); index++) {
       char character = iri.charAt(index);
-      // The W3C suites for Turtle and TriG require an error for braces.
-      if (IriSyntax.isDelimiter(character)
-          || (isTurtleFamily && (character == '{' || character == '}'))) {
+
+      if (character < forbiddenCharacters.length && forbiddenCharacters[character]) {
         getErrorHandler()
             .error("an IRI contains the character U+%04X".formatted((int) character), line, column);
       }

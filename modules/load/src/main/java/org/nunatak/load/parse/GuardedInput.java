@@ -105,7 +105,7 @@ final class GuardedInput extends InputStream {
   private void scanText(int limit) {
     checkedEnd = 0;
     scannedEnd = 0;
-    while (scannedEnd < limit) {
+    while (copyPlainText(limit)) {
       byte value = buffer[scannedEnd];
       int length =
           value < 0 && source.format() != RdfFormat.RDF_XML
@@ -130,6 +130,34 @@ final class GuardedInput extends InputStream {
         buffer[checkedEnd++] = buffer[scannedEnd++];
       }
     }
+  }
+
+  /**
+   * Copies ASCII text without line ends and escapes, and returns whether it ends before {@code
+   * limit}.
+   */
+  private boolean copyPlainText(int limit) {
+    int index = scannedEnd;
+    for (; index <= limit - Long.BYTES; index += Long.BYTES) {
+      long word = TextScanner.readWord(buffer, index);
+      long mask =
+          (word & TextScanner.HIGH_BITS)
+              | TextScanner.matchEqual(word, '\n')
+              | TextScanner.matchEqual(word, '\\');
+      if (mask != 0) {
+        index += TextScanner.getFirstMatch(mask);
+        break;
+      }
+    }
+    int length = index - scannedEnd;
+    if (checkedEnd < scannedEnd) {
+      System.arraycopy(buffer, scannedEnd, buffer, checkedEnd, length);
+    }
+    checkedEnd += length;
+    scannedEnd = index;
+    columnNumber += length;
+    isEscaped &= length == 0;
+    return scannedEnd < limit;
   }
 
   /** Rewrites an escaped surrogate pair, which Jena rejects, as one escape. */

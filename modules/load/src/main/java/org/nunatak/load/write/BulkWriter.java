@@ -60,6 +60,9 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Like {@link #addQuads}, for quads to retract. */
   public void retractQuads(long[] quads, int quadCount) {
+    if (quadCount == 0) {
+      return;
+    }
     synchronized (this) {
       if (retractionScope == null) {
         retractionScope = ChangeScope.createEmpty();

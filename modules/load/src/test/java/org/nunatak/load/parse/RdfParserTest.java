@@ -94,6 +94,17 @@ class RdfParserTest {
   }
 
   @Test
+  void joinsSurrogateEscapesAtEveryBufferOffset() {
+    String literal = "é\\\\uD834\\uD834\\uDD1Eabc".repeat(20_000);
+    assertThat(
+            parse(RdfFormat.TURTLE, "<u:s> <u:p> '" + literal + "' .")
+                .getFirst()
+                .getObject()
+                .getLiteralLexicalForm())
+        .isEqualTo("é\\uD834𝄞abc".repeat(20_000));
+  }
+
+  @Test
   void limitsNesting() {
     IntFunction<String> nest =
         depth -> "<u:s> <u:p> " + "[ <u:p> ".repeat(depth) + "1" + "]".repeat(depth) + ".";

@@ -83,6 +83,14 @@ class BulkWriterTest {
   }
 
   @Test
+  void needsNoValidationWithoutRetractions() {
+    try (BulkWriter writer = cluster.getWriters(0).createWriter()) {
+      writer.retractQuads(new long[0], 0);
+      assertThat(writer.getRetractionCheck(0)).isNull();
+    }
+  }
+
+  @Test
   void anIdempotencyKeyCommitsOnce() {
     long timestamp = commit(createQuads(0, 100), new long[0], 0, "key");
     assertThat(commit(createQuads(0, 200), new long[0], 0, "key")).isEqualTo(timestamp);
