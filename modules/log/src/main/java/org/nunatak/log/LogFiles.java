@@ -36,12 +36,16 @@ final class LogFiles implements AutoCloseable {
   private static final Codec<StateFile> STATE_CODEC = Codecs.of(StateFile.class);
   private static final Codec<Entry[]> RECORD_CODEC = Codecs.of(Entry[].class);
 
+  /** After a release a segment ends early, so that an almost idle log does not keep a large one. */
+  private static final int EARLY_ROLL_DIVISOR = 32;
+
   private final Disk directory;
   private final Executor deletionExecutor;
   private final LogOptions options;
   private final RecordIndex index = new RecordIndex();
   private final NavigableMap<Long, RecordFile> segments = new ConcurrentSkipListMap<>();
   private long nextSegmentNumber;
+  private boolean hasStateChanged;
 
   LogFiles(Disk directory, Executor deletionExecutor, LogOptions options) {
     this.directory = directory;
@@ -83,7 +87,9 @@ final class LogFiles implements AutoCloseable {
 
   /** Durably appends {@code entries}, which supersede any at or after their first position. */
   void appendEntries(List<Entry> entries) {
-    if (segments.isEmpty() || segments.lastEntry().getValue().getSize() >= options.segmentBytes()) {
+    int segmentBytes = options.segmentBytes() / (hasStateChanged ? EARLY_ROLL_DIVISOR : 1);
+    hasStateChanged = false;
+    if (segments.isEmpty() || segments.lastEntry().getValue().getSize() >= segmentBytes) {
       long number = nextSegmentNumber++;
       segments.put(
           number, RecordFile.open(directory, getSegmentName(number), SEGMENT_FORMAT, (_, _) -> {}));
@@ -112,6 +118,7 @@ final class LogFiles implements AutoCloseable {
     long firstSegmentNumber = first == null ? nextSegmentNumber : first.segmentNumber();
     STATE_FORMAT.writeFile(
         directory, STATE_FILE_NAME, STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
+    hasStateChanged = true;
     index.removeSegmentsBefore(firstSegmentNumber);
     for (long number : List.copyOf(segments.headMap(firstSegmentNumber).keySet())) {
       RecordFile segment = requireNonNull(segments.remove(number));

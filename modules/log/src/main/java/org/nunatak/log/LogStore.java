@@ -55,7 +55,13 @@ final class LogStore {
     }
     commitPosition = outline.getBasePosition();
     cache.reset(outline.getLastPosition() + 1);
-    writer = new LogWriter(files, loop, ioExecutor, outline.getLastPosition(), syncListener);
+    writer =
+        new LogWriter(
+            files,
+            loop,
+            environment.createSyncExecutor("log-sync"),
+            outline.getLastPosition(),
+            syncListener);
   }
 
   /** Returns the outline, which callers only read. */

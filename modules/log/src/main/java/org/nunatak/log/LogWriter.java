@@ -13,7 +13,7 @@ import org.nunatak.runtime.EventLoop;
 final class LogWriter {
   private final LogFiles files;
   private final EventLoop loop;
-  private final Executor ioExecutor;
+  private final Executor syncExecutor;
   private final Runnable syncListener;
 
   private List<Runnable> queuedWrites = new ArrayList<>();
@@ -32,12 +32,12 @@ final class LogWriter {
   LogWriter(
       LogFiles files,
       EventLoop loop,
-      Executor ioExecutor,
+      Executor syncExecutor,
       long lastPosition,
       Runnable syncListener) {
     this.files = files;
     this.loop = loop;
-    this.ioExecutor = ioExecutor;
+    this.syncExecutor = syncExecutor;
     this.syncListener = syncListener;
     queuedPosition = lastPosition;
     syncedPosition = lastPosition;
@@ -114,7 +114,7 @@ final class LogWriter {
     queuedCallbacks = new ArrayList<>();
     openRun = null;
     writingPosition = queuedPosition;
-    ioExecutor.execute(() -> {
+    syncExecutor.execute(() -> {
       writes.forEach(Runnable::run);
       loop.execute(() -> finishWrites(callbacks));
     });

@@ -30,7 +30,7 @@ public final class ReplicaStorage implements AutoCloseable {
     wal =
         new WriteAheadLog(
             directory.openDirectory("wal"),
-            environment.getIoExecutor(),
+            environment.createSyncExecutor("wal-sync"),
             checkpoint.walFileNumber(),
             record -> replayRecord(recovered, record));
     applier.discardEndedLoads(applier.getState().position());

@@ -24,7 +24,7 @@ final class WriteAheadLog implements AutoCloseable {
   private record Write(long fileNumber, byte[] payload, CompletableFuture<Void> future) {}
 
   private final Disk directory;
-  private final Executor ioExecutor;
+  private final Executor syncExecutor;
   private final AtomicLong unsyncedBytes = new AtomicLong();
 
   // Guarded by this.
@@ -42,9 +42,9 @@ final class WriteAheadLog implements AutoCloseable {
 
   /** Opens the log and passes the records of the files from {@code firstFileNumber} on. */
   WriteAheadLog(
-      Disk directory, Executor ioExecutor, long firstFileNumber, Consumer<WalRecord> replay) {
+      Disk directory, Executor syncExecutor, long firstFileNumber, Consumer<WalRecord> replay) {
     this.directory = directory;
-    this.ioExecutor = ioExecutor;
+    this.syncExecutor = syncExecutor;
     deleteFilesBefore(firstFileNumber);
     fileNumber = firstFileNumber;
     for (long number : listFileNumbers()) {
@@ -79,7 +79,7 @@ final class WriteAheadLog implements AutoCloseable {
     isFlushRequested = !queue.isEmpty();
     if (isFlushRequested && !isWriting) {
       isWriting = true;
-      ioExecutor.execute(this::writeQueue);
+      syncExecutor.execute(this::writeQueue);
     }
   }
 
@@ -130,7 +130,7 @@ final class WriteAheadLog implements AutoCloseable {
     synchronized (this) {
       isWriting = isFlushRequested;
       if (isWriting) {
-        ioExecutor.execute(this::writeQueue);
+        syncExecutor.execute(this::writeQueue);
       }
     }
   }

@@ -13,13 +13,14 @@ import org.nunatak.log.ReplicatedLog;
 
 /**
  * What a voter derives from the committed log. Confined to the log's event loop, apart from {@link
- * #getHead}.
+ * #getHead} and {@link #getRecord}.
  */
 final class CommittedLog {
   /** The last committed entry and the state after it. */
   record Head(long position, long hash, ClusterState state) {}
 
   private final OutcomeIndex outcomes = new OutcomeIndex();
+  private final RecentRecords recentRecords = new RecentRecords();
 
   /** For each retained checkpoint, the value of {@link #deliveredBytes} before it. */
   private final NavigableMap<Long, Long> byteOffsetsByCheckpoint = new TreeMap<>();
@@ -41,6 +42,7 @@ final class CommittedLog {
       }
       LogRecord record = LogRecord.CODEC.decode(entry.payload());
       state = state.apply(record, position);
+      recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
       if (record instanceof LogRecord.Outcome outcome) {
         outcomes.add(outcome.id(), position);
       } else if (record instanceof LogRecord.Checkpoint checkpoint) {
@@ -59,6 +61,11 @@ final class CommittedLog {
 
   Head getHead() {
     return head;
+  }
+
+  /** Returns the record of a committed entry that has a payload. */
+  IndexedRecord getRecord(LogEntry entry) {
+    return recentRecords.getRecord(entry, head.state().getRangeMap());
   }
 
   OutcomeIndex getOutcomes() {

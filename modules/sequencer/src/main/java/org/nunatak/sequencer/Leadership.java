@@ -42,6 +42,7 @@ final class Leadership {
   private final RetentionCoordinator retention;
   private Phase phase = Phase.POLLING;
   private boolean isLogIncomplete;
+  private boolean isAcknowledgementScheduled;
 
   Leadership(Peer self, Transport transport, LeaderContext context, SnapshotHistory history) {
     this.self = self;
@@ -149,7 +150,16 @@ final class Leadership {
       phase = Phase.ACTIVE;
       sendHeartbeats();
     }
-    acknowledgements.acknowledgeDurable();
+    // In a later task, so that all reports that have already arrived share one pass.
+    if (!isAcknowledgementScheduled) {
+      isAcknowledgementScheduled = true;
+      context
+          .loop()
+          .execute(() -> {
+            isAcknowledgementScheduled = false;
+            acknowledgements.acknowledgeDurable();
+          });
+    }
   }
 
   void addStatistics(NodeStatistics statistics) {

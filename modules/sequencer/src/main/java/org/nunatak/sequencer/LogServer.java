@@ -30,11 +30,14 @@ final class LogServer {
   /** A node that is further behind may need entries from the disk. */
   private static final long RECENT_ENTRY_COUNT = 256;
 
-  private record Filter(long version, SpanSet spans) {}
+  /** Filtering more than this for each subscriber would hold up the calling thread. */
+  private static final int INLINE_BYTE_LIMIT = 64 << 10;
+
+  private record Subscription(long version, RecordFilter filter) {}
 
   private record HeldFetch(
       LogFetch request,
-      SpanSet spans,
+      RecordFilter filter,
       long startNanos,
       CompletableFuture<LogFetch.Response> future) {}
 
@@ -42,7 +45,7 @@ final class LogServer {
   private final Executor ioExecutor;
   private final ReplicatedLog log;
   private final CommittedLog committedLog;
-  private final Map<Long, Filter> filtersByNode = new HashMap<>();
+  private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
   private final List<HeldFetch> heldFetches = new ArrayList<>();
   private boolean isTimerScheduled;
 
@@ -68,15 +71,18 @@ final class LogServer {
     List<Span> spans = request.filter();
     if (spans != null) {
       ClusterState state = committedLog.getHead().state();
-      filtersByNode.keySet().removeIf(nodeId -> state.findNode(nodeId) == null);
-      filtersByNode.put(request.nodeId(), new Filter(request.filterVersion(), SpanSet.of(spans)));
+      subscriptionsByNode.keySet().removeIf(nodeId -> state.findNode(nodeId) == null);
+      subscriptionsByNode.put(
+          request.nodeId(),
+          new Subscription(request.filterVersion(), new RecordFilter(SpanSet.of(spans))));
     }
-    Filter filter = filtersByNode.get(request.nodeId());
-    if (filter == null || filter.version() != request.filterVersion()) {
+    Subscription subscription = subscriptionsByNode.get(request.nodeId());
+    if (subscription == null || subscription.version() != request.filterVersion()) {
       return CompletableFuture.completedFuture(new LogFetch.FilterRequired());
     }
     HeldFetch fetch =
-        new HeldFetch(request, filter.spans(), loop.getNanoTime(), new CompletableFuture<>());
+        new HeldFetch(
+            request, subscription.filter(), loop.getNanoTime(), new CompletableFuture<>());
     if (!tryAnswer(fetch)) {
       heldFetches.add(fetch);
       scheduleIdleAnswers();
@@ -112,9 +118,14 @@ final class LogServer {
           .future()
           .complete(new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash()));
     } else if (head.position() - request.afterPosition() <= RECENT_ENTRY_COUNT) {
-      fetch.future().complete(readBatch(request, fetch.spans()));
+      List<LogEntry> entries = readEntries(request);
+      Executor executor =
+          fetch.filter().isTrivial() || countBytes(entries) <= INLINE_BYTE_LIMIT
+              ? Runnable::run
+              : ioExecutor;
+      executor.execute(() -> fetch.future().complete(createBatch(fetch, entries)));
     } else {
-      ioExecutor.execute(() -> fetch.future().complete(readBatch(request, fetch.spans())));
+      ioExecutor.execute(() -> fetch.future().complete(createBatch(fetch, readEntries(request))));
     }
     return true;
   }
@@ -129,22 +140,36 @@ final class LogServer {
             .noneMatch(range -> range.voters().contains(request.nodeId()));
   }
 
-  private LogFetch.Response readBatch(LogFetch request, SpanSet spans) {
+  private List<LogEntry> readEntries(LogFetch request) {
+    return log.read(request.afterPosition() + 1, BATCH_BYTE_LIMIT);
+  }
+
+  private static long countBytes(List<LogEntry> entries) {
+    long byteCount = 0;
+    for (LogEntry entry : entries) {
+      byteCount += entry.payload().length;
+    }
+    return byteCount;
+  }
+
+  private LogFetch.Response createBatch(HeldFetch fetch, List<LogEntry> logEntries) {
+    LogFetch request = fetch.request();
     List<LogEntry> previous = log.read(request.afterPosition(), 0);
     if (!previous.isEmpty() && previous.getFirst().hash() != request.afterHash()) {
       return new LogFetch.Diverged(previous.getFirst().hash());
     }
     List<LogFetch.Entry> entries = new ArrayList<>();
     LogEntry last = null;
-    for (LogEntry entry : log.read(request.afterPosition() + 1, BATCH_BYTE_LIMIT)) {
+    for (LogEntry entry : logEntries) {
       last = entry;
       if (entry.payload().length == 0) {
         continue;
       }
-      LogRecord record = LogRecord.CODEC.decode(entry.payload());
-      LogRecord part = RecordFilter.filter(record, spans);
+      IndexedRecord record = committedLog.getRecord(entry);
+      LogRecord part = fetch.filter().filterRecord(record);
       if (part != null) {
-        byte[] payload = part.equals(record) ? entry.payload() : LogRecord.CODEC.encode(part);
+        byte[] payload =
+            part.equals(record.getRecord()) ? entry.payload() : LogRecord.CODEC.encode(part);
         entries.add(new LogFetch.Entry(entry.position(), payload));
       }
       if (part instanceof LogRecord.ReplaceRanges || part instanceof LogRecord.Checkpoint) {
