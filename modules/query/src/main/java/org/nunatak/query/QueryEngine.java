@@ -54,7 +54,7 @@ public final class QueryEngine implements AutoCloseable {
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
   private final QueryScheduler scheduler;
-  private final ExecutorService shortReadExecutor = Executors.newVirtualThreadPerTaskExecutor();
+
   private final ExecutorService bulkReadExecutor;
   private final SpanOperations spanOperations;
   private final Statistics statistics = new Statistics();
@@ -75,8 +75,7 @@ public final class QueryEngine implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.max(1, coreCount / 2),
             Thread.ofPlatform().name("query-read-", 0).daemon().factory());
-    this.spanOperations =
-        new SpanOperations(gateway.getRangeReader(), shortReadExecutor, bulkReadExecutor);
+    this.spanOperations = new SpanOperations(gateway.getRangeReader(), bulkReadExecutor);
   }
 
   /**
@@ -236,7 +235,7 @@ public final class QueryEngine implements AutoCloseable {
   @Override
   public void close() {
     scheduler.close();
-    shortReadExecutor.shutdown();
+
     bulkReadExecutor.shutdown();
   }
 }

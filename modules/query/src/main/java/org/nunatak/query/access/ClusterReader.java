@@ -1,9 +1,12 @@
 package org.nunatak.query.access;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
@@ -22,7 +25,8 @@ import org.nunatak.storage.KeyInterval;
 final class ClusterReader implements RowReader {
   private static final int FIRST_PAGE_ROW_COUNT = 2048;
   private static final int MAX_PAGE_ROW_COUNT = 32_768;
-  private static final int MAX_SHORT_PREFIX_COUNT = 1024;
+  private static final int MAX_SHORT_PREFIX_COUNT = 2048;
+  private static final int ROWS_PER_PREFIX = 4;
   private static final int MAX_BUFFERED_ROW_COUNT = 131_072;
 
   /** A scan reads few ranges ahead, because a LIMIT may end it. */
@@ -72,7 +76,7 @@ final class ClusterReader implements RowReader {
     pieces.clear();
     pageOffset = 0;
     delegate = null;
-    if (spans.stream().allMatch(source::servesSpan)) {
+    if (source.servesSpans(spans)) {
       if (localReader == null) {
         localReader = source.getLocalSource().openReader(order);
       }
@@ -113,19 +117,11 @@ final class ClusterReader implements RowReader {
   }
 
   private void fetchPages(long[] @Nullable [] columns) {
-    int columnMask =
-        IntStream.range(0, columns.length).map(i -> columns[i] == null ? 0 : 1 << i).sum();
-    List<Span> spans = selectSpans();
-    Prefixes probes = prefixes;
-    int limit = Math.max(pageRowLimit, 2 * probes.count());
-    boolean isShort = limit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
-    List<SpanResult<Page>> results =
-        source.readSpans(
-            isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
-            SpanHandlers::readPages,
-            spans,
-            group -> Request.create(probes, group, columnMask, limit),
-            Pages::pages);
+    int columnMask = 0;
+    for (int column = 0; column < columns.length; column++) {
+      columnMask |= columns[column] == null ? 0 : 1 << column;
+    }
+    List<SpanResult<Page>> results = requestPages(prefixes, selectSpans(), columnMask);
     ArrayDeque<Piece> newPieces = new ArrayDeque<>();
     int next = 0;
     for (Piece piece : pieces) {
@@ -141,6 +137,44 @@ final class ClusterReader implements RowReader {
       }
     }
     pieces = newPieces;
+  }
+
+  boolean servesPrefixes(Prefixes probes, int firstIndex) {
+    return source.servesSpans(source.coverPrefixes(keyspace, probes, firstIndex));
+  }
+
+  /** Returns all columns after {@code probes} in one round, or null if that does not suffice. */
+  @Nullable Page readSinglePage(Prefixes probes) {
+    int columnMask = (1 << IndexOrder.COLUMN_COUNT) - (1 << probes.length());
+    List<Page> pages =
+        Lists.transform(
+            requestPages(probes, source.coverPrefixes(keyspace, probes, 0), columnMask),
+            SpanResult::value);
+    for (Page page : pages) {
+      if (page.resumeKey() != null) {
+        return null;
+      }
+    }
+    if (pages.size() == 1) {
+      return pages.getFirst();
+    }
+    long[][] columns = new long[IndexOrder.COLUMN_COUNT][];
+    Arrays.setAll(
+        columns, i -> Longs.concat(pages.stream().map(p -> p.columns()[i]).toArray(long[][]::new)));
+    return new Page(
+        Ints.concat(pages.stream().map(Page::prefixIndexes).toArray(int[][]::new)), columns, null);
+  }
+
+  private List<SpanResult<Page>> requestPages(Prefixes probes, List<Span> spans, int columnMask) {
+    int limit = pageRowLimit + ROWS_PER_PREFIX * probes.count();
+    boolean isShort =
+        pageRowLimit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
+    return source.readSpans(
+        isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
+        SpanHandlers::readPages,
+        spans,
+        group -> Request.create(probes, group, columnMask, limit),
+        Pages::pages);
   }
 
   /** Returns the unread spans to request: only the first while many later rows are buffered. */

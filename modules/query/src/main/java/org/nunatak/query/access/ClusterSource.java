@@ -1,16 +1,14 @@
 package org.nunatak.query.access;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
@@ -21,20 +19,19 @@ import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.query.access.SpanMessages.Samples;
 import org.nunatak.replica.LocalRead;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
 
 /** Reads the keys that this node serves from its store, and the others from their replicas. */
 public final class ClusterSource implements StatementSource {
-  private static final long CANCELLATION_POLL_MILLIS = 100;
 
   private final SpanOperations operations;
   private final LocalRead read;
   private final LocalSource localSource;
   private final RangeMap rangeMap;
   private final Deadline deadline;
+  private final StarCache stars = new StarCache();
   private final AtomicLong messageCount = new AtomicLong();
 
   /** The answer for one span. */
@@ -62,6 +59,11 @@ public final class ClusterSource implements StatementSource {
   @Override
   public RowReader openReader(IndexOrder order) {
     return new ClusterReader(this, order);
+  }
+
+  @Override
+  public RowReader openStarReader(long[] predicates) {
+    return new StarReader(new ClusterReader(this, IndexOrder.SPO), stars, predicates);
   }
 
   @Override
@@ -111,7 +113,16 @@ public final class ClusterSource implements StatementSource {
     return localSource;
   }
 
-  boolean servesSpan(Span span) {
+  boolean servesSpans(List<Span> spans) {
+    for (Span span : spans) {
+      if (!servesSpan(span)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean servesSpan(Span span) {
     return read.getServedSpans().contains(span);
   }
 
@@ -120,10 +131,10 @@ public final class ClusterSource implements StatementSource {
     List<Span> spans = new ArrayList<>();
     Key position = Key.MIN;
     for (int index = firstIndex; index < prefixes.count(); ) {
-      Key start = Collections.max(List.of(position, prefixes.getStart(index)));
+      Key start = Comparators.max(position, prefixes.getStart(index));
       position = rangeMap.findRange(keyspace, start).span().getEnd();
       Key end = prefixes.getEnd(prefixes.findFirstStartingFrom(position) - 1);
-      spans.add(Span.of(keyspace, start, Collections.min(List.of(position, end))));
+      spans.add(Span.of(keyspace, start, Comparators.min(position, end)));
       index = prefixes.findFirstEndingAfter(position);
     }
     return spans;
@@ -149,6 +160,7 @@ public final class ClusterSource implements StatementSource {
       List<Span> spans,
       Function<List<Span>, Q> createRequest,
       Function<R, List<T>> getSpanValues) {
+    deadline.checkActive();
     List<Span> localSpans = new ArrayList<>();
     List<Span> remoteSpans = new ArrayList<>();
     spans.forEach(span -> (servesSpan(span) ? localSpans : remoteSpans).add(span));
@@ -162,7 +174,7 @@ public final class ClusterSource implements StatementSource {
       R response = handler.handle(read, localSpans, createRequest.apply(localSpans));
       parts.add(new RangeReader.Part<>(localSpans, response));
     }
-    List<RangeReader.Part<R>> remoteParts = awaitResult(replies);
+    List<RangeReader.Part<R>> remoteParts = Futures.await(replies);
     messageCount.addAndGet(remoteParts.size());
     parts.addAll(remoteParts);
     List<SpanResult<T>> results = new ArrayList<>(spans.size());
@@ -174,21 +186,5 @@ public final class ClusterSource implements StatementSource {
     }
     results.sort(Comparator.comparing(result -> result.span().getStart()));
     return results;
-  }
-
-  private <T> T awaitResult(CompletableFuture<T> future) {
-    while (true) {
-      try {
-        return future.get(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException _) {
-        deadline.checkActive();
-      } catch (ExecutionException e) {
-        deadline.checkActive();
-        throw StoreException.from(e);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new StoreException(StoreException.Code.CANCELLED, "the query was interrupted");
-      }
-    }
   }
 }

@@ -15,8 +15,12 @@ public final class SpanOperations {
   final RangeReader.Operation<Request, Estimates> estimate;
   final RangeReader.Operation<Request, Samples> sample;
 
-  /** Registers the handlers. Those of long queries run on {@code bulkExecutor}. */
-  public SpanOperations(RangeReader reader, Executor shortExecutor, Executor bulkExecutor) {
+  /**
+   * Registers the handlers. Bulk reads run on {@code bulkExecutor}. The others cost less than a
+   * hand-off to another thread, so they run on the thread that received them.
+   */
+  public SpanOperations(RangeReader reader, Executor bulkExecutor) {
+    Executor shortExecutor = Runnable::run;
     shortRead =
         reader.register(
             RpcMethod.of("query.read", Request.class, Pages.class),

@@ -12,6 +12,14 @@ public interface StatementSource {
 
   RowReader openReader(IndexOrder order);
 
+  /**
+   * Opens a reader of the SPO order for subjects from which the query reads all of {@code
+   * predicates}, which are sorted and distinct and include the predicate of every prefix.
+   */
+  default RowReader openStarReader(long[] predicates) {
+    return openReader(IndexOrder.SPO);
+  }
+
   /** Estimates the number of statements that have each of {@code prefixes}. */
   long[] estimateRowCounts(IndexOrder order, Prefixes prefixes);
 

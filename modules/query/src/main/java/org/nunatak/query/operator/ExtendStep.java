@@ -2,7 +2,9 @@ package org.nunatak.query.operator;
 
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
@@ -10,6 +12,7 @@ import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.SlotSet;
 
 /** Binds a variable to the value of a formula. A row that binds it to another term is dropped. */
 public final class ExtendStep extends Step {
@@ -17,19 +20,20 @@ public final class ExtendStep extends Step {
   private final Formula formula;
   private final boolean needsStoreIds;
 
+  /** Whether the formula is a variable. Reading it made that variable hold store IDs. */
+  private final boolean isCopy;
+
   /** If {@code needsStoreIds} is false, no later step compares the results by ID. */
   public ExtendStep(int slot, Formula formula, boolean needsStoreIds) {
     this.slot = slot;
     this.formula = formula;
     this.needsStoreIds = needsStoreIds;
+    this.isCopy = formula.source().isVariable() && Operands.isVariable(formula.operands()[0]);
   }
 
   @Override
   protected Demand propagateDemand(Demand demand) {
-    return new Demand(
-        demand.slots().add(formula.operands()).add(slot),
-        demand.ignoresDuplicates() && formula.expression().isDeterministic(),
-        demand.sortSlot());
+    return demand.addFormula(formula).addSlots(SlotSet.of(slot));
   }
 
   @Override
@@ -44,17 +48,11 @@ public final class ExtendStep extends Step {
     Batch results = lane.getExecution().createBatch();
     return batch -> {
       int rowCount = batch.getRowCount();
-      long[] values = Buffers.ensureLength(results.findColumn(slot), rowCount);
+      long[] values =
+          isCopy
+              ? batch.getColumn(formula.operands()[0])
+              : evaluateFormula(lane, inputs.getColumns(batch), rowCount, results.findColumn(slot));
       results.setColumn(slot, values);
-      formula
-          .expression()
-          .evaluate(
-              inputs.getColumns(batch),
-              rowCount,
-              values,
-              lane.getBindings().terms(),
-              needsStoreIds);
-      lane.getExecution().accountForTerms();
       long[] existing = batch.findColumn(slot);
       if (existing == null) {
         return writer.pushRows(batch, Batch.ALL_ROWS, results, Batch.ALL_ROWS, rowCount);
@@ -65,5 +63,15 @@ public final class ExtendStep extends Step {
               .toArray();
       return writer.pushRows(batch, rows, results, rows, rows.length);
     };
+  }
+
+  private long[] evaluateFormula(
+      Lane lane, long[][] columns, int rowCount, long @Nullable [] buffer) {
+    long[] values = Buffers.ensureLength(buffer, rowCount);
+    formula
+        .expression()
+        .evaluate(columns, rowCount, values, lane.getBindings().terms(), needsStoreIds);
+    lane.getExecution().accountForTerms();
+    return values;
   }
 }

@@ -20,10 +20,7 @@ public final class FilterStep extends Step {
 
   @Override
   protected Demand propagateDemand(Demand demand) {
-    return new Demand(
-        demand.slots().add(formula.operands()),
-        demand.ignoresDuplicates() && formula.expression().isDeterministic(),
-        demand.sortSlot());
+    return demand.addFormula(formula);
   }
 
   @Override

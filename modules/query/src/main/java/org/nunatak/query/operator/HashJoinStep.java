@@ -49,7 +49,8 @@ public final class HashJoinStep extends Step {
     tableSlots = Ints.concat(sharedSlots.toArray(), liveOutput.subtract(sharedSlots).toArray());
     ignoresDuplicates = demand.ignoresDuplicates() && liveOutput.isEmpty();
     pipeline.applyDemand(Demand.of(SlotSet.of(tableSlots), demand.ignoresDuplicates()));
-    return demand.addSlots(sharedSlots);
+    return new Demand(
+        demand.slots().union(sharedSlots), demand.ignoresDuplicates(), demand.sortSlot(), true);
   }
 
   @Override

@@ -44,14 +44,20 @@ final class IndexJoin {
   private int[] prefixIndexes = Buffers.NO_INTS;
   private @Nullable PairWriter pairs;
 
-  IndexJoin(Lane lane, BoundQuad quad, AccessPath path, Demand demand, BatchWriter writer) {
+  IndexJoin(
+      Lane lane,
+      BoundQuad quad,
+      AccessPath path,
+      RowReader reader,
+      Demand demand,
+      BatchWriter writer) {
     this.lane = lane;
     this.quad = quad;
     this.path = path;
     this.writer = writer;
     this.prefixBuilder = new PrefixBuilder(quad, path);
     this.filter = new StatementFilter(quad, path);
-    this.reader = lane.getBindings().source().openReader(path.order());
+    this.reader = reader;
     this.matches = lane.getExecution().createBatch();
     int mask = 0;
     for (int column = path.prefixLength(); column < columns.length; column++) {

@@ -1,19 +1,25 @@
 package org.nunatak.query.operator;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Morsels;
+import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.KeyInterval;
@@ -45,6 +51,8 @@ public final class LookupStep extends Step {
   private final @Nullable HashSwitch hashSwitch;
   private final SlotSet boundSlots;
   private final boolean isLargeScan;
+  private boolean filtersDuplicates;
+  private int[] starPredicates = Buffers.NO_INTS;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
 
   /**
@@ -61,9 +69,42 @@ public final class LookupStep extends Step {
     this.isLargeScan = isLargeScan;
   }
 
+  Pattern.Quad getQuad() {
+    return quad;
+  }
+
+  /** Returns whether the subject is expected to be known and the predicate is a constant. */
+  boolean isBySubjectAndPredicate() {
+    int subject = quad.operands()[Pattern.Quad.SUBJECT];
+    return (Operands.isConstant(subject) || boundSlots.contains(subject))
+        && Operands.isConstant(quad.operands()[Pattern.Quad.PREDICATE]);
+  }
+
+  void setStarPredicates(int[] operands) {
+    starPredicates = operands;
+  }
+
+  private RowReader openReader(Bindings bindings, AccessPath path) {
+    StatementSource source = bindings.source();
+    if (source.isLocal() || path.order() != IndexOrder.SPO || starPredicates.length == 0) {
+      return source.openReader(path.order());
+    }
+    long[] predicates =
+        Arrays.stream(starPredicates)
+            .mapToLong(bindings::getConstant)
+            .sorted()
+            .distinct()
+            .toArray();
+    return source.openStarReader(predicates);
+  }
+
   @Override
   protected Demand propagateDemand(Demand outputDemand) {
     demand = outputDemand;
+    filtersDuplicates =
+        demand.ignoresDuplicates()
+            && demand.isJoinedLater()
+            && !demand.slots().containsAll(quad.scope().certain());
     if (hashSwitch != null) {
       hashSwitch.pipeline.applyDemand(demand);
     }
@@ -71,7 +112,8 @@ public final class LookupStep extends Step {
     return new Demand(
         demand.slots().union(quad.scope().certain()),
         demand.ignoresDuplicates(),
-        keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT);
+        keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT,
+        true);
   }
 
   @Override
@@ -88,7 +130,8 @@ public final class LookupStep extends Step {
 
   @Override
   protected Operator createOperator(Lane lane, Operator next) {
-    return new LookupOperator(lane, next);
+    return new LookupOperator(
+        lane, filtersDuplicates ? new DuplicateFilter(lane, this, getLiveSlots(), next) : next);
   }
 
   private final class LookupOperator implements Operator, BoundMasks.MaskConsumer {
@@ -179,7 +222,8 @@ public final class LookupStep extends Step {
           requiredPath != null
               ? requiredPath
               : bound.choosePath(batch, (variantKey & DENSE_BIT) != 0, demand.sortSlot());
-      IndexJoin join = new IndexJoin(lane, bound, path, demand, writer);
+      IndexJoin join =
+          new IndexJoin(lane, bound, path, openReader(lane.getBindings(), path), demand, writer);
       variants = new Variant(variantKey, join, variants);
       return join;
     }

@@ -82,7 +82,8 @@ public final class NestedStep extends Step {
     return new Demand(
         demand.slots().add(passedSlots).add(checkedSlots),
         demand.ignoresDuplicates(),
-        passedSlots.length == 1 ? passedSlots[0] : Demand.NO_SLOT);
+        passedSlots.length == 1 ? passedSlots[0] : Demand.NO_SLOT,
+        true);
   }
 
   @Override

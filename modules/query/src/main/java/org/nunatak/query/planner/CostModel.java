@@ -28,7 +28,7 @@ final class CostModel {
   private static final double LOCAL_SEEK_COST = 50;
   private static final double REMOTE_SEEK_COST = 80;
   private static final double REMOTE_ROW_COST = 3;
-  private static final int MIN_SWITCH_ROW_COUNT = 2048;
+  private static final int MIN_SWITCH_ROW_COUNT = 256;
   private static final int HASH_TABLE_BYTES_PER_ROW = 64;
 
   /** If the hash join is expected to win, the lookups end at this share of the break-even point. */

@@ -12,10 +12,15 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_SameTerm;
+import org.apache.jena.sparql.expr.ExprFunction2;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.IntersectStep;
 import org.nunatak.query.table.SlotSet;
 
@@ -53,11 +58,15 @@ final class JoinEnumerator {
   /** The expensive conditions, then the cheap ones. Their indexes follow those of the patterns. */
   private final List<Condition> conditions = new ArrayList<>();
 
+  /** The pairs of operands that a condition requires to be equal, in both orders. */
+  private final List<int[]> equalities = new ArrayList<>();
+
   private final int itemCount;
 
   JoinEnumerator(Planner planner, Pattern.Join join) {
     this.planner = planner;
     this.patterns = join.items();
+    join.conditions().forEach(this::collectEquality);
     join.conditions().stream().filter(c -> !isCheap(c)).forEach(conditions::add);
     this.itemCount = patterns.size() + conditions.size();
     join.conditions().stream().filter(JoinEnumerator::isCheap).forEach(conditions::add);
@@ -134,6 +143,14 @@ final class JoinEnumerator {
         continue;
       }
       Pattern pattern = patterns.get(i);
+      PartialPlan equated = equateVariables(plan, pattern);
+      if (equated != null) {
+        collector.accept(
+            new Candidate(
+                planner.joinPattern(equated, pattern),
+                candidate.done.add(i),
+                candidate.itemCount + 1));
+      }
       if (!hasRelatedPattern || isRelated(plan, pattern) || isSmall(pattern)) {
         Candidate intersection = findIntersection(candidate, i);
         collector.accept(
@@ -144,6 +161,33 @@ final class JoinEnumerator {
                     candidate.done.add(i),
                     candidate.itemCount + 1));
       }
+    }
+  }
+
+  /** Binds a variable of a triple pattern that a condition equates with a bound one, if any. */
+  private @Nullable PartialPlan equateVariables(PartialPlan input, Pattern pattern) {
+    for (int[] pair : equalities) {
+      if (pattern instanceof Pattern.Quad
+          && !isRelated(input, pattern)
+          && input.certain().contains(pair[0])
+          && pattern.scope().certain().contains(pair[1])) {
+        return input
+            .addStep(() -> new EqualityStep(pair[0], pair[1]), input.rowCount(), input.rowCount())
+            .bindSlots(SlotSet.EMPTY, SlotSet.of(pair[1]));
+      }
+    }
+    return null;
+  }
+
+  private void collectEquality(Condition condition) {
+    if (condition instanceof Condition.Computed(Formula formula, _)
+        && formula.source() instanceof ExprFunction2 function
+        && (function instanceof E_Equals || function instanceof E_SameTerm)
+        && function.getArg1().isVariable()
+        && function.getArg2().isVariable()
+        && formula.operands().length == 2) {
+      equalities.add(formula.operands());
+      equalities.add(new int[] {formula.operands()[1], formula.operands()[0]});
     }
   }
 

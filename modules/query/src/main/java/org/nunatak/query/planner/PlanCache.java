@@ -105,8 +105,9 @@ public final class PlanCache {
   private QuadEstimate[] estimateQuads(Bindings bindings) {
     QuadEstimate[] estimates = new QuadEstimate[quads.size()];
     long minRowCount = Long.MAX_VALUE;
+    boolean mayPredict = !bindings.source().isLocal() && hasOneParameterValue(bindings);
     for (int i = 0; i < estimates.length; i++) {
-      estimates[i] = estimateQuad(bindings, quads.get(i), parameterMasks[i]);
+      estimates[i] = estimateQuad(bindings, quads.get(i), parameterMasks[i], mayPredict);
       minRowCount = Math.min(minRowCount, estimates[i].rowCount());
     }
     for (int i = 0; i < estimates.length; i++) {
@@ -119,6 +120,22 @@ public final class PlanCache {
     return estimates;
   }
 
+  /** Returns whether no two constants compete to start the plan, so exact sizes matter little. */
+  private boolean hasOneParameterValue(Bindings bindings) {
+    long firstValue = 0;
+    for (int i = 0; i < parameterMasks.length; i++) {
+      for (int bits = parameterMasks[i]; bits != 0; bits &= bits - 1) {
+        long value =
+            bindings.getConstant(quads.get(i).operands()[Integer.numberOfTrailingZeros(bits)]);
+        if (firstValue != 0 && value != firstValue) {
+          return false;
+        }
+        firstValue = value;
+      }
+    }
+    return true;
+  }
+
   private static boolean hasEquality(Pattern.Quad quad) {
     for (Restriction restriction : quad.restrictions()) {
       if (restriction.alternatives().getFirst().comparison() == Comparison.EQUAL) {
@@ -128,14 +145,20 @@ public final class PlanCache {
     return false;
   }
 
-  private QuadEstimate estimateQuad(Bindings bindings, Pattern.Quad quad, int parameterMask) {
+  private QuadEstimate estimateQuad(
+      Bindings bindings, Pattern.Quad quad, int parameterMask, boolean mayPredict) {
     StatementSource source = bindings.source();
     TriplePattern pattern = TriplePattern.of(quad, bindings.constants());
-    long rowCount =
-        parameterMask != 0 && source.isLocal()
-            ? Statistics.measureRowCount(source, pattern)
-            : statistics.getRowCount(source, pattern);
-    TriplePattern general = pattern.removeConstants(parameterMask & ~2);
+    TriplePattern general = pattern.removeConstants(parameterMask & ~(1 << Pattern.Quad.PREDICATE));
+    long rowCount;
+    if (parameterMask != 0 && source.isLocal()) {
+      rowCount = Statistics.measureRowCount(source, pattern);
+    } else if (mayPredict && Integer.bitCount(parameterMask) == 1) {
+      int position = Integer.numberOfTrailingZeros(parameterMask);
+      rowCount = statistics.predictRowCount(source, pattern, position);
+    } else {
+      rowCount = statistics.getRowCount(source, pattern);
+    }
     boolean isHub =
         rowCount >= MIN_HUB_ROW_COUNT
             && rowCount >= statistics.getRowCount(source, general) / HUB_SHARE_DIVISOR;

@@ -23,6 +23,7 @@ import org.nunatak.query.operator.GraphNameStep;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.NestedStep.Kind;
 import org.nunatak.query.operator.ServiceStep;
+import org.nunatak.query.operator.SubjectStars;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.ValuesStep;
 import org.nunatak.query.operator.group.GroupStep;
@@ -75,6 +76,7 @@ final class Planner {
     PartialPlan plan = planner.joinPattern(planner.unit, pattern);
     Pipeline pipeline = plan.buildPipeline();
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
+    SubjectStars.assignPredicates(pipeline);
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
     return new Plan(pipeline, offset, limit, plan.cost() * share);
   }

@@ -48,6 +48,19 @@ public final class Statistics {
     return rowCount;
   }
 
+  /**
+   * Estimates the statements that match {@code pattern} without a message for each constant in
+   * {@code position}: a constant that is not frequent in the sample gets the average.
+   */
+  long predictRowCount(StatementSource source, TriplePattern pattern, int position) {
+    TriplePattern general = pattern.removeConstants(1 << position);
+    long generalCount = getRowCount(source, general);
+    long[] sample = getSample(source, new Column(general, getSizeClass(generalCount), position));
+    return Arrays.binarySearch(sample, pattern.getValues()[position]) >= 0
+        ? getRowCount(source, pattern)
+        : (long) Math.ceil(generalCount / getDistinctCount(source, general, position));
+  }
+
   static long measureRowCount(StatementSource source, TriplePattern pattern) {
     return pattern.isUnsatisfiable()
         ? 0

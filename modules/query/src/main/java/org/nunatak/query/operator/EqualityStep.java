@@ -1,0 +1,55 @@
+package org.nunatak.query.operator;
+
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.SlotSet;
+import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
+
+/**
+ * Turns a later filter {@code ?source = ?target} into a join, by binding the target to the source
+ * wherever that equals only itself. Numbers and dates leave the target unbound.
+ */
+public final class EqualityStep extends Step {
+  private final int sourceSlot;
+  private final int targetSlot;
+
+  /** The input must bind {@code sourceSlot}, and must not bind {@code targetSlot}. */
+  public EqualityStep(int sourceSlot, int targetSlot) {
+    this.sourceSlot = sourceSlot;
+    this.targetSlot = targetSlot;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    return demand.addSlots(SlotSet.of(sourceSlot));
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return "Equate " + formatOperand.apply(targetSlot) + " with " + formatOperand.apply(sourceSlot);
+  }
+
+  @Override
+  protected Operator createOperator(Lane lane, Operator next) {
+    BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
+    Batch targets = lane.getExecution().createBatch();
+    return batch -> {
+      long[] ids = Arrays.copyOf(batch.getColumn(sourceSlot), batch.getRowCount());
+      Arrays.setAll(ids, row -> equalsOnlyItself(ids[row]) ? ids[row] : TermIds.UNBOUND);
+      targets.setColumn(targetSlot, ids);
+      return writer.pushRows(batch, Batch.ALL_ROWS, targets, Batch.ALL_ROWS, ids.length);
+    };
+  }
+
+  private static boolean equalsOnlyItself(long id) {
+    TermKind kind = TermIds.getKind(id);
+    return kind != TermKind.NUMERIC && kind != TermKind.TEMPORAL && kind != TermKind.OTHER;
+  }
+}
