@@ -28,7 +28,9 @@ public final class TermShards {
     return TermIds.isMinted(id) ? TermIds.getShard(id) : NONE;
   }
 
-  /** Returns the terms at the ascending {@code indexes}. */
+  /**
+   * Returns the terms at the distinct {@code indexes}, or {@code terms} itself if those are all.
+   */
   public static TermBatch select(TermBatch terms, int[] indexes) {
     if (indexes.length == terms.getCount()) {
       return terms;

@@ -91,10 +91,14 @@ final class TermEncoder {
           if (missing.length == 0) {
             return CompletableFuture.completedFuture(ids);
           }
-          return minter
-              .mintTerms(terms, missing)
-              .thenCompose(position ->
-                  resolveInto(ids, terms, missing, minted -> findMintedIds(minted, position)));
+          return resolveInto(
+              ids,
+              terms,
+              missing,
+              newTerms ->
+                  minter
+                      .mintTerms(newTerms)
+                      .thenCompose(position -> findMintedIds(newTerms, position)));
         });
   }
 

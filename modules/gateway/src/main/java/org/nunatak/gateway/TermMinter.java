@@ -5,19 +5,23 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
@@ -25,17 +29,20 @@ import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Empty;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
 
 /**
  * Orders batches of new terms. A small batch travels in the log. A large one is staged on all
- * replicas of its shards, and only a reference is logged; if one of them does not confirm, the
- * batch travels in the log too, so no replica ever depends on a peer for it.
+ * replicas of its shards, and only a reference is logged; terms of which a replica does not confirm
+ * travel in the log too, so no replica ever depends on a peer for them.
  */
 final class TermMinter {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration STAGING_TIMEOUT = Duration.ofSeconds(2);
   private static final int STAGING_THRESHOLD_BYTES = 16 << 10;
+
+  /** A change of the lexicon's ranges invalidates what was staged before it. */
+  private static final int STAGING_ATTEMPT_LIMIT = 3;
 
   /** A replica applies a batch of this size in about a millisecond. */
   private static final int BATCH_TERM_LIMIT = 4_096;
@@ -49,76 +56,132 @@ final class TermMinter {
   }
 
   /**
-   * Returns a committed position at which the terms at {@code indexes} all have IDs. Terms of one
-   * shard that fit into one batch are minted in the given order, on which a restore relies.
+   * Returns a committed position at which all {@code terms} have IDs. Terms of one shard that fit
+   * into one batch are minted in the given order, on which a restore relies.
    */
-  CompletableFuture<Long> mintTerms(TermBatch terms, int[] indexes) {
-    // Sorted by shard, each batch involves few ranges.
-    long[] shardsAndIndexes = new long[indexes.length];
-    Arrays.setAll(
-        shardsAndIndexes,
-        element -> (long) TermShards.getShard(terms, indexes[element]) << 32 | indexes[element]);
-    Arrays.sort(shardsAndIndexes);
-    List<CompletableFuture<Long>> positions = new ArrayList<>();
-    TermBatchBuilder batch = new TermBatchBuilder();
-    IntArrayList shards = new IntArrayList();
-    for (int element = 0; element < indexes.length; element++) {
-      batch.addTerm(terms, (int) shardsAndIndexes[element]);
-      shards.add((int) (shardsAndIndexes[element] >>> 32));
-      if (element + 1 == indexes.length
-          || batch.getCount() == BATCH_TERM_LIMIT
-          || batch.getSizeInBytes() >= BATCH_BYTE_LIMIT) {
-        positions.add(orderBatch(batch.build(), shards.toIntArray()));
-        batch.clear();
-        shards.clear();
-      }
-    }
-    return Futures.collect(positions).thenApply(Collections::max);
+  CompletableFuture<Long> mintTerms(TermBatch terms) {
+    // The limits apply to a replica's part, which shrinks as the cluster grows.
+    ClusterState state = context.getState();
+    int scale = Math.max(1, state.getNodes().size() / Math.max(1, state.getReplicationFactor()));
+    return orderBatches(terms, scale, batch -> stageBatch(batch, STAGING_ATTEMPT_LIMIT));
   }
 
-  private CompletableFuture<Long> orderBatch(TermBatch terms, int[] shards) {
-    if (terms.data().length < STAGING_THRESHOLD_BYTES) {
-      return logBatch(terms);
+  private CompletableFuture<Long> logTerms(TermBatch terms) {
+    return orderBatches(
+        terms, 1, batch -> context.leader().call(LeaderMethods.INTERN, batch, TIMEOUT));
+  }
+
+  /**
+   * Cuts {@code terms} into batches of {@code scale} times the limits, and returns the last
+   * position.
+   */
+  private static CompletableFuture<Long> orderBatches(
+      TermBatch terms, int scale, Function<TermBatch, CompletableFuture<Long>> orderBatch) {
+    List<CompletableFuture<Long>> positions = new ArrayList<>();
+    int first = 0;
+    for (int end = 1; end <= terms.getCount(); end++) {
+      if (end == terms.getCount()
+          || end - first == scale * BATCH_TERM_LIMIT
+          || terms.getStart(end) - terms.getStart(first) >= scale * BATCH_BYTE_LIMIT) {
+        positions.add(
+            orderBatch.apply(TermShards.select(terms, IntStream.range(first, end).toArray())));
+        first = end;
+      }
+    }
+    return findLastPosition(positions);
+  }
+
+  private CompletableFuture<Long> stageBatch(TermBatch terms, int attemptsLeft) {
+    if (attemptsLeft == 0 || terms.getStart(terms.getCount()) < STAGING_THRESHOLD_BYTES) {
+      return logTerms(terms);
     }
     long basePosition = context.replica().getAppliedPosition();
     ClusterState state = context.getState();
-    List<Range> ranges = state.getRangeMap().findLexiconRanges(Arrays.stream(shards));
-    Map<Long, BitSet> shardsByNode = new TreeMap<>();
-    for (Range range : ranges) {
-      for (long nodeId : range.getReplicas()) {
-        shardsByNode
-            .computeIfAbsent(nodeId, _ -> new BitSet())
-            .set(range.span().getFirstShard(), range.span().getEndShard());
+    Map<Range, IntArrayList> indexesByRange = groupByRange(terms, state.getRangeMap());
+    IntArrayList loggedIndexes = new IntArrayList();
+    Map<Long, IntArrayList> indexesByNode = new TreeMap<>();
+    List<Span> spans = new ArrayList<>();
+    indexesByRange.forEach((range, indexes) -> {
+      if (range.getReplicas().stream().anyMatch(context.leaderTracker()::isSuspected)) {
+        loggedIndexes.addAll(indexes);
+      } else {
+        spans.add(range.span());
+        for (long nodeId : range.getReplicas()) {
+          indexesByNode.computeIfAbsent(nodeId, _ -> new IntArrayList()).addAll(indexes);
+        }
       }
-    }
-    if (shardsByNode.keySet().stream().anyMatch(context.leaderTracker()::isSuspected)) {
-      return logBatch(terms);
+    });
+    if (spans.isEmpty()) {
+      return logTerms(terms);
     }
     TransactionId id = context.createTransactionId(null);
+    List<Peer> peers = new ArrayList<>();
     List<CompletableFuture<Empty>> receipts = new ArrayList<>();
-    shardsByNode.forEach((nodeId, nodeShards) -> {
-      int[] selected =
-          IntStream.range(0, shards.length)
-              .filter(index -> nodeShards.get(shards[index]))
-              .toArray();
+    indexesByNode.forEach((nodeId, indexes) -> {
       ReplicaMethods.StagedTerms staged =
-          new ReplicaMethods.StagedTerms(id, basePosition, TermShards.select(terms, selected));
-      Peer peer = requireNonNull(state.findNode(nodeId)).peer();
+          new ReplicaMethods.StagedTerms(id, basePosition, select(terms, indexes));
+      peers.add(requireNonNull(state.findNode(nodeId)).peer());
       receipts.add(
-          context.transport().call(peer, ReplicaMethods.STAGE_TERMS, staged, STAGING_TIMEOUT));
+          context
+              .transport()
+              .call(peers.getLast(), ReplicaMethods.STAGE_TERMS, staged, STAGING_TIMEOUT));
     });
-    LogRecord.InternStaged reference =
-        new LogRecord.InternStaged(id, ranges.stream().map(Range::span).toList());
-    return Futures.collect(receipts)
-        .thenCompose(_ -> context.leader().submit(reference, basePosition, null, TIMEOUT))
-        .handle((result, _) ->
-            result instanceof Submission.Committed(long position)
-                ? CompletableFuture.completedFuture(position)
-                : logBatch(terms))
-        .thenCompose(position -> position);
+    Function<Long, CompletableFuture<Long>> retry =
+        position -> {
+          peers.forEach(peer -> context.transport().send(peer, ReplicaMethods.DISCARD_TERMS, id));
+          return context
+              .waitBrieflyForApplied(position)
+              .thenComposeAsync(
+                  _ -> stageBatch(terms, attemptsLeft - 1), context.environment().getIoExecutor());
+        };
+    CompletableFuture<Long> stagedPosition =
+        Futures.collect(receipts)
+            .handle((_, failure) ->
+                failure == null ? submitReference(id, spans, basePosition, retry) : retry.apply(0L))
+            .thenCompose(position -> position);
+    return loggedIndexes.isEmpty()
+        ? stagedPosition
+        : findLastPosition(List.of(stagedPosition, logTerms(select(terms, loggedIndexes))));
   }
 
-  private CompletableFuture<Long> logBatch(TermBatch terms) {
-    return context.leader().call(LeaderMethods.INTERN, terms, TIMEOUT);
+  /** Calls {@code retry} only if the reference was certainly not ordered. */
+  private CompletableFuture<Long> submitReference(
+      TransactionId id,
+      List<Span> spans,
+      long basePosition,
+      Function<Long, CompletableFuture<Long>> retry) {
+    LogRecord.InternStaged reference = new LogRecord.InternStaged(id, SpanSet.of(spans).getSpans());
+    return context
+        .leader()
+        .submit(reference, basePosition, null, TIMEOUT)
+        .thenCompose(result ->
+            result instanceof Submission.ValidationRequired(long position)
+                ? retry.apply(position)
+                : CompletableFuture.completedFuture(((Submission.Committed) result).timestamp()));
+  }
+
+  private static Map<Range, IntArrayList> groupByRange(TermBatch terms, RangeMap rangeMap) {
+    Map<Range, IntArrayList> indexesByRange = new LinkedHashMap<>();
+    IntArrayList[] indexesByShard = new IntArrayList[TermIds.SHARD_COUNT];
+    for (int index = 0; index < terms.getCount(); index++) {
+      int shard = TermShards.getShard(terms, index);
+      if (indexesByShard[shard] == null) {
+        Range range = rangeMap.findRange(Keyspace.LEXICON, Span.getShardKey(shard));
+        indexesByShard[shard] = indexesByRange.computeIfAbsent(range, _ -> new IntArrayList());
+      }
+      indexesByShard[shard].add(index);
+    }
+    return indexesByRange;
+  }
+
+  /**
+   * Any order of the ranges' groups keeps the order within each shard, which is all that matters.
+   */
+  private static TermBatch select(TermBatch terms, IntArrayList indexes) {
+    return TermShards.select(terms, indexes.toIntArray());
+  }
+
+  private static CompletableFuture<Long> findLastPosition(List<CompletableFuture<Long>> positions) {
+    return Futures.collect(positions).thenApply(Collections::max);
   }
 }

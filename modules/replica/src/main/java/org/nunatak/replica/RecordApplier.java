@@ -88,6 +88,14 @@ final class RecordApplier {
     }
   }
 
+  ReplicaMethods.@Nullable StagedTerms removeStagedTerms(TransactionId id) {
+    ReplicaMethods.StagedTerms staged = stagedTermsById.remove(id);
+    if (staged != null) {
+      stagedTermBytes -= staged.terms().data().length;
+    }
+    return staged;
+  }
+
   long getStagedTermBytes() {
     return stagedTermBytes;
   }
@@ -189,9 +197,8 @@ final class RecordApplier {
   }
 
   private void internStagedTerms(LogRecord.InternStaged intern, long position) {
-    ReplicaMethods.StagedTerms staged = stagedTermsById.remove(intern.id());
+    ReplicaMethods.StagedTerms staged = removeStagedTerms(intern.id());
     if (staged != null) {
-      stagedTermBytes -= staged.terms().data().length;
       internTerms(staged.terms());
       return;
     }

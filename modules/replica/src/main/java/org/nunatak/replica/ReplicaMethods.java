@@ -44,6 +44,10 @@ public final class ReplicaMethods {
   public static final RpcMethod<StagedTerms, Empty> STAGE_TERMS =
       RpcMethod.ofBulk("replica.stageTerms", StagedTerms.class, Empty.class);
 
+  /** Frees staged terms to which no record will ever refer. */
+  public static final RpcMethod<TransactionId, Empty> DISCARD_TERMS =
+      RpcMethod.ofBulk("replica.discardTerms", TransactionId.class, Empty.class);
+
   static final RpcMethod<Gap, CopiedVersions> COPY_VERSIONS =
       RpcMethod.ofBulk("replica.copyVersions", Gap.class, CopiedVersions.class);
 

@@ -25,6 +25,13 @@ final class StagingServer {
     transport.register(ReplicaMethods.STAGE_SEGMENT, Runnable::run, this::stageSegment);
     transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
     transport.register(ReplicaMethods.STAGE_TERMS, context.loop(), this::stageTerms);
+    transport.register(
+        ReplicaMethods.DISCARD_TERMS,
+        context.loop(),
+        id -> {
+          context.storage().applier.removeStagedTerms(id);
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
   }
 
   private CompletableFuture<Empty> stageSegment(ReplicaMethods.Segment segment) {

@@ -1,0 +1,17 @@
+# Baseline
+
+The tag `baseline` is commit `fc5e35ba2d8ea8b3ed9f45ba53d882e22a0c913b`: the first version that ran
+the working day end to end. Later versions are measured against it in `docs/performance.md`.
+
+Its figures come from 5 node processes on one 32-vCPU AMD EPYC guest that other work had driven to
+a load average of 85, in single runs. They show that it worked, not how fast it was.
+
+| Check | Result |
+|---|---|
+| Five files of public life-science RDF, 39,943 statements | 10 queries, including full dumps, equal Jena's answers |
+| `generate --triples 20000000`, then `load` | 19,994,834 triples in 34.1 s |
+| `benchmarks/CompareWithJena.java` on that graph | 513 queries, none different, term by term |
+| `bench --query-rate 500`, 30 s, with 2,000 commits/s, 4 analytic clients and a load | No error, no wrong answer, `check` passed. Query p50 20 ms, p99 111 ms. Commit p50 2.2 s, p99 4.4 s, from a backlog that built up during warm-up. Load 66,000 triples/s |
+| 20 concurrent `load` processes that share new terms | All join counts exact |
+| `kill -9` of all nodes under load, then a restart | 5,603 acknowledged commits all present; serving again after 5.4 s |
+| One node down | No error; query p99 20 ms, commit p99 58 ms |
