@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
@@ -31,6 +32,7 @@ final class Leader {
   private @Nullable Voters targetVoters;
   private @Nullable Cancellable roundTimer;
   private long roundStartNanos;
+  private long targetAgeTicks;
   private long replicatorCount;
   private long previousTickCommitPosition;
   private boolean isSendScheduled;
@@ -66,6 +68,10 @@ final class Leader {
   }
 
   void setTargetVoters(Voters voters) {
+    if (targetVoters == null
+        || !Set.copyOf(targetVoters.peers()).equals(Set.copyOf(voters.peers()))) {
+      targetAgeTicks = 0;
+    }
     targetVoters = voters;
     updateReplicators();
   }
@@ -85,6 +91,7 @@ final class Leader {
 
   void handleTick() {
     replicators.values().forEach(Replicator::handleTick);
+    targetAgeTicks++;
     changeVoters();
     sendHeartbeats();
     previousTickCommitPosition = store.getCommitPosition();
@@ -225,6 +232,7 @@ final class Leader {
             getVoters(),
             target,
             selfNodeId,
+            targetAgeTicks >= Timing.TARGET_STABILITY_TICKS,
             this::isResponsive,
             nodeId -> getSyncedPosition(nodeId) >= previousTickCommitPosition);
     if (voters != null) {

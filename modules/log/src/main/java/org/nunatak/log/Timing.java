@@ -41,6 +41,12 @@ final class Timing {
   /** A member without a leader asks at this interval whether it has been removed. */
   static final int REMOVAL_CHECK_TICKS = 20;
 
+  /**
+   * A responsive voter is removed only after the target has been the same for this long. A target
+   * that shrinks because of one failure may not yet reflect a simultaneous second one.
+   */
+  static final int TARGET_STABILITY_TICKS = 24;
+
   static final int TRANSFER_TICKS = 40;
 
   private Timing() {}

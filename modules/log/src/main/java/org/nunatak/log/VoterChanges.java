@@ -14,12 +14,14 @@ final class VoterChanges {
    * Returns the voters after the next step, or null if no step is possible now. No step removes the
    * leader or leaves the responsive voters without a majority.
    *
+   * @param isTargetStable whether the target has lasted long enough to give up a responsive voter
    * @param isCaughtUp whether a node has copied the committed entries
    */
   static @Nullable Voters chooseNextVoters(
       Voters current,
       Voters target,
       long leaderNodeId,
+      boolean isTargetStable,
       LongPredicate isResponsive,
       LongPredicate isCaughtUp) {
     Stream<Voters> additions =
@@ -33,6 +35,7 @@ final class VoterChanges {
             .map(Peer::nodeId)
             .filter(_ -> current.peers().size() > target.peers().size())
             .filter(nodeId -> nodeId != leaderNodeId && !target.containsNode(nodeId))
+            .filter(nodeId -> isTargetStable || !isResponsive.test(nodeId))
             .sorted(Comparator.comparing(isResponsive::test))
             .map(current::withoutNode);
     return Stream.concat(removals, additions)

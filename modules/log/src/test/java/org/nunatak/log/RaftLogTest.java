@@ -209,6 +209,21 @@ final class RaftLogTest {
   }
 
   @Test
+  void keepsALiveVoterThatATargetOmitsJustAsTwoOthersDie() {
+    LogCluster cluster = new LogCluster(11, 5, 5);
+    List<LogNode> survivors = cluster.nodes.subList(0, 3);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    cluster.nodes.subList(3, 5).forEach(node -> node.machine.crash());
+    cluster.requestVoters(
+        List.of(cluster.nodes.get(0), cluster.nodes.get(1), cluster.nodes.get(3)));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.changeVoters(survivors);
+
+    assertThat(cluster.awaitLeader().log.getVoters()).hasSize(3);
+  }
+
+  @Test
   void catchesUpARolledBackFollowerUnderTheSameLeader() {
     LogCluster cluster = new LogCluster(8, 3, 3);
     LogNode leader = cluster.awaitLeader();

@@ -196,6 +196,7 @@ final class FaultSchedule {
     List<List<Long>> quorums =
         new ArrayList<>(Lists.transform(status.metadata().ranges(), Range::voters));
     quorums.add(status.metadata().logVoters());
+    quorums.add(Lists.transform(cluster.listSeedMembers(), Member::getNodeId));
     quorums.add(Lists.transform(status.metadata().nodes(), NodeInfo::getNodeId));
     Map<Long, Member> group = new LinkedHashMap<>(Map.of(target.getNodeId(), target));
     for (Member other : cluster.listMembers()) {

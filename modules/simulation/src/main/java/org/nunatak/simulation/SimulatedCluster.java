@@ -25,7 +25,7 @@ import org.nunatak.simulator.Simulation;
  * The machines of one run. Each runs the production node on a simulated clock, disk and network.
  */
 final class SimulatedCluster {
-  private static final int SEED_NODE_COUNT = 3;
+  private static final int SEED_NODE_COUNT = 5;
   private static final long TERM_MEMORY_BYTES = 1 << 20;
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
 
@@ -119,6 +119,11 @@ final class SimulatedCluster {
     return members.stream().filter(member -> !member.isRetired()).toList();
   }
 
+  /** Returns the machines through which nodes join: the first ones that still exist. */
+  List<Member> listSeedMembers() {
+    return listMembers().stream().limit(SEED_NODE_COUNT).toList();
+  }
+
   List<Session> listSessions() {
     return members.stream().map(Member::getSession).filter(Objects::nonNull).toList();
   }
@@ -158,12 +163,10 @@ final class SimulatedCluster {
             .handle((status, _) -> Optional.ofNullable(status));
   }
 
-  /** The seeds are the first machines that still exist, as an operator would configure them. */
   private NodeSettings createSettings(Member member) {
     SimulatedNode machine = member.getMachine();
     List<Peer> seeds =
-        listMembers().stream()
-            .limit(SEED_NODE_COUNT)
+        listSeedMembers().stream()
             .map(seed -> seed.getMachine().createPeer(Peer.ANY_NODE))
             .toList();
     return new NodeSettings(
