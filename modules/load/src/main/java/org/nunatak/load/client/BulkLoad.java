@@ -199,8 +199,7 @@ public final class BulkLoad implements AutoCloseable {
     }
     // Reading the graph last shortens the time in which a commit can conflict with the load.
     if (needsRetraction()) {
-      RemoteSession session = sessions.acquireSession();
-      sessions.releaseSession(session);
+      RemoteSession session = sessions.acquireSession(0);
       retractingSession = session;
       runOnSessions(
           List.of(session),

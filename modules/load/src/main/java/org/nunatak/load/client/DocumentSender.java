@@ -55,7 +55,8 @@ final class DocumentSender {
       if (document.getSource().format().isLineBased()) {
         sendLines(input);
       } else {
-        startPart(0, document.getSource(), output -> copyDocument(input, output), () -> {}).join();
+        startPart(0, 1, document.getSource(), output -> copyDocument(input, output), () -> {})
+            .join();
       }
       wasReadToEnd = true;
     } catch (IOException error) {
@@ -80,6 +81,7 @@ final class DocumentSender {
       } else {
         startPart(
             partIndex,
+            Math.max(1, chunk.length() / options.partByteCount()),
             source,
             output -> output.write(chunk.data(), 0, chunk.length()),
             () -> totals.offerBuffer(chunk.data()));
@@ -105,9 +107,13 @@ final class DocumentSender {
   }
 
   private Thread startPart(
-      int partIndex, RdfSource source, LoadConnection.BodyWriter body, Runnable onCompletion)
+      int partIndex,
+      int weight,
+      RdfSource source,
+      LoadConnection.BodyWriter body,
+      Runnable onCompletion)
       throws InterruptedException {
-    RemoteSession session = sessions.acquireSession();
+    RemoteSession session = sessions.acquireSession(weight);
     if (partIndex == partSessions.size()) {
       partSessions.add(session);
     } else {
@@ -124,7 +130,7 @@ final class DocumentSender {
         recordFailure(partIndex, StoreException.from(error));
       } finally {
         onCompletion.run();
-        sessions.releaseSession(session);
+        sessions.releaseSession(session, weight);
       }
     });
   }

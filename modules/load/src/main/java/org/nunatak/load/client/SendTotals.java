@@ -55,6 +55,8 @@ final class SendTotals {
   }
 
   void offerBuffer(byte[] buffer) {
-    spareBuffers.add(buffer);
+    if (buffer.length <= 2 * LoadOptions.DEFAULT_PART_BYTE_COUNT) {
+      spareBuffers.add(buffer);
+    }
   }
 }

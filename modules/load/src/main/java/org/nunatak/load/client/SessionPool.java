@@ -46,8 +46,11 @@ final class SessionPool implements AutoCloseable {
     this.warningListener = warningListener;
   }
 
-  /** Waits for a session that can take a part. The caller passes it to {@link #releaseSession}. */
-  synchronized RemoteSession acquireSession() throws InterruptedException {
+  /**
+   * Waits for a session that can take a part. It counts as {@code weight} parts until {@link
+   * #releaseSession}.
+   */
+  synchronized RemoteSession acquireSession(int weight) throws InterruptedException {
     long lastAvailableNanos = System.nanoTime();
     while (true) {
       checkUsable();
@@ -61,7 +64,7 @@ final class SessionPool implements AutoCloseable {
       if (idlest != null) {
         lastAvailableNanos = System.nanoTime();
         if (getPartCount(idlest) < idlest.getWorkerCount() && getTotalPartCount() < partLimit) {
-          partCounts.merge(idlest, 1, Integer::sum);
+          partCounts.merge(idlest, weight, Integer::sum);
           return idlest;
         }
       } else if (System.nanoTime() - lastAvailableNanos > OUTAGE_TIMEOUT.toNanos()) {
@@ -72,8 +75,8 @@ final class SessionPool implements AutoCloseable {
     }
   }
 
-  synchronized void releaseSession(RemoteSession session) {
-    partCounts.merge(session, -1, Integer::sum);
+  synchronized void releaseSession(RemoteSession session, int weight) {
+    partCounts.merge(session, -weight, Integer::sum);
     notifyAll();
   }
 

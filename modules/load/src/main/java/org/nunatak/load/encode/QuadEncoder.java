@@ -1,6 +1,8 @@
 package org.nunatak.load.encode;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
@@ -17,9 +19,9 @@ public final class QuadEncoder {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final long DEFAULT_CACHE_BYTES = 4 << 20;
 
-  private final TermDictionary dictionary;
+  private final Function<TermBatch, long[]> internFunction;
   private final long cacheByteLimit;
-  private final TermTable terms = new TermTable();
+  private TermTable terms = new TermTable();
 
   /** Maps an IRI prefix and the shape of the number after it to the ID of their template. */
   private final TermTable templates = new TermTable();
@@ -28,24 +30,24 @@ public final class QuadEncoder {
   private int resolvedCount;
 
   public QuadEncoder(TermDictionary dictionary) {
-    this(dictionary, DEFAULT_CACHE_BYTES);
+    this(dictionary::internTerms, DEFAULT_CACHE_BYTES);
   }
 
-  public QuadEncoder(TermDictionary dictionary, long cacheByteLimit) {
-    this.dictionary = dictionary;
+  /** {@code internFunction} is {@link TermDictionary#internTerms} or an equivalent. */
+  public QuadEncoder(Function<TermBatch, long[]> internFunction, long cacheByteLimit) {
+    this.internFunction = internFunction;
     this.cacheByteLimit = cacheByteLimit;
   }
 
   /** Returns the ID of each term of {@code batch}; an empty term, the default graph, gets 0. */
   public long[] encodeQuads(TermBatch batch) {
-    // Unresolved entries remain if the dictionary failed in the previous call.
-    if (terms.getByteCount() > cacheByteLimit || resolvedCount < terms.getEntryCount()) {
-      terms.clear();
-      resolvedCount = 0;
-    }
-    if (templates.getByteCount() > cacheByteLimit / 4) {
-      templates.clear();
-    }
+    long[] ids = encodeKnownTerms(batch);
+    resolveNewTerms(List.of(ids));
+    return ids;
+  }
+
+  /** Returns IDs in which new terms are negative placeholders for {@link #resolveNewTerms}. */
+  public long[] encodeKnownTerms(TermBatch batch) {
     byte[] data = batch.data();
     int[] offsets = batch.offsets();
     long[] ids = new long[batch.getCount()];
@@ -60,15 +62,39 @@ public final class QuadEncoder {
         ids[index] = repeatsPreviousQuad ? ids[index - WIDTH] : encodeTerm(data, start, end);
       }
     }
+    return ids;
+  }
+
+  /** Returns whether there are {@code termCount} new terms, or as many as the cache can take. */
+  public boolean hasNewTerms(int termCount) {
+    return terms.getEntryCount() - resolvedCount >= termCount
+        || terms.getByteCount() > cacheByteLimit;
+  }
+
+  /**
+   * Interns the new terms and replaces the placeholders in {@code idArrays}; others become invalid.
+   */
+  public void resolveNewTerms(List<long[]> idArrays) {
     if (resolvedCount < terms.getEntryCount()) {
       internNewTerms();
-      for (int index = 0; index < ids.length; index++) {
-        if (ids[index] < 0) {
-          ids[index] = terms.getId((int) ~ids[index]);
+      for (long[] ids : idArrays) {
+        for (int index = 0; index < ids.length; index++) {
+          if (ids[index] < 0) {
+            ids[index] = terms.getId((int) ~ids[index]);
+          }
         }
       }
     }
-    return ids;
+    if (terms.getByteCount() > 2 * cacheByteLimit) {
+      // A large term has inflated the table's arrays.
+      terms = new TermTable();
+    } else if (terms.getByteCount() > cacheByteLimit) {
+      terms.clear();
+    }
+    resolvedCount = terms.getEntryCount();
+    if (templates.getByteCount() > cacheByteLimit / 4) {
+      templates.clear();
+    }
   }
 
   /** Returns the ID, or the complement of the entry that will hold it. */
@@ -102,7 +128,7 @@ public final class QuadEncoder {
 
   private void internNewTerms() {
     TermBatch newTerms = terms.copyKeys(resolvedCount);
-    long[] ids = dictionary.internTerms(newTerms);
+    long[] ids = internFunction.apply(newTerms);
     for (int index = 0; index < ids.length; index++) {
       terms.setId(resolvedCount + index, ids[index]);
       if (TermIds.isTemplated(ids[index])) {

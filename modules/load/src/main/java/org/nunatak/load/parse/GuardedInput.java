@@ -23,6 +23,7 @@ final class GuardedInput extends InputStream {
   private final InputStream input;
   private final RdfSource source;
 
+  private final LargeBufferPermit permit;
   private final long byteLimit;
   private final String limitDescription;
   private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -36,10 +37,16 @@ final class GuardedInput extends InputStream {
   private long columnNumber = 1;
   private @Nullable Exception readFailure;
 
-  GuardedInput(InputStream input, RdfSource source, long byteLimit, String limitDescription) {
+  GuardedInput(
+      InputStream input,
+      RdfSource source,
+      LargeBufferPermit permit,
+      long byteLimit,
+      String limitDescription) {
 
     this.input = input;
     this.source = source;
+    this.permit = permit;
 
     this.byteLimit = byteLimit;
     this.limitDescription = limitDescription;
@@ -96,6 +103,7 @@ final class GuardedInput extends InputStream {
               0,
               "%s exceeds the limit of %d bytes".formatted(limitDescription, byteLimit)));
     }
+    permit.prepareToBuffer(byteCount);
     offset = 0;
     scanText(end == buffer.length ? end - LOOKAHEAD_BYTES : end);
     return checkedEnd > 0;

@@ -57,8 +57,8 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
     defaultGraph = source.getGraphTerm();
   }
 
-  void parseDocument(InputStream rawInput) throws IOException {
-    GuardedInput guardedInput = guardInput(rawInput);
+  void parseDocument(InputStream rawInput, LargeBufferPermit permit) throws IOException {
+    GuardedInput guardedInput = guardInput(rawInput, permit);
     input = guardedInput;
     try {
       profile = new DocumentProfile(source, this, context);
@@ -74,7 +74,8 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
     guardedInput.rethrowFailure();
   }
 
-  private GuardedInput guardInput(InputStream rawInput) throws IOException {
+  private GuardedInput guardInput(InputStream rawInput, LargeBufferPermit permit)
+      throws IOException {
     String statement = "the text of one statement";
     if (source.format() == RdfFormat.RDF_XML) {
       byte[] prefix = rawInput.readNBytes(XmlEntityGuard.MAX_PROLOG_BYTES);
@@ -82,12 +83,14 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
       return new GuardedInput(
           new SequenceInputStream(new ByteArrayInputStream(prefix), rawInput),
           source,
+          permit,
           byteLimit + (32 << 10),
           statement);
     }
     return source.format() == RdfFormat.JSON_LD
-        ? new GuardedInput(rawInput, source, ParseLimits.MAX_JSON_LD_BYTES, "the JSON-LD document")
-        : new GuardedInput(rawInput, source, ParseLimits.MAX_STATEMENT_BYTES, statement);
+        ? new GuardedInput(
+            rawInput, source, permit, ParseLimits.MAX_JSON_LD_BYTES, "the JSON-LD document")
+        : new GuardedInput(rawInput, source, permit, ParseLimits.MAX_STATEMENT_BYTES, statement);
   }
 
   private void runParser(InputStream bytes, DocumentProfile documentProfile) {

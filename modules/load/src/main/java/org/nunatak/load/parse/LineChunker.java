@@ -3,6 +3,7 @@ package org.nunatak.load.parse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
@@ -24,10 +25,17 @@ public final class LineChunker {
 
   private final InputStream input;
   private final int targetLength;
+  private final LongConsumer growthListener;
   private byte[] remainder = new byte[0];
   private boolean isAtEnd;
 
   public LineChunker(InputStream input, RdfSource source, int targetLength) {
+    this(input, source, targetLength, _ -> {});
+  }
+
+  /** Calls {@code growthListener} with the new size before it buffers a longer line. */
+  LineChunker(InputStream input, RdfSource source, int targetLength, LongConsumer growthListener) {
+    this.growthListener = growthListener;
     this.input = input;
     this.source = source;
     this.targetLength = targetLength;
@@ -73,7 +81,10 @@ public final class LineChunker {
                   "the line exceeds the limit of %d bytes"
                       .formatted(ParseLimits.MAX_STATEMENT_BYTES)));
         }
-        limit = Math.min(2 * limit, ParseLimits.MAX_STATEMENT_BYTES + 2);
+        limit =
+            Math.min(
+                limit + Math.max(targetLength, limit / 2), ParseLimits.MAX_STATEMENT_BYTES + 2);
+        growthListener.accept(limit);
       }
     }
     remainder = new byte[0];

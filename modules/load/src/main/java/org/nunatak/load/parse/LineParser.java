@@ -36,8 +36,8 @@ final class LineParser {
     lineNumber = source.firstLineNumber();
   }
 
-  void parseLines(InputStream input) throws IOException {
-    LineChunker chunker = new LineChunker(input, source, CHUNK_BYTES);
+  void parseLines(InputStream input, LargeBufferPermit permit) throws IOException {
+    LineChunker chunker = new LineChunker(input, source, CHUNK_BYTES, permit::prepareToBuffer);
     for (LineChunker.Chunk chunk = chunker.readChunk(null, lineNumber);
         chunk != null;
         chunk = chunker.readChunk(chunk.data(), lineNumber)) {

@@ -31,11 +31,13 @@ public final class RdfParser {
       @Nullable InvalidLineHandler invalidLineHandler)
       throws IOException {
     QuadBatcher batcher = new QuadBatcher(consumer);
-    if (source.format().isLineBased()) {
-      new LineParser(source, batcher, invalidLineHandler).parseLines(input);
-    } else {
-      new JenaParser(source, batcher).parseDocument(input);
+    try (LargeBufferPermit permit = new LargeBufferPermit(source.format())) {
+      if (source.format().isLineBased()) {
+        new LineParser(source, batcher, invalidLineHandler).parseLines(input, permit);
+      } else {
+        new JenaParser(source, batcher).parseDocument(input, permit);
+      }
+      batcher.flush();
     }
-    batcher.flush();
   }
 }

@@ -36,7 +36,6 @@ import org.nunatak.load.write.LoadThreads;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.term.TermDictionary;
 
 /** Serves the {@link LoadMethods} on one node. Thread-safe. */
 public final class LoadService implements AutoCloseable {
@@ -66,7 +65,7 @@ public final class LoadService implements AutoCloseable {
   private final BulkWriters writers;
   private final Gateway gateway;
   private final Duration timeout;
-  private final TermDictionary dictionary;
+  private final InternBatcher internBatcher;
   private final GraphScanner graphScanner;
   private final int workerCount;
   private final ExecutorService workers;
@@ -88,7 +87,10 @@ public final class LoadService implements AutoCloseable {
     this.writers = writers;
     this.timeout = timeout;
     gateway = writers.getGateway();
-    dictionary = new RetryingDictionary(gateway.getDictionary());
+    internBatcher =
+        new InternBatcher(
+            gateway.getDictionary()::internTerms,
+            () -> gateway.getClusterState().getNodes().size());
     graphScanner = new GraphScanner(gateway, scanExecutor);
     // Workers wait for input and for the lexicon about half of the time.
     workerCount =
@@ -102,7 +104,8 @@ public final class LoadService implements AutoCloseable {
             MIN_CACHE_BYTES,
             MAX_CACHE_BYTES);
     workers = LoadThreads.createPool("load-parse-", workerCount);
-    encoders = ThreadLocal.withInitial(() -> new QuadEncoder(dictionary, cacheBytes));
+    encoders =
+        ThreadLocal.withInitial(() -> new QuadEncoder(internBatcher::internTerms, cacheBytes));
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -189,7 +192,8 @@ public final class LoadService implements AutoCloseable {
         CompletableFuture.supplyAsync(
             () -> {
               try {
-                return getSession(part.sessionId()).addPart(part, body, encoders.get());
+                return getSession(part.sessionId())
+                    .addPart(part, body, encoders.get(), internBatcher.getTargetTermCount());
               } catch (IOException failure) {
                 throw new StoreException(
                     StoreException.Code.CANCELLED, "cannot read the part: " + failure.getMessage());
@@ -202,7 +206,7 @@ public final class LoadService implements AutoCloseable {
     LoadSession session = getSession(request.sessionId());
     Futures.await(
         CompletableFuture.runAsync(
-            () -> session.retractGraph(request.graphIri(), dictionary, graphScanner), workers));
+            () -> session.retractGraph(request.graphIri(), internBatcher, graphScanner), workers));
     return Empty.INSTANCE;
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.jena.graph.NodeFactory;
@@ -27,11 +28,11 @@ import org.nunatak.load.write.Retries;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermDictionary;
 
 /** The parts that one loader has sent to this node. Thread-safe. */
 final class LoadSession implements AutoCloseable {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_PENDING_BATCH_COUNT = 5;
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
 
   private final Gateway gateway;
@@ -52,7 +53,9 @@ final class LoadSession implements AutoCloseable {
     writer = writers.createWriter();
   }
 
-  PartResult addPart(Part part, InputStream input, QuadEncoder encoder) throws IOException {
+  /** Interns the new terms whenever there are {@code internTermCount}, and at the end. */
+  PartResult addPart(Part part, InputStream input, QuadEncoder encoder, int internTermCount)
+      throws IOException {
     LongAdder partQuadCount = new LongAdder();
     LongAdder invalidLineCount = new LongAdder();
     ByteArrayOutputStream invalidLines = new ByteArrayOutputStream();
@@ -69,20 +72,33 @@ final class LoadSession implements AutoCloseable {
           invalidLines.write(data, start, end - start);
           invalidLines.write('\n');
         };
+    List<long[]> pendingQuads = new ArrayList<>();
     RdfParser.parseDocument(
         input,
         part.source(),
         batch -> {
-          int count = batch.getCount() / IndexOrder.COLUMN_COUNT;
-          writer.addQuads(encoder.encodeQuads(batch), count);
-          partQuadCount.add(count);
-          quadCount.add(count);
+          pendingQuads.add(encoder.encodeKnownTerms(batch));
+          partQuadCount.add(batch.getCount() / IndexOrder.COLUMN_COUNT);
+          if (encoder.hasNewTerms(internTermCount)
+              || pendingQuads.size() == MAX_PENDING_BATCH_COUNT) {
+            addQuads(pendingQuads, encoder);
+          }
         },
         part.skipsInvalidLines() ? skipLine : null);
+    addQuads(pendingQuads, encoder);
     return new PartResult(partQuadCount.sum(), invalidLineCount.sum(), invalidLines.toByteArray());
   }
 
-  void retractGraph(@Nullable String graphIri, TermDictionary dictionary, GraphScanner scanner) {
+  private void addQuads(List<long[]> pendingQuads, QuadEncoder encoder) {
+    encoder.resolveNewTerms(pendingQuads);
+    for (long[] quads : pendingQuads) {
+      writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+      quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
+    }
+    pendingQuads.clear();
+  }
+
+  void retractGraph(@Nullable String graphIri, InternBatcher dictionary, GraphScanner scanner) {
     RdfSource.checkAbsolute("graph", graphIri);
     long graphId =
         graphIri == null

@@ -27,7 +27,7 @@ class QuadEncoderTest {
   void givesTheIdsOfTheDictionary(@ForAll long seed) {
     Random random = new Random(seed);
     MemoryDictionary dictionary = new MemoryDictionary();
-    QuadEncoder encoder = new QuadEncoder(dictionary, 1L << random.nextInt(8, 20));
+    QuadEncoder encoder = new QuadEncoder(dictionary::internTerms, 1L << random.nextInt(8, 20));
     for (int round = 0; round < 20; round++) {
       TermBatch batch =
           TermBatch.fromNodes(Stream.generate(() -> generateTerm(random)).limit(400).toList());

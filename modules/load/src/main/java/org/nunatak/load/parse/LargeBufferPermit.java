@@ -1,0 +1,38 @@
+package org.nunatak.load.parse;
+
+import java.util.concurrent.Semaphore;
+
+/**
+ * The right of one document to buffer more than a few megabytes. A statement near the size limit is
+ * copied several times on its way to the lexicon, so the heap fits only a few at once.
+ */
+final class LargeBufferPermit implements AutoCloseable {
+  private static final long HEAP_BYTES_PER_PERMIT = 2L << 30;
+  private static final Semaphore PERMITS =
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PERMIT, 1, 16), true);
+
+  private final long thresholdBytes;
+  private boolean isHeld;
+
+  LargeBufferPermit(RdfFormat format) {
+    // JSON-LD takes many times its size in memory.
+    thresholdBytes = format == RdfFormat.JSON_LD ? 256 << 10 : 1 << 20;
+  }
+
+  /** Waits for the permit if {@code byteCount} bytes need it. It is held until {@link #close}. */
+  void prepareToBuffer(long byteCount) {
+    if (byteCount > thresholdBytes && !isHeld) {
+      PERMITS.acquireUninterruptibly();
+      isHeld = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (isHeld) {
+      isHeld = false;
+      PERMITS.release();
+    }
+  }
+}
