@@ -22,7 +22,8 @@ import org.nunatak.bench.workload.Shape;
  * the rows must be exactly those of these revisions in one possible state of the loads.
  */
 final class CheckedQuery {
-  private static final int DRAW_LIMIT = 10_000;
+  /** The size limit rises after this many rejected draws, as when deltas have outgrown the base. */
+  private static final int DRAWS_PER_SIZE_FACTOR = 16;
 
   /** A protein whose curated triples the query reads. */
   private static final class CuratedProtein {
@@ -56,12 +57,13 @@ final class CheckedQuery {
   static CheckedQuery draw(RunContext context, Shape shape, RandomGenerator random) {
     int state = context.timeline().getConfirmedState();
     LifeScienceGraph graph = context.timeline().getGraph(state);
-    for (int attempt = 0; attempt < DRAW_LIMIT; attempt++) {
+    for (int attempt = 0; ; attempt++) {
       Query query = shape.createQuery(graph, context.sampler(), random);
       Map<Long, CuratedProtein> proteins = new HashMap<>();
       Rows rows =
           query.computeInteractiveAnswer(
               graph,
+              1 + attempt / DRAWS_PER_SIZE_FACTOR,
               protein ->
                   proteins.computeIfAbsent(
                           protein,
@@ -75,8 +77,6 @@ final class CheckedQuery {
         return new CheckedQuery(context, query, proteins, state, rows);
       }
     }
-    throw new IllegalStateException(
-        "no arguments give shape " + shape.getName() + " an interactive size; exclude it");
   }
 
   Query getQuery() {

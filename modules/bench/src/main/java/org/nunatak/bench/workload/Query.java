@@ -16,14 +16,16 @@ public record Query(Shape shape, ImmutableList<Long> keys, long number, String t
   }
 
   /**
-   * Like {@link #computeAnswer}, but returns null if a hub makes the query too large to be
-   * interactive.
+   * Like {@link #computeAnswer}, but returns null if a hub makes the query more than {@code
+   * sizeFactor} times as large as an interactive query.
    */
   public @Nullable Rows computeInteractiveAnswer(
-      LifeScienceGraph graph, LongUnaryOperator revisions) {
+      LifeScienceGraph graph, long sizeFactor, LongUnaryOperator revisions) {
     try {
-      Rows rows = shape.evaluate(new Evaluation(this, graph, revisions, INTERACTIVE_EDGE_LIMIT));
-      return rows.getRows().size() <= INTERACTIVE_ROW_LIMIT ? rows : null;
+      Rows rows =
+          shape.evaluate(
+              new Evaluation(this, graph, revisions, sizeFactor * INTERACTIVE_EDGE_LIMIT));
+      return rows.getRows().size() <= sizeFactor * INTERACTIVE_ROW_LIMIT ? rows : null;
     } catch (Evaluation.WorkLimitException e) {
       return null;
     }
