@@ -31,6 +31,11 @@ final class ReplicaChooser {
   private static final int SUSPICION_PENALTY = 10_000;
   private static final Duration FAILURE_MEMORY = Duration.ofMillis(500);
 
+  private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(15);
+  private static final Duration MAXIMUM_HEDGE_DELAY = Duration.ofMillis(100);
+  private static final int HEDGE_DELAY_PER_MEAN_LATENCY = 5;
+  private static final int LATENCY_AVERAGE_LENGTH = 64;
+
   /** The recent behaviour of one node. */
   static final class NodeLoad {
     final AtomicInteger unansweredCount = new AtomicInteger();
@@ -42,8 +47,28 @@ final class ReplicaChooser {
   private final Map<Long, NodeLoad> loadsByNode = new ConcurrentHashMap<>();
   private final AtomicLong choiceCount = new AtomicLong();
 
+  /** A moving average over short remote reads. A lost update does no harm. */
+  private volatile long meanLatencyNanos;
+
   ReplicaChooser(GatewayContext context) {
     this.context = context;
+  }
+
+  void recordLatency(long latencyNanos) {
+    long mean = meanLatencyNanos;
+    meanLatencyNanos =
+        mean
+            + (Math.min(latencyNanos, MAXIMUM_HEDGE_DELAY.toNanos()) - mean)
+                / LATENCY_AVERAGE_LENGTH;
+  }
+
+  /** Returns the time after which a short read is unusually late on this network. */
+  Duration getHedgeDelay() {
+    return Duration.ofNanos(
+        Math.clamp(
+            HEDGE_DELAY_PER_MEAN_LATENCY * meanLatencyNanos,
+            MINIMUM_HEDGE_DELAY.toNanos(),
+            MAXIMUM_HEDGE_DELAY.toNanos()));
   }
 
   NodeLoad getLoad(long nodeId) {

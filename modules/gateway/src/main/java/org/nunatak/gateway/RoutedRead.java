@@ -18,7 +18,6 @@ import org.nunatak.runtime.StoreException;
 
 /** One read of a list of spans, with its hedges and retries. */
 final class RoutedRead<Q, R> {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(15);
 
   /** After this time a request is repeated elsewhere even if its node answers others. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(3);
@@ -131,7 +130,7 @@ final class RoutedRead<Q, R> {
           endpoint.read(peer, snapshot, spans, createRequest.apply(spans), getRemainingTime());
       load.unansweredCount.incrementAndGet();
       if (peer.nodeId() != context.self().nodeId()) {
-        timer = context.loop().schedule(CHECK_INTERVAL, this::checkProgress);
+        timer = context.loop().schedule(chooser.getHedgeDelay(), this::checkProgress);
       }
       response.whenComplete(this::handleResponse);
       return result;
@@ -145,6 +144,9 @@ final class RoutedRead<Q, R> {
       }
       if (error == null) {
         load.answerCount.incrementAndGet();
+        if (currentTimer != null && !endpoint.isBulk()) {
+          chooser.recordLatency(context.loop().getNanoTime() - sendNanos);
+        }
         result.complete(List.of(new RangeReader.Part<>(spans, response)));
         return;
       }
@@ -171,7 +173,7 @@ final class RoutedRead<Q, R> {
       if (isSuspected || isStraggler || (isSilent && !endpoint.isBulk())) {
         startBackup();
       }
-      timer = context.loop().schedule(CHECK_INTERVAL, this::checkProgress);
+      timer = context.loop().schedule(chooser.getHedgeDelay(), this::checkProgress);
     }
 
     private void startBackup() {
