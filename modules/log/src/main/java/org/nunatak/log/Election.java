@@ -100,6 +100,11 @@ final class Election {
       // An election that is under way gets the time to finish.
       if (phase == Phase.IDLE || phase == Phase.PRE_VOTE) {
         messenger.send(candidate, vote);
+        // Of two simultaneous candidates one withdraws, so that they do not split the vote.
+        if (store.getOutline().getLastId().isBefore(request.lastId())
+            || selfNodeId < candidate.nodeId()) {
+          abandonCandidacy();
+        }
       }
     } else if (votedNodeId == DurableState.NO_VOTE || votedNodeId == candidate.nodeId()) {
       store.setVote(term, candidate.nodeId());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -23,6 +24,7 @@ public final class RaftLog implements ReplicatedLog {
   private record Transfer(CompletableFuture<Void> future, long deadlineTick) {}
 
   private final EventLoop loop;
+  private final RandomGenerator random;
   private final Listener listener;
   private final LogStore store;
   private final Messenger messenger;
@@ -45,9 +47,10 @@ public final class RaftLog implements ReplicatedLog {
       LogOptions options) {
     this.loop = loop;
     this.listener = listener;
+    random = environment.getRandom();
     store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
     messenger = new Messenger(transport, self, store);
-    member = new RaftMember(store, messenger, loop, environment.getRandom(), this::handleStepDown);
+    member = new RaftMember(store, messenger, loop, random, this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);
   }
 
@@ -228,7 +231,8 @@ public final class RaftLog implements ReplicatedLog {
     }
     if (!isTickScheduled && member.isActive()) {
       isTickScheduled = true;
-      loop.schedule(Timing.TICK, this::handleTick);
+      loop.schedule(
+          Timing.TICK.minusNanos(random.nextLong(Timing.TICK_JITTER.toNanos())), this::handleTick);
     }
   }
 

@@ -209,7 +209,7 @@ final class RaftMember implements Election.Listener {
 
   private void handleResignation(long successorNodeId) {
     leaderSilentTicks = Math.max(leaderSilentTicks, Timing.ELECTION_TICKS);
-    election.postpone(Timing.ELECTION_RETRY_TICKS);
+    election.postpone(successorNodeId == NO_SUCCESSOR ? 0 : Timing.ELECTION_RETRY_TICKS);
     if (successorNodeId == selfNodeId) {
       election.startElection();
     }

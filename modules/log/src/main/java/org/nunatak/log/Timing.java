@@ -10,6 +10,9 @@ final class Timing {
   /** The period of timers and heartbeats. */
   static final Duration TICK = Duration.ofMillis(50);
 
+  /** Ticks are up to this much shorter, so that members that started together drift apart. */
+  static final Duration TICK_JITTER = Duration.ofMillis(2);
+
   /** A follower refuses pre-votes for this long after it has heard from its leader. */
   static final int LEASE_TICKS = 8;
 

@@ -39,8 +39,9 @@ final class RaftLogTest {
   @ParameterizedTest
   @ValueSource(strings = {"crash", "pause", "partition", "inbound partition"})
   void replacesAFailedLeaderWithinTheLimit(String fault) {
-    for (int seed = 0; seed < 20; seed++) {
-      LogCluster cluster = new LogCluster(seed, 5, 5);
+    for (int seed = 0; seed < 200; seed++) {
+      int voterCount = seed % 2 == 0 ? 3 : 5;
+      LogCluster cluster = new LogCluster(seed, voterCount, voterCount);
       cluster.commitEntries(5, cluster.nodes);
       LogNode leader = cluster.awaitLeader();
       long startNanos = cluster.simulation.getNanoTime();
