@@ -1,0 +1,67 @@
+# The whole-cluster simulation
+
+## Problem
+
+The protocols have too many interleavings for example tests, and faults on real processes explore a
+few hundred of them an hour. The simulation runs the production nodes, so the open questions were how
+to know the right answer, and whether the checkers can fail at all.
+
+## The reference model
+
+| Option | Verdict |
+|---|---|
+| Infer the order from client histories | Requests with unknown outcomes leave the model ambiguous. Retrying them under their keys does not work with the short retention that exercises garbage collection |
+| Read timestamps of marker statements at the end | Relies on the store under test, after it has collected versions |
+| Follow the committed log through each voter's own fetch handler, past the network (chosen) | Exact. Every read is compared with the model at its snapshot, and every outcome with the log |
+
+## Durability needs a look at the disks
+
+A replica that loses unsynced data refetches it from the log, so clients never see an acknowledgement
+that came too early unless the log is lost too. `DurableAcknowledgements` therefore copies only the
+synced bytes of each replica's disk at the instant of 4% of the commit acknowledgements and half of the
+load acknowledgements, and recovers a replica from them. It took 9% of the CPU time in a profile.
+
+## The balancer alone is too calm
+
+It merges only ranges that are a minute old and does not move ranges during a load. `RandomPlacement`
+adds arbitrary splits, merges and moves. In 2,000 seeds that gave 225,169 voter switches, 118,308
+split parts and 33,788 merged parts.
+
+## Planted bugs
+
+Each was planted in a scratch copy, and never committed. The simulation is that of commit 7087b00; the
+first five rows ran just before its last change to the fault mix.
+
+| Bug | Where | Failing seeds | Caught by |
+|---|---|---|---|
+| Acknowledging before the fsync | A replica reports its applied position as durable | 22 of 40 | `DurableAcknowledgements` |
+| The same in the log | Segments are written but not synced | 40 of 40 | `DurableAcknowledgements` 37, `NoInternalErrors` 2, `Recovery` 1 |
+| Acknowledging on one replica | Any voter suffices in `AcknowledgementTracker` | 22 of 40 | `DurableAcknowledgements` |
+| Reading ahead of the applied position | `Replica` serves its spans at any timestamp | 20 of 40 | `SnapshotContents` |
+| Skipping the conflict check | `WriteAdmission` admits every commit | 40 of 40 | `RetractionConflicts` |
+| Revealing an uncommitted term ID | A node with the whole lexicon mints locally and does not wait for the log | 20 of 40 | `UniqueTermIds` |
+| Voting after a rollback | `RollbackGuard` allows every candidate | 9 of 160 | `NoInternalErrors`: a voter halts on a log mismatch |
+
+The last one first went undetected in 40 seeds. Random faults almost never produce a majority that
+lacks a committed entry, so a dedicated fault lets only a bare majority receive entries and then rolls
+one of it back. Its first version restarted that voter so soon that it rejoined the old leader before
+any election. The delay is now random, and often outlasts the leadership.
+
+## Bugs found
+
+| Frequency | Bug | Fix |
+|---|---|---|
+| 5 of 24 seeds | A node that had not yet joined failed requests with an internal error | It answers "unavailable" |
+| 1 of 300 | A voter that was decommissioned while down kept polling its own log, and never learned of its removal | Without a leader, a node tries the other voters |
+| 1 of 160 | A publish whose outcome had left the retained log was resubmitted 100 times a second for ten minutes | It ends as unknown after 10 s |
+| 1 of 120 | After two of five voters lost their disks, a new leader assumed all voters alive and removed a live one. The quorum was gone for good | A voter change counts only voters that have just answered |
+| 2 of about 4,000 | The same, when the target shrank within 200 ms of the loss | A responsive voter is removed only after the target has been stable for 1.2 s |
+| 1 of about 4,000 | Two voters that had started together split three votes in a row, and failover took over 1.5 s | One of two simultaneous candidates withdraws, and ticks have jitter |
+
+Two failures were limits of the product and not bugs: an empty node founds a new cluster if it has no
+join list, or if all nodes of that list are empty too. The simulation now keeps most of the list intact.
+
+The first fault schedule lost disks only one at a time in a settled cluster, and 2,000 seeds passed.
+The last three bugs appeared after it lost every minority that the guarantees allow, and after the
+stall checker was added. A coverage run showed that copies never took more than one chunk, so the
+chunk size now follows the range size limit.
