@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.sparql.evaluation.Evaluation;
-import org.nunatak.sparql.evaluation.GraphPatterns;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.results.ResultWriters;
 import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.results.TermRows;
+import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.sparql.update.UpdateRunner;
 
 /**
@@ -35,7 +35,7 @@ public final class GraphStore {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
       Evaluation evaluation = runner.createEvaluation("GET graph", snapshot, options);
       sink.setSnapshot(snapshot.getTimestamp());
-      if (graphIri != null && !GraphPatterns.hasStatements(evaluation, graph)) {
+      if (graphIri != null && !evaluation.hasStatements(graph)) {
         return false;
       }
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);

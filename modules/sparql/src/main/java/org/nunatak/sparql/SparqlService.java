@@ -12,7 +12,8 @@ import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.sparql.evaluation.RemoteClient;
 import org.nunatak.sparql.syntax.Nesting;
-import org.nunatak.sparql.syntax.QueryCache;
+import org.nunatak.sparql.syntax.QuerySyntax;
+import org.nunatak.sparql.syntax.ShapeCache;
 import org.nunatak.sparql.update.UpdateRunner;
 
 /**
@@ -21,7 +22,7 @@ import org.nunatak.sparql.update.UpdateRunner;
  */
 public final class SparqlService {
   private final QueryRunner runner;
-  private final QueryCache<QueryShape> queryCache;
+  private final ShapeCache<QuerySyntax, QueryShape> queryCache;
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
 
@@ -29,14 +30,14 @@ public final class SparqlService {
       Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
     RemoteClient remoteClient = new RemoteClient(settings);
     runner = new QueryRunner(gateway, engine, remoteClient);
-    queryCache = new QueryCache<>(syntax -> new QueryShape(syntax, engine));
+    queryCache = ShapeCache.createForQueries(syntax -> new QueryShape(syntax, engine));
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient);
     graphStore = new GraphStore(runner, updateRunner);
   }
 
   /** Parses a query. An error names its line and column. */
   public ParsedQuery parseQuery(String text, RequestOptions options) {
-    QueryCache.Match<QueryShape> match =
+    ShapeCache.Match<QueryShape> match =
         Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri()));
     return new ParsedQuery(text, match.shape(), match.parameters());
   }

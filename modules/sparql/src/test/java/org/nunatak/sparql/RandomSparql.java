@@ -106,6 +106,9 @@ final class RandomSparql {
     return switch (random.nextInt(12)) {
       case 0, 1, 2 -> "INSERT DATA { " + generateQuads(20) + " }";
       case 3, 4 -> "DELETE DATA { " + generateQuads(40) + " }";
+      case 8 ->
+          "DELETE { %s } INSERT { %s } WHERE %s"
+              .formatted(generateQuads(20), generateQuads(20), generateGroup(0));
       case 5 -> "DELETE WHERE { " + choose(RESOURCES) + " ?a ?b . ?b :p ?c }";
       case 6 ->
           "ADD SILENT "

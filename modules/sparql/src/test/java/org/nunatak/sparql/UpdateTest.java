@@ -47,6 +47,33 @@ class UpdateTest {
   }
 
   @Test
+  void requestsOfOneShapeUseTheirOwnConstantsAndPrefixes() {
+    for (int value = 0; value < 8; value++) {
+      cluster.runUpdate(
+          "DELETE { %1$s :p ?v } INSERT { GRAPH %2$s { %1$s :p %3$s } } WHERE { OPTIONAL { %1$s :p ?v } }"
+              .formatted(":s" + value, ":g" + value % 2, value));
+    }
+    assertThat(cluster.selectLines("SELECT * { GRAPH :g1 { ?s :p ?v FILTER(?v > 4) } }"))
+        .containsExactlyInAnyOrder(":s5 5", ":s7 7");
+    cluster.runUpdate(
+        "INSERT { :a :p 1 } WHERE {}; PREFIX : <urn:other:> INSERT { :a :p 2 } WHERE {}");
+    assertThat(cluster.selectLines("SELECT ?s ?v { ?s ?p ?v }"))
+        .containsExactlyInAnyOrder(":a 1", "<urn:other:a> 2");
+  }
+
+  @Test
+  void conditionalUpdateAppliesOnlyIfItsPatternMatches() {
+    String update =
+        "DELETE { :a :p %d } INSERT { :a :p 9, %<d0 } WHERE { :a :p ?v FILTER(?v = %<d) }";
+    cluster.runUpdate("INSERT DATA { :a :p 1 }");
+    cluster.runUpdate(update.formatted(2));
+    cluster.runUpdate(update.formatted(1));
+    assertThat(cluster.selectLines("SELECT ?v { :a :p ?v }")).containsExactlyInAnyOrder("9", "10");
+    assertThatThrownBy(() -> cluster.runUpdate("INSERT {\n:a :p 1 } WHERE { :a }"))
+        .hasMessageContaining("line 2, column 22");
+  }
+
+  @Test
   void failedOperationAppliesNothing() {
     assertThatThrownBy(() -> cluster.runUpdate("INSERT DATA { :a :p 1 }; COPY :absent TO DEFAULT"))
         .hasMessageContaining("does not exist");

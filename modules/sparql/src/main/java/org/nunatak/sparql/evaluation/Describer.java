@@ -19,6 +19,7 @@ import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.results.RowWriter;
+import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermIds;
 

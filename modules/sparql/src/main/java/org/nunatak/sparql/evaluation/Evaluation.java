@@ -2,6 +2,7 @@ package org.nunatak.sparql.evaluation;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
@@ -13,6 +14,7 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.QueryRequest;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
+import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.TermBatch;
 
 /** The context in which the patterns of one query or update operation run. */
@@ -76,12 +78,13 @@ public final class Evaluation {
     runPlan(engine.prepare(pattern, variables, List.of()), sink);
   }
 
-  /** Returns whether a pattern that has no parameters has a solution. */
-  public boolean hasSolution(Op pattern) {
-    return hasSolution(engine.prepare(new OpSlice(pattern, 0, 1), List.of(), List.of()));
+  /** Returns whether {@code graph} has a statement. */
+  public boolean hasStatements(Node graph) {
+    return hasSolution(
+        engine.prepare(new OpSlice(GraphPatterns.createScan(graph), 0, 1), List.of(), List.of()));
   }
 
-  boolean hasSolution(PreparedQuery plan) {
+  public boolean hasSolution(PreparedQuery plan) {
     AtomicBoolean found = new AtomicBoolean();
     runPlan(
         plan,
@@ -92,7 +95,7 @@ public final class Evaluation {
     return found.get();
   }
 
-  void runPlan(PreparedQuery plan, ResultSink sink) {
+  public void runPlan(PreparedQuery plan, ResultSink sink) {
     engine.execute(plan, createRequest(), sink);
   }
 

@@ -1,16 +1,20 @@
 package org.nunatak.sparql.evaluation;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.ResultSink;
+import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
-/** The compiled template of CONSTRUCT, INSERT or DELETE. Immutable. */
+/** The compiled template of CONSTRUCT, INSERT or DELETE. Thread-safe. */
 public final class QuadTemplate {
   private enum Source {
     COLUMN,
@@ -33,6 +37,9 @@ public final class QuadTemplate {
   private final Operand[] operands;
   private final TermBatch constants;
   private final int blankNodeCount;
+
+  /** The IDs of the constants, once the store has them all. */
+  private volatile long @Nullable [] storedConstantIds;
 
   /**
    * Compiles {@code nodes}: subject, predicate, object and, if {@code width} is 4, graph.
@@ -79,7 +86,7 @@ public final class QuadTemplate {
   /** Returns a sink for solutions that passes the template's statements on to {@code sink}. */
   public ResultSink createInstantiator(
       Evaluation evaluation, TemplateTerms terms, StatementSink sink) {
-    long[] constantIds = evaluation.getTerms().resolveTerms(constants);
+    long[] constantIds = resolveConstants(evaluation.getTerms());
     long[] parameterIds = evaluation.getParameterIds();
     return (columns, rowCount) -> {
       long statementCount = (long) rowCount * operands.length / width;
@@ -114,6 +121,17 @@ public final class QuadTemplate {
       }
       return true;
     };
+  }
+
+  private long[] resolveConstants(QueryTerms terms) {
+    long[] ids = storedConstantIds;
+    if (ids == null) {
+      ids = terms.resolveTerms(constants);
+      if (Arrays.stream(ids).noneMatch(TermIds::isLocal)) {
+        storedConstantIds = ids;
+      }
+    }
+    return ids;
   }
 
   private static boolean isAllowed(int position, long id) {

@@ -1,6 +1,7 @@
 package org.nunatak.sparql.evaluation;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Futures;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
@@ -21,17 +22,24 @@ public final class QueryRunner {
     this.remoteClient = remoteClient;
   }
 
+  public QueryEngine getEngine() {
+    return engine;
+  }
+
   public Gateway getGateway() {
     return gateway;
   }
 
   /** Opens the requested snapshot, or else the current one. */
   public Snapshot openSnapshot(RequestOptions options) {
+    return Futures.await(requestSnapshot(options));
+  }
+
+  public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {
     Duration timeout = options.deadline().getRemaining();
-    return Futures.await(
-        options.snapshot().isPresent()
-            ? gateway.openSnapshotAt(options.snapshot().getAsLong(), timeout)
-            : gateway.openSnapshot(timeout));
+    return options.snapshot().isPresent()
+        ? gateway.openSnapshotAt(options.snapshot().getAsLong(), timeout)
+        : gateway.openSnapshot(timeout);
   }
 
   /** Returns an evaluation on the stored dataset. {@code text} names it in status reports. */

@@ -1,16 +1,20 @@
 package org.nunatak.sparql.results;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.sparql.ResponseSink;
 
 /** Collects output and sends it to a {@link ResponseSink} in chunks. */
 final class OutputBuffer {
-  private static final int INITIAL_SIZE = 2048;
-  private static final int CHUNK_SIZE = 128 << 10;
+  private static final int CHUNK_SIZE = 64 << 10;
+
+  /** Buffers of finished results. Requests run on new virtual threads, which cannot keep one. */
+  private static final AtomicReferenceArray<byte @Nullable []> IDLE_BUFFERS =
+      new AtomicReferenceArray<>(64);
 
   private final ResponseSink sink;
-  private byte[] buffer = new byte[INITIAL_SIZE];
+  private final byte[] buffer = takeBuffer();
   private int size;
 
   OutputBuffer(ResponseSink sink) {
@@ -21,17 +25,9 @@ final class OutputBuffer {
     return text.getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Grows the buffer once for about {@code byteCount} more bytes. */
-  void expectBytes(long byteCount) {
-    int capacity = (int) Math.min(CHUNK_SIZE, size + byteCount);
-    if (capacity > buffer.length) {
-      buffer = Arrays.copyOf(buffer, capacity);
-    }
-  }
-
   OutputBuffer writeByte(char value) {
     if (size == buffer.length) {
-      makeSpace();
+      drainBuffer();
     }
     buffer[size++] = (byte) value;
     return this;
@@ -52,7 +48,7 @@ final class OutputBuffer {
       System.arraycopy(data, position, buffer, size, length);
       position += length;
       size += length;
-      makeSpace();
+      drainBuffer();
     }
     System.arraycopy(data, position, buffer, size, end - position);
     size += end - position;
@@ -75,15 +71,23 @@ final class OutputBuffer {
     size = 0;
   }
 
+  /** Sends the last chunk. The buffer must not be used afterwards. */
   void finishOutput() {
     sink.write(buffer, size, true);
+    for (int index = 0; index < IDLE_BUFFERS.length(); index++) {
+      if (IDLE_BUFFERS.get(index) == null && IDLE_BUFFERS.compareAndSet(index, null, buffer)) {
+        return;
+      }
+    }
   }
 
-  private void makeSpace() {
-    if (buffer.length < CHUNK_SIZE) {
-      expectBytes(size);
-    } else {
-      drainBuffer();
+  private static byte[] takeBuffer() {
+    for (int index = 0; index < IDLE_BUFFERS.length(); index++) {
+      byte[] idle = IDLE_BUFFERS.get(index);
+      if (idle != null && IDLE_BUFFERS.compareAndSet(index, idle, null)) {
+        return idle;
+      }
     }
+    return new byte[CHUNK_SIZE];
   }
 }

@@ -4,9 +4,6 @@ import org.nunatak.sparql.ResponseSink;
 
 /** Writes a result, batch by batch. The rows of a graph are triples. Not thread-safe. */
 public abstract class RowWriter {
-  /** A generous size of the syntax around a term. */
-  private static final int BYTES_PER_CELL = 64;
-
   final OutputBuffer output;
   final TermCursor cursor;
 
@@ -24,8 +21,6 @@ public abstract class RowWriter {
 
   public final void writeRows(TermRows rows) {
     cursor.setBatch(rows.terms());
-    int termSize = rows.terms().getStart(rows.terms().getCount());
-    output.expectBytes(termSize + (long) BYTES_PER_CELL * rows.termIndexes().length);
     for (int row = 0; row < rows.rowCount(); row++) {
       writeRow(rows.termIndexes(), row * rows.columnCount());
       isFirstRow = false;

@@ -83,6 +83,18 @@ final class ConstantReader {
     return true;
   }
 
+  private void appendEscaped(int letterIndex) {
+    int index = ESCAPE_NAMES.indexOf(lexer.text[letterIndex]);
+    if (index >= 0) {
+      terms.appendByte(ESCAPE_VALUES.charAt(index));
+    } else {
+      byte[] bytes =
+          Character.toString(lexer.parseEscapedCodePoint(letterIndex))
+              .getBytes(StandardCharsets.UTF_8);
+      terms.appendBytes(bytes, 0, bytes.length);
+    }
+  }
+
   private boolean addLiteral() {
     byte[] text = lexer.text;
     int quoteCount = lexer.getQuoteCount(lexer.start);
@@ -92,8 +104,8 @@ final class ConstantReader {
     for (int index = runStart; index < textEnd; index++) {
       if (text[index] == '\\') {
         terms.appendBytes(text, runStart, index++);
-        terms.appendByte(ESCAPE_VALUES.charAt(ESCAPE_NAMES.indexOf(text[index])));
-        runStart = index + 1;
+        appendEscaped(index);
+        runStart = index + lexer.getEscapeLength(index);
       }
     }
     terms.appendBytes(text, runStart, textEnd);

@@ -9,15 +9,17 @@ import java.util.List;
 import java.util.Map;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.BlankNodeLabels;
+import org.nunatak.sparql.syntax.DataUpdate.Block;
 import org.nunatak.sparql.syntax.Lexer.Token;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 
 /**
- * Parses the usual commit, INSERT DATA and DELETE DATA with absolute IRIs, directly to term bytes.
- * Each {@code read} method returns false or -1 at anything else, including an error, and the full
- * parser then takes the whole request.
+ * Parses the usual commit, a {@link DataUpdate} with absolute IRIs, directly to term bytes. Each
+ * {@code read} method returns false or -1 at anything else, including an error, and the full parser
+ * then takes the whole request.
  */
 final class DataUpdateParser {
   private static final byte[] RDF_TYPE = (RDF.uri + "type").getBytes(StandardCharsets.UTF_8);
@@ -29,6 +31,15 @@ final class DataUpdateParser {
   private final ConstantReader constants;
   private final IntArrayList quadTerms = new IntArrayList(128);
 
+  private final List<Block> blocks = new ArrayList<>();
+  private final Map<String, Integer> blankNodesByLabel = new HashMap<>();
+
+  /** Whether the current operation is INSERT DATA, and the index of its first term. */
+  private boolean inserts;
+
+  private int blockStartTerm;
+  private boolean hasBlankNodes;
+
   DataUpdateParser(Lexer lexer) {
     this.lexer = lexer;
     terms = new TermBatchBuilder(128, Math.min(lexer.text.length, 1 << 16));
@@ -36,8 +47,7 @@ final class DataUpdateParser {
   }
 
   /** Returns the request, or null if it needs the full parser. */
-  UpdateSyntax.@Nullable Data parseRequest() {
-    List<DataBlock> blocks = new ArrayList<>();
+  @Nullable DataUpdate parseRequest() {
     lexer.readToken();
     do {
       if (!readPrefixes()) {
@@ -46,24 +56,61 @@ final class DataUpdateParser {
       if (lexer.token == Token.END) {
         break;
       }
-      boolean inserts = acceptKeyword("insert");
-      if (!(inserts || acceptKeyword("delete"))
-          || !acceptKeyword("data")
-          || !readBlock(DEFAULT_GRAPH)) {
+      int prologueEnd = lexer.start;
+      inserts = acceptKeyword("insert");
+      if (!inserts && !acceptKeyword("delete")) {
         return null;
       }
-      blocks.add(new DataBlock(inserts, quadTerms.toIntArray()));
-      quadTerms.clear();
+      if (!acceptKeyword("data")) {
+        return blocks.isEmpty() ? parseConditionalUpdate(prologueEnd) : null;
+      }
+      if (!readOperation()) {
+        return null;
+      }
     } while (acceptSymbol(';'));
+    return finishRequest(null);
+  }
+
+  /** A blank node would be new for each solution, so the templates must have none. */
+  private @Nullable DataUpdate parseConditionalUpdate(int prologueEnd) {
+    if (!readOperation()) {
+      return null;
+    }
+    if (!inserts && acceptKeyword("insert")) {
+      inserts = true;
+      if (!readOperation()) {
+        return null;
+      }
+    }
+    if (hasBlankNodes || !acceptKeyword("where") || !lexer.isSymbol('{')) {
+      return null;
+    }
+    int patternStart = lexer.start;
+    while (lexer.getDepth() > 0 && lexer.token != Token.END) {
+      lexer.readToken();
+    }
+    String condition =
+        lexer.decodeText(0, prologueEnd) + "ASK " + lexer.decodeText(patternStart, lexer.end);
+    lexer.readToken();
+    acceptSymbol(';');
+    return finishRequest(condition);
+  }
+
+  private @Nullable DataUpdate finishRequest(@Nullable String condition) {
     return lexer.token == Token.END && !lexer.isIrregular()
-        ? new UpdateSyntax.Data(terms.buildView(), blocks)
+        ? new DataUpdate(terms.buildView(), blocks, condition)
         : null;
+  }
+
+  private boolean readOperation() {
+    blockStartTerm = terms.getCount();
+    quadTerms.clear();
+    return readBlock(DEFAULT_GRAPH) && blocks.add(new Block(inserts, quadTerms.toIntArray()));
   }
 
   private boolean readPrefixes() {
     while (acceptKeyword("prefix")) {
-      String name =
-          new String(lexer.text, lexer.start, lexer.end - lexer.start, StandardCharsets.UTF_8);
+      String name = getTokenText();
       if (lexer.token != Token.PREFIXED_NAME
           || name.indexOf(':') != name.length() - 1
           || lexer.readToken() != Token.IRI
@@ -97,11 +144,16 @@ final class DataUpdateParser {
   }
 
   private boolean readTriples(int graph) {
-    int subject = readIri();
+    int subject =
+        lexer.token == Token.NAME || lexer.isSymbol('[') ? readBlankNode(graph) : readIri();
+    return readProperties(subject, graph);
+  }
+
+  private boolean readProperties(int subject, int graph) {
     do {
       int predicate = subject < 0 ? -1 : readPredicate();
       do {
-        int object = predicate < 0 ? -1 : readObject();
+        int object = predicate < 0 ? -1 : readObject(graph);
         if (object < 0) {
           return false;
         }
@@ -110,7 +162,10 @@ final class DataUpdateParser {
         quadTerms.add(object);
         quadTerms.add(graph);
       } while (acceptSymbol(','));
-    } while (acceptSymbol(';') && !lexer.isSymbol('.') && !isEndOfTriples());
+    } while (acceptSymbol(';')
+        && !lexer.isSymbol('.')
+        && !lexer.isSymbol(']')
+        && !isEndOfTriples());
     return true;
   }
 
@@ -127,10 +182,39 @@ final class DataUpdateParser {
   }
 
   private int readIri() {
-    return lexer.token == Token.IRI || lexer.token == Token.PREFIXED_NAME ? readObject() : -1;
+    return lexer.token == Token.IRI || lexer.token == Token.PREFIXED_NAME ? readConstant() : -1;
   }
 
-  private int readObject() {
+  private int readObject(int graph) {
+    return lexer.token == Token.NAME || lexer.isSymbol('[') ? readBlankNode(graph) : readConstant();
+  }
+
+  /** A blank node may only be inserted, and its label may occur in only one operation. */
+  private int readBlankNode(int graph) {
+    if (acceptSymbol('[')) {
+      int node = inserts ? addBlankNode() : -1;
+      return (lexer.isSymbol(']') || readProperties(node, graph)) && acceptSymbol(']') ? node : -1;
+    }
+    String label = getTokenText();
+    if (!inserts || !label.startsWith("_:") || label.length() == 2 || label.charAt(2) < '0') {
+      return -1;
+    }
+    lexer.readToken();
+    int node = blankNodesByLabel.computeIfAbsent(label, _ -> addBlankNode());
+    return node >= blockStartTerm ? node : -1;
+  }
+
+  private int addBlankNode() {
+    hasBlankNodes = true;
+    byte[] label = BlankNodeLabels.createLabel();
+    return terms.addText(TermBytes.BLANK, label, 0, label.length);
+  }
+
+  private String getTokenText() {
+    return lexer.decodeText(lexer.start, lexer.end);
+  }
+
+  private int readConstant() {
     int start = lexer.start;
     boolean added;
     if (lexer.isIrregular()) {

@@ -3,7 +3,6 @@ package org.nunatak.sparql.syntax;
 import com.google.common.base.Ascii;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
@@ -27,7 +26,7 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermNodes;
 
 /** Jena's SPARQL 1.1 parser, changed to keep absolute IRIs as written, as loads do. */
-public final class JenaParser extends SPARQLParser11 {
+final class JenaParser extends SPARQLParser11 {
   private static final int MESSAGE_LIMIT = 300;
   private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
 
@@ -43,7 +42,7 @@ public final class JenaParser extends SPARQLParser11 {
     super(new StringReader(text));
   }
 
-  public static Query parseQuery(String text, String baseIri) {
+  static Query parseQuery(String text, String baseIri) {
     Query query = new Query();
     JenaParser parser = new JenaParser(text);
     parser.applyRule(() -> {
@@ -57,7 +56,7 @@ public final class JenaParser extends SPARQLParser11 {
     return query;
   }
 
-  public static List<Update> parseUpdate(String text, String baseIri) {
+  static UpdateRequest parseUpdate(String text, String baseIri) {
     UpdateRequest request = new UpdateRequest();
     JenaParser parser = new JenaParser(text);
     parser.applyRule(() -> {
@@ -70,7 +69,7 @@ public final class JenaParser extends SPARQLParser11 {
         }
       }
     });
-    return request.getOperations();
+    return request;
   }
 
   @Override

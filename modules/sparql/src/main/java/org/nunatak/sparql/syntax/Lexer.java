@@ -1,12 +1,13 @@
 package org.nunatak.sparql.syntax;
 
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import org.nunatak.runtime.StoreException;
 
 /**
  * Splits the common subset of SPARQL into tokens, without allocating. It agrees with the full
- * grammar unless {@link #isIrregular} is true: names are ASCII with no escapes, and no code point
- * is escaped.
+ * grammar unless {@link #isIrregular} is true: names are ASCII with no escapes, and the only
+ * escaped code points are non-ASCII ones in strings.
  */
 final class Lexer {
   enum Token {
@@ -48,7 +49,6 @@ final class Lexer {
 
   Lexer(String source) {
     text = source.getBytes(StandardCharsets.UTF_8);
-    irregular = source.contains("\\u") || source.contains("\\U");
   }
 
   static String stripByteOrderMark(String source) {
@@ -65,6 +65,15 @@ final class Lexer {
     start = skipWhitespace(end);
     token = scanToken();
     return token;
+  }
+
+  /** Returns the number of open braces, brackets and parentheses. */
+  int getDepth() {
+    return depth;
+  }
+
+  String decodeText(int from, int to) {
+    return new String(text, from, to - from, StandardCharsets.UTF_8);
   }
 
   boolean isSymbol(char symbol) {
@@ -95,7 +104,10 @@ final class Lexer {
       byte value = text[index];
       if (value == '\n' || value == '\r' || value == '#') {
         inComment = value == '#';
-      } else if (value != ' ' && value != '\t' && !inComment) {
+      } else if (inComment) {
+        // An escaped line break ends a comment.
+        irregular |= value == '\\';
+      } else if (value != ' ' && value != '\t') {
         break;
       }
     }
@@ -203,7 +215,8 @@ final class Lexer {
     while (index < text.length && (text[index] != quote || getQuoteCount(index) < quoteCount)) {
       byte value = text[index++];
       if (value == '\\') {
-        irregular |= "tbnrf\"'\\".indexOf(getByte(index++)) < 0;
+        irregular |= "tbnrf\"'\\".indexOf(getByte(index)) < 0 && parseEscapedCodePoint(index) < 0;
+        index++;
       } else if (value == '\n' || value == '\r') {
         irregular |= quoteCount == 1;
       }
@@ -218,6 +231,26 @@ final class Lexer {
       end = stringEnd;
     }
     return Token.LITERAL;
+  }
+
+  /**
+   * Returns the length of the escape sequence whose letter is at {@code index}, from that letter.
+   */
+  int getEscapeLength(int index) {
+    return getByte(index) == 'u' ? 5 : getByte(index) == 'U' ? 9 : 1;
+  }
+
+  /** Returns the non-ASCII scalar value whose escape has its letter at {@code index}, or -1. */
+  int parseEscapedCodePoint(int index) {
+    long value = 0;
+    for (int offset = 1; offset < getEscapeLength(index); offset++) {
+      if (!HexFormat.isHexDigit(getByte(index + offset))) {
+        return -1;
+      }
+      value = 16 * value + HexFormat.fromHexDigit(getByte(index + offset));
+    }
+    boolean isSurrogate = value >= Character.MIN_SURROGATE && value <= Character.MAX_SURROGATE;
+    return value >= 128 && value <= Character.MAX_CODE_POINT && !isSurrogate ? (int) value : -1;
   }
 
   /** Returns 3 if a long string's delimiter starts at {@code index}, otherwise 1. */

@@ -2,13 +2,12 @@ package org.nunatak.sparql.syntax;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
-import org.apache.jena.query.Query;
-import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.Table;
 import org.apache.jena.sparql.algebra.TableFactory;
@@ -39,54 +38,48 @@ final class ParameterLifter extends TransformCopy {
   /** Unpredictable, so that no query contains it. */
   private static final String MARKER_PREFIX = "urn:uuid:" + UUID.randomUUID() + ":";
 
-  private final Predicate<Node> isTypePredicate;
+  private final Map<Integer, Node> predicatesByObject = new HashMap<>();
   private final BitSet liftedMarkers = new BitSet();
+  private final List<Op> liftedPatterns = new ArrayList<>();
 
-  /** Classes, the objects of predicates that {@code isTypePredicate} accepts, are not lifted. */
-  ParameterLifter(Predicate<Node> isTypePredicate) {
-    this.isTypePredicate = isTypePredicate;
-  }
-
-  static String createMarker(int index) {
-    return " <" + MARKER_PREFIX + index + "> ";
+  /** A marker is valid exactly where its constant is. */
+  static String createMarker(int index, boolean isLiteral) {
+    return (isLiteral ? " ''^^<" : " <") + MARKER_PREFIX + index + "> ";
   }
 
   /** Returns the index of the marker {@code node}, or -1. */
   static int findMarker(Node node) {
-    return node.isURI() && node.getURI().startsWith(MARKER_PREFIX)
-        ? Integer.parseInt(node.getURI().substring(MARKER_PREFIX.length()))
+    String iri =
+        node.isURI() ? node.getURI() : node.isLiteral() ? node.getLiteralDatatypeURI() : "";
+    return iri.startsWith(MARKER_PREFIX)
+        ? Integer.parseInt(iri.substring(MARKER_PREFIX.length()))
         : -1;
   }
 
-  static boolean containsMarker(QuerySyntax syntax) {
-    return syntax.pattern().toString().contains(MARKER_PREFIX);
-  }
-
-  /** Returns the markers that {@link #liftQuery} replaced. */
+  /** Returns the markers that were replaced. */
   BitSet getLiftedMarkers() {
     return liftedMarkers;
   }
 
-  QuerySyntax liftQuery(Query query) {
-    Op pattern =
-        SolutionKeys.compilePattern(
-            query.getQueryPattern() == null ? OpTable.unit() : Algebra.compile(query));
-    List<Node> templateNodes = new ArrayList<>();
-    if (query.isConstructType()) {
-      for (Triple triple : query.getConstructTemplate().getTriples()) {
-        Triple lifted = liftTriple(triple);
-        templateNodes.addAll(
-            List.of(lifted.getSubject(), lifted.getPredicate(), lifted.getObject()));
-      }
-    } else if (query.isDescribeType()) {
-      query.getResultURIs().forEach(resource -> templateNodes.add(liftNode(resource)));
-      templateNodes.addAll(query.getProjectVars());
-    }
+  /** Returns the predicate of each marker that is the object of a triple. */
+  Map<Integer, Node> getPredicatesByObject() {
+    return predicatesByObject;
+  }
+
+  List<Var> getParameters() {
+    return liftedMarkers.stream().mapToObj(ParameterLifter::createParameter).toList();
+  }
+
+  /** Returns whether a lifted pattern still has a marker. */
+  boolean hasMissedMarker() {
+    return liftedPatterns.stream().anyMatch(pattern -> pattern.toString().contains(MARKER_PREFIX));
+  }
+
+  Op liftPattern(Op source) {
+    Op pattern = SolutionKeys.compilePattern(source);
     Op lifted = Transformer.transform(this, new ExpressionLifter(), pattern);
-    List<Var> parameters =
-        liftedMarkers.stream().mapToObj(ParameterLifter::createParameter).toList();
-    return new QuerySyntax(
-        query, parameters.isEmpty() ? pattern : lifted, templateNodes, parameters);
+    liftedPatterns.add(lifted);
+    return liftedMarkers.isEmpty() ? pattern : lifted;
   }
 
   @Override
@@ -125,15 +118,15 @@ final class ParameterLifter extends TransformCopy {
     return OpTable.create(lifted);
   }
 
-  private Triple liftTriple(Triple triple) {
-    boolean isClass = isTypePredicate.test(triple.getPredicate());
+  Triple liftTriple(Triple triple) {
+    if (findMarker(triple.getObject()) >= 0) {
+      predicatesByObject.put(findMarker(triple.getObject()), triple.getPredicate());
+    }
     return Triple.create(
-        liftNode(triple.getSubject()),
-        triple.getPredicate(),
-        isClass ? triple.getObject() : liftNode(triple.getObject()));
+        liftNode(triple.getSubject()), triple.getPredicate(), liftNode(triple.getObject()));
   }
 
-  private Node liftNode(Node node) {
+  Node liftNode(Node node) {
     int index = findMarker(node);
     if (index < 0) {
       return node;

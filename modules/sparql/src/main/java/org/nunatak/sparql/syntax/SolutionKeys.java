@@ -26,14 +26,14 @@ import org.nunatak.expression.Expression;
  * (extend (?b scoped(?n ?key)) (extend (?a scoped(?m ?key)) (extend (?key BNODE()) P)))
  * </pre>
  */
-public final class SolutionKeys extends TransformCopy {
+final class SolutionKeys extends TransformCopy {
   private static final String KEY_PREFIX = ".solution";
 
   private int keyCount;
 
   private SolutionKeys() {}
 
-  public static Op compilePattern(Op pattern) {
+  static Op compilePattern(Op pattern) {
     SolutionKeys transform = new SolutionKeys();
     Op rewritten = Transformer.transformSkipService(transform, pattern);
     return transform.keyCount == 0 ? pattern : rewritten;

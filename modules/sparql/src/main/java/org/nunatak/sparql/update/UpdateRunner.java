@@ -3,45 +3,74 @@ package org.nunatak.sparql.update;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.nunatak.cluster.Futures;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.query.PreparedQuery;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.GraphChange;
 import org.nunatak.sparql.RdfDocument;
 import org.nunatak.sparql.RequestOptions;
-import org.nunatak.sparql.evaluation.GraphPatterns;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.RemoteClient;
+import org.nunatak.sparql.syntax.DataUpdate;
+import org.nunatak.sparql.syntax.GraphPatterns;
+import org.nunatak.sparql.syntax.QuerySyntax;
+import org.nunatak.sparql.syntax.ShapeCache;
 import org.nunatak.sparql.syntax.UpdateSyntax;
 
 /** Runs each write request as one transaction. Thread-safe. */
 public final class UpdateRunner {
   private final QueryRunner runner;
   private final BulkWriters bulkWriters;
-  private final DocumentLoader loader;
+  private final ShapeCache<UpdateSyntax, UpdateShape> shapeCache;
+  private final ShapeCache<QuerySyntax, PreparedQuery> conditionCache;
 
   public UpdateRunner(QueryRunner runner, BulkWriters bulkWriters, RemoteClient remoteClient) {
     this.runner = runner;
     this.bulkWriters = bulkWriters;
-    this.loader = new DocumentLoader(remoteClient);
+    DocumentLoader loader = new DocumentLoader(remoteClient);
+    conditionCache =
+        ShapeCache.createForQueries(syntax ->
+            runner
+                .getEngine()
+                .prepare(new OpSlice(syntax.pattern(), 0, 1), List.of(), syntax.parameters()));
+    shapeCache =
+        ShapeCache.createForUpdates(syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
   }
 
   /** Runs an update request and returns its commit timestamp. */
   public long executeUpdate(String text, RequestOptions options) {
-    UpdateSyntax syntax = UpdateSyntax.parseUpdate(text, options.baseIri());
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, text, options)) {
-      switch (syntax) {
-        case UpdateSyntax.Data data -> transaction.applyData(data);
-        case UpdateSyntax.General general ->
-            new Operations(transaction, loader).applyOperations(general.operations());
+      DataUpdate data = DataUpdate.parseRequest(text);
+      if (data == null || !applyData(data, transaction)) {
+        ShapeCache.Match<UpdateShape> match = shapeCache.findShape(text, options.baseIri());
+        match.shape().applyOperations(transaction, match.parameters());
       }
       return transaction.commitChanges();
     } catch (StoreException failure) {
       return findFirstOutcome(failure, options).orElseThrow(() -> failure);
     }
+  }
+
+  /** Returns false if the condition is malformed; the full parser then reports the position. */
+  private boolean applyData(DataUpdate data, UpdateTransaction transaction) {
+    if (data.condition() != null) {
+      ShapeCache.Match<PreparedQuery> condition;
+      try {
+        condition = conditionCache.findShape(data.condition(), transaction.getOptions().baseIri());
+      } catch (StoreException syntaxError) {
+        return false;
+      }
+      if (!transaction.hasSolution(condition.shape(), condition.parameters())) {
+        return true;
+      }
+    }
+    transaction.applyData(data);
+    return true;
   }
 
   /** A retried MOVE, CREATE or LOAD can fail although, or because, its first attempt committed. */

@@ -4,31 +4,27 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
-import org.apache.jena.sparql.algebra.Op;
-import org.apache.jena.sparql.core.Quad;
-import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ResultSink;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
-import org.nunatak.sparql.evaluation.GraphPatterns;
-import org.nunatak.sparql.evaluation.QuadTemplate;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.TemplateTerms;
 import org.nunatak.sparql.results.TermRows;
-import org.nunatak.sparql.syntax.DataBlock;
-import org.nunatak.sparql.syntax.UpdateSyntax;
+import org.nunatak.sparql.syntax.DataUpdate;
 import org.nunatak.storage.IndexOrder;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermIds;
 
@@ -43,7 +39,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final TermDictionary dictionary;
 
   /** Opened on first use: a request that only adds statements needs none. */
-  private @Nullable Snapshot snapshot;
+  private @Nullable CompletableFuture<Snapshot> snapshot;
 
   UpdateTransaction(
       QueryRunner runner, BulkWriters bulkWriters, String text, RequestOptions options) {
@@ -66,17 +62,19 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   /** Applies INSERT DATA and DELETE DATA operations, whose terms are interned in one batch. */
-  void applyData(UpdateSyntax.Data data) {
+  void applyData(DataUpdate data) {
     int lastDelete = -1;
     for (int index = 0; index < data.blocks().size(); index++) {
-      lastDelete = data.blocks().get(index).inserts() ? lastDelete : index;
+      DataUpdate.Block block = data.blocks().get(index);
+      lastDelete = block.inserts() || block.quadTerms().length == 0 ? lastDelete : index;
     }
     if (lastDelete >= 0) {
-      getSnapshot();
+      // It arrives while the terms are interned.
+      requestSnapshot();
     }
     long[] termIds = dictionary.internTerms(data.terms());
     for (int index = 0; index < data.blocks().size(); index++) {
-      DataBlock block = data.blocks().get(index);
+      DataUpdate.Block block = data.blocks().get(index);
       int[] quadTerms = block.quadTerms();
       long[] ids = new long[quadTerms.length];
       Arrays.setAll(
@@ -90,46 +88,52 @@ final class UpdateTransaction implements AutoCloseable {
     }
   }
 
-  /** Applies the templates to each solution of {@code pattern} in the state before this call. */
-  void modifyStatements(
-      Op pattern, DatasetClause dataset, List<Quad> deleted, List<Quad> inserted) {
-    Evaluation evaluation = createEvaluation().setDataset(dataset);
-    List<Node> deletedNodes = flattenQuads(deleted);
-    List<Node> insertedNodes = flattenQuads(inserted);
-    List<Var> variables =
-        QuadTemplate.findVariables(
-            Stream.concat(deletedNodes.stream(), insertedNodes.stream()).toList(), List.of());
+  /** Applies the templates to each solution of the pattern in the state before this call. */
+  void modifyStatements(Modification modification, DatasetClause dataset, TermBatch parameters) {
+    Evaluation evaluation = createEvaluation().setDataset(dataset).setParameters(parameters);
     TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
     ResultSink deleter =
-        new QuadTemplate(deletedNodes, WIDTH, variables, List.of())
+        modification
+            .deleted()
             .createInstantiator(
                 evaluation,
                 terms,
                 (ids, count) -> changes.retractQuads(internNewTerms(terms, ids, count), count));
     ResultSink inserter =
-        new QuadTemplate(insertedNodes, WIDTH, variables, List.of())
+        modification
+            .inserted()
             .createInstantiator(
                 evaluation,
                 terms,
                 (ids, count) -> changes.addQuads(internNewTerms(terms, ids, count), count));
-    evaluation.runPattern(
-        pattern,
-        variables,
+    evaluation.runPlan(
+        modification.plan(),
         (columns, rowCount) ->
             deleter.acceptRows(columns, rowCount) && inserter.acceptRows(columns, rowCount));
   }
 
   /** Retracts every statement of {@code graph}; a variable stands for all named graphs. */
   void clearGraph(Node graph) {
+    transferGraph(graph, null, true);
+  }
+
+  /** Adds the statements of {@code source} to {@code destination}, if any, and may retract them. */
+  void transferGraph(Node source, @Nullable Node destination, boolean retracts) {
     modifyStatements(
-        GraphPatterns.createScan(graph),
+        Modification.compileTransfer(runner.getEngine(), source, destination, retracts),
         DatasetClause.STORED,
-        List.of(GraphPatterns.createWildcard(graph)),
-        List.of());
+        TermBatch.EMPTY);
+  }
+
+  boolean hasSolution(PreparedQuery plan, TermBatch parameters) {
+    return createEvaluation()
+        .setDataset(DatasetClause.fromOptions(options, DatasetClause.STORED))
+        .setParameters(parameters)
+        .hasSolution(plan);
   }
 
   boolean hasStatements(Node graph) {
-    return GraphPatterns.hasStatements(createEvaluation(), graph);
+    return createEvaluation().hasStatements(graph);
   }
 
   void addDocument(InputStream content, RdfSource source) {
@@ -148,14 +152,14 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   long commitChanges() {
-    return changes.commitChanges(snapshot == null ? 0 : snapshot.getTimestamp(), options);
+    return changes.commitChanges(snapshot == null ? 0 : getSnapshot().getTimestamp(), options);
   }
 
   @Override
   public void close() {
     try (changes) {
       if (snapshot != null) {
-        snapshot.close();
+        snapshot.thenAccept(Snapshot::close);
       }
     }
   }
@@ -165,8 +169,12 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private Snapshot getSnapshot() {
+    return Futures.await(requestSnapshot());
+  }
+
+  private CompletableFuture<Snapshot> requestSnapshot() {
     if (snapshot == null) {
-      snapshot = runner.openSnapshot(options);
+      snapshot = runner.requestSnapshot(options);
     }
     return snapshot;
   }
@@ -189,12 +197,5 @@ final class UpdateTransaction implements AutoCloseable {
       }
     }
     return ids;
-  }
-
-  private static List<Node> flattenQuads(List<Quad> quads) {
-    return quads.stream()
-        .flatMap(quad ->
-            Stream.of(quad.getSubject(), quad.getPredicate(), quad.getObject(), quad.getGraph()))
-        .toList();
   }
 }

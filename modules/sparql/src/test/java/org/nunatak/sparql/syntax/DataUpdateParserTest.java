@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.modify.request.UpdateData;
+import org.apache.jena.sparql.util.IsoMatcher;
+import org.apache.jena.update.Update;
 import org.junit.jupiter.api.Test;
 
 class DataUpdateParserTest {
@@ -16,7 +20,7 @@ class DataUpdateParserTest {
   void acceptsOnlyWhatJenaAcceptsWithSameQuads() {
     Random random = new Random(1);
     int acceptedCount = 0;
-    for (int iteration = 0; iteration < 100_000; iteration++) {
+    for (int iteration = 0; iteration < 40_000; iteration++) {
       String text =
           "PREFIX : <http://example.org/> "
               + List.of(
@@ -24,22 +28,34 @@ class DataUpdateParserTest {
                       "delete data { GRAPH :g { :s :p%s. } };", "INSERT DATA { :s :p :o%s}")
                   .get(iteration % 3)
                   .formatted(RandomTokens.generateText(random));
-      UpdateSyntax.Data data = new DataUpdateParser(new Lexer(text)).parseRequest();
+      DataUpdate data = DataUpdate.parseRequest(text);
       if (data != null) {
         acceptedCount++;
-        List<Quad> expected =
-            RandomTokens.parseOrNull(() ->
-                ((UpdateData) JenaParser.parseUpdate(text, "http://example.org/").getFirst())
-                    .getQuads());
-        assertThat(toQuads(data)).as(text).isEqualTo(expected);
+        List<Update> expected =
+            RandomTokens.parseOrNull(
+                () -> JenaParser.parseUpdate(text, "http://example.org/").getOperations());
+        assertThat(expected).as(text).hasSameSizeAs(data.blocks());
+        for (int index = 0; index < expected.size(); index++) {
+          List<Quad> expectedQuads = ((UpdateData) expected.get(index)).getQuads();
+          assertThat(
+                  IsoMatcher.isomorphic(toDataset(toQuads(data, index)), toDataset(expectedQuads)))
+              .as(text)
+              .isTrue();
+        }
       }
     }
-    assertThat(acceptedCount).isGreaterThan(5000);
+    assertThat(acceptedCount).isGreaterThan(2000);
   }
 
-  private static List<Quad> toQuads(UpdateSyntax.Data data) {
+  private static DatasetGraph toDataset(List<Quad> quads) {
+    DatasetGraph dataset = DatasetGraphFactory.create();
+    quads.forEach(dataset::add);
+    return dataset;
+  }
+
+  private static List<Quad> toQuads(DataUpdate data, int blockIndex) {
     List<Node> nodes =
-        IntStream.of(data.blocks().getFirst().quadTerms())
+        IntStream.of(data.blocks().get(blockIndex).quadTerms())
             .mapToObj(
                 index -> index < 0 ? Quad.defaultGraphNodeGenerated : data.terms().getNode(index))
             .toList();

@@ -1,4 +1,4 @@
-package org.nunatak.sparql.evaluation;
+package org.nunatak.sparql.syntax;
 
 import com.google.common.collect.ImmutableList;
 import java.util.LinkedHashMap;
@@ -51,9 +51,5 @@ public final class GraphPatterns {
         })
         .reduce(OpJoin::create)
         .orElseGet(OpTable::unit);
-  }
-
-  public static boolean hasStatements(Evaluation evaluation, Node graph) {
-    return evaluation.hasSolution(createScan(graph));
   }
 }

@@ -10,8 +10,8 @@ import org.nunatak.sparql.syntax.Lexer.Token;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
-/** The text of a query, divided into constants and the skeleton around them. */
-final class TokenizedQuery {
+/** The text of a request, divided into constants and the skeleton around them. */
+final class TokenizedRequest {
   private static final int CONSTANT_LIMIT = 512;
 
   // Bytes that do not occur in UTF-8.
@@ -25,9 +25,10 @@ final class TokenizedQuery {
   /** The start and end of each constant. */
   private final IntArrayList bounds = new IntArrayList(64);
 
-  private boolean hasService;
+  /** Whether the text has SERVICE, or a prologue that applies to only some of its constants. */
+  private boolean needsConstants;
 
-  TokenizedQuery(String text, String baseIri) {
+  TokenizedRequest(String text, String baseIri) {
     this.lexer = new Lexer(text);
     this.baseIri = baseIri;
     // The grammar requires certain tokens after these keywords, so they belong to the skeleton.
@@ -37,7 +38,8 @@ final class TokenizedQuery {
         requiredCount--;
       } else if (token == Token.WORD) {
         requiredCount = countRequiredTokens();
-        hasService |= lexer.isKeyword("service");
+        needsConstants |=
+            lexer.isKeyword("service") || (lexer.isKeyword("prefix") && !bounds.isEmpty());
       } else if (isConstant(token)) {
         bounds.add(lexer.start);
         bounds.add(lexer.end);
@@ -47,7 +49,7 @@ final class TokenizedQuery {
 
   /** Returns whether the constants are known exactly, and are worth lifting. */
   boolean isLiftable() {
-    return !lexer.isIrregular() && !hasService && getConstantCount() <= CONSTANT_LIMIT;
+    return !lexer.isIrregular() && !needsConstants && getConstantCount() <= CONSTANT_LIMIT;
   }
 
   int getConstantCount() {
@@ -63,9 +65,9 @@ final class TokenizedQuery {
     for (int index = 0; index < getConstantCount(); index++) {
       if (lifted.test(index)) {
         int start = bounds.getInt(2 * index);
-        byte first = lexer.text[start];
+
         key.appendBytes(lexer.text, copiedEnd, start);
-        key.appendByte(first <= '9' ? LITERAL_PLACEHOLDER : IRI_PLACEHOLDER);
+        key.appendByte(isLiteral(index) ? LITERAL_PLACEHOLDER : IRI_PLACEHOLDER);
         copiedEnd = bounds.getInt(2 * index + 1);
       }
     }
@@ -78,12 +80,12 @@ final class TokenizedQuery {
     int copiedEnd = 0;
     for (int index = 0; index < getConstantCount(); index++) {
       if (lifted.test(index)) {
-        marked.append(decodeText(copiedEnd, bounds.getInt(2 * index)));
-        marked.append(ParameterLifter.createMarker(index));
+        marked.append(lexer.decodeText(copiedEnd, bounds.getInt(2 * index)));
+        marked.append(ParameterLifter.createMarker(index, isLiteral(index)));
         copiedEnd = bounds.getInt(2 * index + 1);
       }
     }
-    return marked.append(decodeText(copiedEnd, lexer.text.length)).toString();
+    return marked.append(lexer.decodeText(copiedEnd, lexer.text.length)).toString();
   }
 
   /** Returns the terms of the constants {@code indexes}, or null if one needs the full parser. */
@@ -98,6 +100,13 @@ final class TokenizedQuery {
       }
     }
     return terms.buildView();
+  }
+
+  /**
+   * Quotes, digits and the dot precede every character that can start an IRI or a prefixed name.
+   */
+  private boolean isLiteral(int index) {
+    return lexer.text[bounds.getInt(2 * index)] <= '9';
   }
 
   private int countRequiredTokens() {
@@ -117,9 +126,5 @@ final class TokenizedQuery {
               && lexer.text[lexer.start - 1] != '+';
       default -> false;
     };
-  }
-
-  private String decodeText(int start, int end) {
-    return new String(lexer.text, start, end - start, StandardCharsets.UTF_8);
   }
 }

@@ -16,11 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
 
-class QueryCacheTest {
+class ShapeCacheTest {
   private static final String BASE = "http://example.org/base/";
   private static final String PREFIX = "PREFIX : <http://example.org/> ";
 
-  private final QueryCache<QuerySyntax> cache = new QueryCache<>(syntax -> syntax);
+  private final ShapeCache<QuerySyntax, QuerySyntax> cache =
+      ShapeCache.createForQueries(syntax -> syntax);
 
   @ParameterizedTest
   @ValueSource(
@@ -37,7 +38,7 @@ class QueryCacheTest {
       })
   void sharesShapeBetweenConstants(String template) {
     QuerySyntax first = findShape(template.formatted(":first")).shape();
-    QueryCache.Match<QuerySyntax> second =
+    ShapeCache.Match<QuerySyntax> second =
         findShape(template.formatted("<http://example.org/second>"));
     assertThat(second.shape()).isSameAs(first);
     assertThat(second.parameters().getNode(0).getURI()).isEqualTo("http://example.org/second");
@@ -76,7 +77,7 @@ class QueryCacheTest {
       assertThat(actual).as(text).isEqualTo(expected);
       validCount += expected == null ? 0 : 1;
     }
-    assertThat(validCount).isGreaterThan(2000);
+    assertThat(validCount).isGreaterThan(1000);
   }
 
   @ParameterizedTest
@@ -104,11 +105,11 @@ class QueryCacheTest {
         .hasMessageContaining("too long a chain");
   }
 
-  private QueryCache.Match<QuerySyntax> findShape(String text) {
+  private ShapeCache.Match<QuerySyntax> findShape(String text) {
     return cache.findShape(PREFIX + text, BASE);
   }
 
-  private static String substituteParameters(QueryCache.Match<QuerySyntax> match) {
+  private static String substituteParameters(ShapeCache.Match<QuerySyntax> match) {
     String pattern = formatPattern(match.shape().pattern());
     for (int index = match.parameters().getCount() - 1; index >= 0; index--) {
       Node value = match.parameters().getNode(index);

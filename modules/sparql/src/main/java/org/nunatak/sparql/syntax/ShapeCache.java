@@ -8,72 +8,92 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.jena.graph.Node;
-import org.apache.jena.query.Query;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 
 /**
- * Finds the compiled shape of a query without parsing it. Thread-safe.
+ * Finds the compiled shape of a query or update without parsing it. Thread-safe.
  *
  * <p>The first lookup uses the skeleton, the text without any constant, and tells which constants
  * are in positions that can be parameters. The second uses the text without just those constants.
  * Jena runs only on a miss, on text in which marker IRIs replace the constants.
  *
+ * @param <T> the parsed form of a shape
  * @param <S> the compiled form of a shape
  */
-public final class QueryCache<S> {
+public final class ShapeCache<T extends RequestSyntax, S> {
   /** A shape and the values of its parameters. */
   public record Match<S>(S shape, TermBatch parameters) {}
 
+  private interface Grammar<T> {
+    T parseRequest(String text, String baseIri, ParameterLifter lifter);
+  }
+
   private record Skeleton(BitSet liftedConstants, Map<String, byte[]> namespaces) {}
 
-  /** The longest query or non-data update, in characters. */
-  static final int LENGTH_LIMIT = 4 << 20;
+  /** The longest text for the full parser, whose syntax trees take 100 times its space. */
+  private static final int LENGTH_LIMIT = 4 << 20;
 
-  /** Syntax trees and plans take about 100 times the space of their text. */
   private static final long KEY_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 4000;
-
   private static final int MIN_KEY_WEIGHT = 256;
 
-  private final Function<QuerySyntax, S> compiler;
+  private final Grammar<T> grammar;
+  private final Function<T, S> compiler;
   private final Cache<ByteKey, Skeleton> skeletons = createCache();
   private final Cache<ByteKey, S> shapes = createCache();
 
-  public QueryCache(Function<QuerySyntax, S> compiler) {
+  private ShapeCache(Grammar<T> grammar, Function<T, S> compiler) {
+    this.grammar = grammar;
     this.compiler = compiler;
   }
 
+  public static <S> ShapeCache<QuerySyntax, S> createForQueries(Function<QuerySyntax, S> compiler) {
+    return new ShapeCache<>(
+        (text, baseIri, lifter) ->
+            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri), lifter),
+        compiler);
+  }
+
+  public static <S> ShapeCache<UpdateSyntax, S> createForUpdates(
+      Function<UpdateSyntax, S> compiler) {
+    return new ShapeCache<>(
+        (text, baseIri, lifter) ->
+            UpdateSyntax.liftUpdate(JenaParser.parseUpdate(text, baseIri), lifter),
+        compiler);
+  }
+
+  /** Returns the shape of a request. A syntax error names its line and column. */
   public Match<S> findShape(String requestText, String baseIri) {
     if (requestText.length() > LENGTH_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
-          "the query exceeds the limit of %d characters".formatted(LENGTH_LIMIT));
+          "the request exceeds the limit of %d characters, which applies to all but well-formed"
+                  .formatted(LENGTH_LIMIT)
+              + " INSERT DATA and DELETE DATA with absolute IRIs and no collections");
     }
     String text = Lexer.stripByteOrderMark(requestText);
-    TokenizedQuery tokens = new TokenizedQuery(text, baseIri);
-    Match<S> match = tokens.isLiftable() ? findLiftedShape(tokens, text, baseIri) : null;
+    TokenizedRequest tokens = new TokenizedRequest(text, baseIri);
+    Match<S> match = tokens.isLiftable() ? findLiftedShape(tokens, baseIri) : null;
     if (match != null) {
       return match;
     }
     ByteKey key = tokens.createKey(_ -> false, false);
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
-      shape =
-          compiler.apply(
-              new ParameterLifter(_ -> false).liftQuery(JenaParser.parseQuery(text, baseIri)));
+      shape = compiler.apply(grammar.parseRequest(text, baseIri, new ParameterLifter()));
       shapes.put(key, shape);
     }
     return new Match<>(shape, TermBatch.EMPTY);
   }
 
-  /** Returns null if the query must be compiled with its constants in place. */
-  private @Nullable Match<S> findLiftedShape(TokenizedQuery tokens, String text, String baseIri) {
+  /** Returns null if the request must be compiled with its constants in place. */
+  private @Nullable Match<S> findLiftedShape(TokenizedRequest tokens, String baseIri) {
     ByteKey skeletonKey = tokens.createKey(_ -> true, true);
     Skeleton skeleton = skeletons.getIfPresent(skeletonKey);
     if (skeleton == null) {
-      skeleton = analyzeSkeleton(tokens, JenaParser.parseQuery(text, baseIri), baseIri);
+      skeleton = analyzeSkeleton(tokens, baseIri);
       skeletons.put(skeletonKey, skeleton);
     }
     BitSet lifted = skeleton.liftedConstants;
@@ -84,11 +104,9 @@ public final class QueryCache<S> {
     ByteKey key = tokens.createKey(lifted::get, false);
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
-      ParameterLifter lifter = new ParameterLifter(_ -> false);
-      QuerySyntax syntax = liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri);
-      if (syntax == null
-          || !lifter.getLiftedMarkers().equals(lifted)
-          || ParameterLifter.containsMarker(syntax)) {
+      ParameterLifter lifter = new ParameterLifter();
+      T syntax = liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri);
+      if (syntax == null || !lifter.getLiftedMarkers().equals(lifted) || lifter.hasMissedMarker()) {
         return null;
       }
       shape = compiler.apply(syntax);
@@ -97,19 +115,32 @@ public final class QueryCache<S> {
     return new Match<>(shape, parameters);
   }
 
-  private static Skeleton analyzeSkeleton(TokenizedQuery tokens, Query query, String baseIri) {
+  private Skeleton analyzeSkeleton(TokenizedRequest tokens, String baseIri) {
+    ParameterLifter lifter = new ParameterLifter();
+    T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri);
     Map<String, byte[]> namespaces = new HashMap<>();
-    query
+    if (syntax == null) {
+      return new Skeleton(new BitSet(), namespaces);
+    }
+    syntax
+        .prologue()
         .getPrefixMapping()
         .getNsPrefixMap()
         .forEach((prefix, iri) -> namespaces.put(prefix, iri.getBytes(StandardCharsets.UTF_8)));
-    ParameterLifter lifter = new ParameterLifter(node -> isTypePredicate(node, tokens, namespaces));
-    QuerySyntax syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri);
-    return new Skeleton(syntax == null ? new BitSet() : lifter.getLiftedMarkers(), namespaces);
+    BitSet lifted = lifter.getLiftedMarkers();
+    // A class stays in the shape, because the best plan depends on it.
+    lifter
+        .getPredicatesByObject()
+        .forEach((object, predicate) -> {
+          if (isTypePredicate(predicate, tokens, namespaces)) {
+            lifted.clear(object);
+          }
+        });
+    return new Skeleton(lifted, namespaces);
   }
 
   private static boolean isTypePredicate(
-      Node predicate, TokenizedQuery tokens, Map<String, byte[]> namespaces) {
+      Node predicate, TokenizedRequest tokens, Map<String, byte[]> namespaces) {
     int marker = ParameterLifter.findMarker(predicate);
     if (marker < 0) {
       return predicate.equals(RDF.Nodes.type);
@@ -121,10 +152,9 @@ public final class QueryCache<S> {
   }
 
   /** Returns null on an error, which the unmarked text then reports at its true position. */
-  private static @Nullable QuerySyntax liftMarkers(
-      ParameterLifter lifter, String markedText, String baseIri) {
+  private @Nullable T liftMarkers(ParameterLifter lifter, String markedText, String baseIri) {
     try {
-      return lifter.liftQuery(JenaParser.parseQuery(markedText, baseIri));
+      return grammar.parseRequest(markedText, baseIri, lifter);
     } catch (StoreException syntaxError) {
       return null;
     }
