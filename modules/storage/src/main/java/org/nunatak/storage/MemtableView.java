@@ -30,9 +30,11 @@ record MemtableView(long[][] runs, long[] filter, long minTimestamp) {
 
   boolean mayContainPrefix(long prefixHash) {
     return prefixHash == PrefixFilter.NO_PREFIX
-        || (PrefixFilter.getBits(prefixHash)
-                & ~filter[PrefixFilter.getWordIndex(prefixHash, filter.length)])
-            == 0;
+        || (PrefixFilter.getBits(prefixHash) & ~readFilterWord(prefixHash)) == 0;
+  }
+
+  long readFilterWord(long prefixHash) {
+    return filter[PrefixFilter.getWordIndex(prefixHash, filter.length)];
   }
 
   MemtableView withRuns(long[][] newRuns) {

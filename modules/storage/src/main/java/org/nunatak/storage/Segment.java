@@ -27,7 +27,6 @@ final class Segment {
   static final int GROUP_SHIFT = 4;
 
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int MAX_PREFETCH_BYTES = 32 * CACHE_LINE_BYTES;
 
   private final ByteBuffer data;
   private final int rowCount;
@@ -141,8 +140,7 @@ final class Segment {
     if (filterWordCount == 0 || prefixHash == PrefixFilter.NO_PREFIX) {
       return true;
     }
-    int wordIndex = PrefixFilter.getWordIndex(prefixHash, filterWordCount);
-    return (PrefixFilter.getBits(prefixHash) & ~data.getLong(filterOffset + wordIndex * 8)) == 0;
+    return (PrefixFilter.getBits(prefixHash) & ~readFilterWord(prefixHash)) == 0;
   }
 
   /** Returns the key of {@code row}, which for the first and last row reads only the index. */
@@ -162,26 +160,27 @@ final class Segment {
 
   /** Returns whether the first key of {@code block} is less than {@code key}. */
   boolean isFirstKeyBelow(int block, long[] key) {
-    long first = readFirstKey(block, 0);
-    if (first != key[0]) {
-      return first < key[0];
-    }
-    long second = readFirstKey(block, 1);
-    if (second != key[1] || (key[2] | key[3]) == 0) {
-      return second < key[1];
-    }
-    long third = readFirstKey(block, 2);
-    return third != key[2] ? third < key[2] : readFirstKey(block, 3) < key[3];
+    return compareFirstKey(block, key) < 0;
   }
 
-  /** Like {@link #isFirstKeyBelow}, for the first block of {@code group}. */
-  boolean isGroupKeyBelow(int group, long[] key) {
-    long first = groupPrefixes[2 * group];
-    if (first != key[0]) {
-      return first < key[0];
+  /** Returns -1 if {@link #isFirstKeyBelow} and otherwise 0, without an unpredictable branch. */
+  int compareFirstKey(int block, long[] key) {
+    long first = readFirstKey(block, 0);
+    long second = readFirstKey(block, 1);
+    if ((key[2] | key[3]) != 0 && first == key[0] && second == key[1]) {
+      return comparePairs(readFirstKey(block, 2), readFirstKey(block, 3), key[2], key[3]);
     }
+    return comparePairs(first, second, key[0], key[1]);
+  }
+
+  /** Like {@link #compareFirstKey}, for the first block of {@code group}. */
+  int compareGroupKey(int group, long[] key) {
+    long first = groupPrefixes[2 * group];
     long second = groupPrefixes[2 * group + 1];
-    return second != key[1] ? second < key[1] : isFirstKeyBelow(group << GROUP_SHIFT, key);
+    if ((key[2] | key[3]) != 0 && first == key[0] && second == key[1]) {
+      return compareFirstKey(group << GROUP_SHIFT, key);
+    }
+    return comparePairs(first, second, key[0], key[1]);
   }
 
   /**
@@ -197,10 +196,22 @@ final class Segment {
         + verifiedBlocks[firstBlock >>> 5];
   }
 
-  /** Like {@link #prefetchIndex}, for the contents of {@code block}. */
-  int prefetchBlock(int block) {
+  /** Like {@link #prefetchIndex}, for up to {@code byteLimit} bytes of {@code block}. */
+  int prefetchBlock(int block, int byteLimit) {
     int offset = getBlockOffset(block);
-    return prefetchBytes(offset, Math.min(getBlockOffset(block + 1), offset + MAX_PREFETCH_BYTES));
+    return prefetchBytes(offset, Math.min(getBlockOffset(block + 1), offset + byteLimit));
+  }
+
+  /** Like {@link #prefetchIndex}, for the last two key columns of a row in a verified block. */
+  int prefetchValues(int block, int blockRow) {
+    int offset = getBlockOffset(block);
+    return PackedColumn.prefetchValue(data, offset, readDescriptor(offset, 2), blockRow)
+        + PackedColumn.prefetchValue(data, offset, readDescriptor(offset, 3), blockRow);
+  }
+
+  /** Like {@link #prefetchIndex}, for {@link #mayContainPrefix}. */
+  int prefetchFilter(long prefixHash) {
+    return filterWordCount == 0 ? 0 : (int) readFilterWord(prefixHash);
   }
 
   /** Returns the offset of {@code block}, which it verifies on the first call. */
@@ -291,12 +302,22 @@ final class Segment {
     return changeCount;
   }
 
+  private static int comparePairs(
+      long leftMajor, long leftMinor, long rightMajor, long rightMinor) {
+    return (int) ((leftMajor - rightMajor + ((leftMinor - rightMinor) >> 63)) >> 63);
+  }
+
   private int prefetchBytes(int startOffset, int endOffset) {
     int sum = data.get(endOffset - 1);
     for (int offset = startOffset; offset < endOffset; offset += CACHE_LINE_BYTES) {
       sum += data.get(offset);
     }
     return sum;
+  }
+
+  private long readFilterWord(long prefixHash) {
+    return data.getLong(
+        filterOffset + PrefixFilter.getWordIndex(prefixHash, filterWordCount) * Long.BYTES);
   }
 
   private long readFirstKey(int block, int column) {

@@ -15,6 +15,9 @@ final class SegmentDirectory {
   static final String SEGMENT_SUFFIX = ".segment";
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** Bounds how long a commit's fsync queues behind that of a segment. */
+  private static final int SYNC_BYTES = 1 << 20;
+
   private final Environment environment;
   private final Disk disk;
   private final AtomicLong lastFileNumber = new AtomicLong();
@@ -49,8 +52,11 @@ final class SegmentDirectory {
   SegmentFile writeSegment(String label, byte[] data) {
     String name = lastFileNumber.incrementAndGet() + "." + label + SEGMENT_SUFFIX;
     try (DiskFile file = getDisk().openFile(name + TEMPORARY_SUFFIX)) {
-      file.write(0, ByteBuffer.wrap(data));
-      file.sync();
+      for (int offset = 0; offset < data.length; offset += SYNC_BYTES) {
+        file.write(
+            offset, ByteBuffer.wrap(data, offset, Math.min(SYNC_BYTES, data.length - offset)));
+        file.sync();
+      }
     }
     getDisk().rename(name + TEMPORARY_SUFFIX, name);
     return openSegment(name);

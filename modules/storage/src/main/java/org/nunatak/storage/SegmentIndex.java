@@ -17,6 +17,7 @@ final class SegmentIndex {
       new SegmentIndex(List.of(new Partition(Key.MIN, List.of())), List.of());
 
   private final List<Partition> partitions;
+  private final Slice[][] slicesByPartition;
   private final List<HistorySlice> history;
 
   /** The start key of each partition, followed by {@link Key#MAX}. */
@@ -25,6 +26,10 @@ final class SegmentIndex {
   SegmentIndex(List<Partition> partitions, List<HistorySlice> history) {
     this.partitions = List.copyOf(partitions);
     this.history = List.copyOf(history);
+    slicesByPartition =
+        partitions.stream()
+            .map(partition -> partition.slices().toArray(Slice[]::new))
+            .toArray(Slice[][]::new);
     boundaries = new long[(partitions.size() + 1) * Rows.KEY_WIDTH];
     for (int i = 0; i <= partitions.size(); i++) {
       Key start = i < partitions.size() ? partitions.get(i).start() : Key.MAX;
@@ -39,6 +44,11 @@ final class SegmentIndex {
   /** Returns the history slices in ascending order of their obsolete timestamps. */
   List<HistorySlice> getHistory() {
     return history;
+  }
+
+  /** Returns the slices of a partition without the indirections of {@link #getPartitions}. */
+  Slice[] getSlices(int partitionIndex) {
+    return slicesByPartition[partitionIndex];
   }
 
   long[] getBoundaries() {
@@ -73,7 +83,7 @@ final class SegmentIndex {
     int firstIndex = findPartition(range.start);
     for (int i = firstIndex; i < partitions.size() && isBoundaryBelow(i, range.end); i++) {
       boolean isEnclosed = i > firstIndex && isBoundaryBelow(i + 1, range.end);
-      for (Slice slice : partitions.get(i).slices()) {
+      for (Slice slice : slicesByPartition[i]) {
         Slice part = isEnclosed ? slice : slice.clip(range);
         if (!part.isEmpty()) {
           result.add(part);

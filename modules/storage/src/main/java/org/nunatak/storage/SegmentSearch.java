@@ -6,14 +6,15 @@ import static org.nunatak.storage.SegmentFormat.BLOCK_ROW_COUNT;
 import static org.nunatak.storage.SegmentFormat.BLOCK_SHIFT;
 
 /**
- * Finds keys in segments. Each method returns the first row in [fromRow, toRow) whose key is at
- * least {@code key}, or {@code toRow}; they differ in where they expect it.
+ * Finds keys in segments. The methods that find a row return the first one in [fromRow, toRow)
+ * whose key is at least {@code key}, or {@code toRow}; they differ in where they expect it.
  *
  * <p>Dependent cache misses dominate a search. It therefore bisects the group prefixes on the heap,
  * fetches the index entries of one group at once, and then fetches one block at once.
  */
 final class SegmentSearch {
   private static final int NEAR_ROW_COUNT = 31;
+  private static final int BLOCK_PREFETCH_BYTES = 2048;
 
   /** Keeps the prefetching loads from being removed as dead code. */
   @SuppressWarnings("UnusedVariable")
@@ -31,18 +32,10 @@ final class SegmentSearch {
       return toRow;
     }
     int block = fromRow >>> BLOCK_SHIFT;
-    int blockStart = block << BLOCK_SHIFT;
-    if (blockStart + BLOCK_ROW_COUNT < toRow && segment.isFirstKeyBelow(block + 1, key)) {
+    if ((block + 1) << BLOCK_SHIFT < toRow && segment.isFirstKeyBelow(block + 1, key)) {
       return searchBlocks(segment, key, block + 1, fromRow, toRow);
     }
-    int blockOffset = segment.openBlock(block);
-    int low = fromRow - blockStart;
-    int high = Math.min(toRow - blockStart, BLOCK_ROW_COUNT);
-    if (low + NEAR_ROW_COUNT < high
-        && !isRowBelow(segment, blockOffset, low + NEAR_ROW_COUNT, key)) {
-      high = low + NEAR_ROW_COUNT;
-    }
-    return blockStart + searchBlock(segment, blockOffset, key, low, high);
+    return findBlockRow(segment, key, block, fromRow, toRow, true);
   }
 
   /** Expects {@code fromRow} or the row after it. */
@@ -56,48 +49,66 @@ final class SegmentSearch {
     return findRowAhead(segment, key, row, toRow);
   }
 
-  /** Searches the last block from {@code firstBlock} on that can hold a key below {@code key}. */
-  private int searchBlocks(Segment segment, long[] key, int firstBlock, int fromRow, int toRow) {
-    int lastBlock = (toRow - 1) >>> BLOCK_SHIFT;
-    int group = firstBlock >>> GROUP_SHIFT;
-    for (int highGroup = lastBlock >>> GROUP_SHIFT; group < highGroup; ) {
-      int middle = (group + highGroup + 1) >>> 1;
-      if (segment.isGroupKeyBelow(middle, key)) {
-        group = middle;
-      } else {
-        highGroup = middle - 1;
-      }
+  /** Returns the last group in (first, last] that starts below {@code key}, or else first. */
+  static int findGroup(Segment segment, long[] key, int first, int last) {
+    int low = first;
+    for (int length = last - first + 1; length > 1; ) {
+      int half = length >>> 1;
+      low += half & segment.compareGroupKey(low + half, key);
+      length -= half;
     }
-    int block = Math.max(firstBlock, group << GROUP_SHIFT);
-    int highBlock = Math.min(lastBlock, ((group + 1) << GROUP_SHIFT) - 1);
-    prefetchSum += segment.prefetchIndex(block, highBlock);
-    while (block < highBlock) {
-      int middle = (block + highBlock + 1) >>> 1;
-      if (segment.isFirstKeyBelow(middle, key)) {
-        block = middle;
-      } else {
-        highBlock = middle - 1;
-      }
-    }
-    prefetchSum += segment.prefetchBlock(block);
-    int blockStart = block << BLOCK_SHIFT;
-    int low = Math.max(fromRow - blockStart, 0);
-    int high = Math.min(toRow - blockStart, BLOCK_ROW_COUNT);
-    return blockStart + searchBlock(segment, segment.openBlock(block), key, low, high);
+    return low;
   }
 
-  private static int searchBlock(Segment segment, int blockOffset, long[] key, int from, int to) {
+  /** Returns the last block in (first, last] that starts below {@code key}, or else first. */
+  static int findBlock(Segment segment, long[] key, int first, int last) {
+    int low = first;
+    for (int length = last - first + 1; length > 1; ) {
+      int half = length >>> 1;
+      low += half & segment.compareFirstKey(low + half, key);
+      length -= half;
+    }
+    return low;
+  }
+
+  /**
+   * Finds a row that is in {@code block} or directly after it.
+   *
+   * @param isNear whether to expect it shortly after {@code fromRow}
+   */
+  static int findBlockRow(
+      Segment segment, long[] key, int block, int fromRow, int toRow, boolean isNear) {
+    int blockStart = block << BLOCK_SHIFT;
+    int blockOffset = segment.openBlock(block);
+    int from = Math.max(fromRow - blockStart, 0);
+    int to = Math.min(toRow - blockStart, BLOCK_ROW_COUNT);
+    if (isNear
+        && from + NEAR_ROW_COUNT < to
+        && !isRowBelow(segment, blockOffset, from + NEAR_ROW_COUNT, key)) {
+      to = from + NEAR_ROW_COUNT;
+    }
     int low = segment.findPair(blockOffset, 0, key[0], key[1], from, to);
     if ((key[2] | key[3]) == 0 || key[1] == Long.MAX_VALUE) {
-      return low;
+      return blockStart + low;
     }
     int high = segment.findPair(blockOffset, 0, key[0], key[1] + 1, low, to);
-    return segment.findPair(blockOffset, 2, key[2], key[3], low, high);
+    return blockStart + segment.findPair(blockOffset, 2, key[2], key[3], low, high);
+  }
+
+  private int searchBlocks(Segment segment, long[] key, int firstBlock, int fromRow, int toRow) {
+    int lastBlock = (toRow - 1) >>> BLOCK_SHIFT;
+    int group = findGroup(segment, key, firstBlock >>> GROUP_SHIFT, lastBlock >>> GROUP_SHIFT);
+    int lowBlock = Math.max(firstBlock, group << GROUP_SHIFT);
+    int highBlock = Math.min(lastBlock, ((group + 1) << GROUP_SHIFT) - 1);
+    prefetchSum += segment.prefetchIndex(lowBlock, highBlock);
+    int block = findBlock(segment, key, lowBlock, highBlock);
+    prefetchSum += segment.prefetchBlock(block, BLOCK_PREFETCH_BYTES);
+    return findBlockRow(segment, key, block, fromRow, toRow, false);
   }
 
   private static boolean isRowBelow(Segment segment, int blockOffset, int blockRow, long[] key) {
     long first = segment.readValue(blockOffset, 0, blockRow);
-    if (first != key[0]) {
+    if (first != key[0] || (key[1] | key[2] | key[3]) == 0) {
       return first < key[0];
     }
     long second = segment.readValue(blockOffset, 1, blockRow);

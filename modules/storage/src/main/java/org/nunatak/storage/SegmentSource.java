@@ -12,6 +12,7 @@ final class SegmentSource extends RowSource {
   private static final int LONG_SPAN_ROW_COUNT = 24;
 
   private final SegmentSearch search = new SegmentSearch();
+  private @Nullable Slice slice;
   private Segment segment;
   private long[] values = SortedRows.NO_ROWS;
   private long @Nullable [] boundKey;
@@ -37,8 +38,17 @@ final class SegmentSource extends RowSource {
   }
 
   /** Restricts later seeks to the rows of {@code slice}. */
-  void selectSlice(Slice slice) {
-    selectRows(slice.getSegment(), slice.firstRow(), slice.rowLimit(), slice.loadTimestamp());
+  @SuppressWarnings("ReferenceEquality") // Only skips repeated work.
+  void selectSlice(Slice newSlice) {
+    if (newSlice != slice) {
+      slice = newSlice;
+      selectRows(
+          newSlice.getSegment(),
+          newSlice.firstRow(),
+          newSlice.rowLimit(),
+          newSlice.loadTimestamp());
+    }
+    startRow = -1;
   }
 
   private void selectRows(Segment segment, int firstRow, int rowLimit, long loadTimestamp) {
@@ -67,12 +77,18 @@ final class SegmentSource extends RowSource {
     if (!segment.mayContainPrefix(range.prefixHash)) {
       return false;
     }
-    startRow =
+    return seekRow(
         startRow < 0
             ? search.findRow(segment, range.start, firstRow, rowLimit)
-            : search.findRowAhead(segment, range.start, startRow, rowLimit);
-    nextRow = startRow;
-    endRow = search.findAdjacentRow(segment, range.end, startRow, rowLimit);
+            : search.findRowAhead(segment, range.start, startRow, rowLimit),
+        range.end);
+  }
+
+  /** Positions the source on the rows from {@code row} to the key {@code end}, if there are any. */
+  boolean seekRow(int row, long[] end) {
+    startRow = row;
+    nextRow = row;
+    endRow = search.findAdjacentRow(segment, end, row, rowLimit);
     resetBuffer();
     return nextRow < endRow;
   }

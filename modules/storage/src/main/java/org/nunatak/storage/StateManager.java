@@ -4,14 +4,16 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Holds the current state of a store and serializes its changes. Readers never take the lock.
- * Thread-safe.
+ * Holds the current state of a store and serializes its changes. Neither readers nor insertions in
+ * timestamp order wait for a change. Thread-safe, except that one thread makes all calls that
+ * modify memtables or the watermark.
  */
 final class StateManager {
   /**
@@ -43,11 +45,15 @@ final class StateManager {
   private final List<Task> tasks = new ArrayList<>();
   private volatile StoreState state;
   private volatile boolean isClosed;
-  private long watermark;
+  private volatile long watermark;
+
+  /** Guards {@link #maxTimestamp}, and makes an insertion atomic with its comparison to that. */
+  private final Object timestampLock = new Object();
+
   private long maxTimestamp;
 
   /** Counts the changes that a checkpoint would make durable, apart from memtable insertions. */
-  private long changeCount;
+  private final AtomicLong changeCount = new AtomicLong();
 
   StateManager(
       List<SegmentIndex> indexes,
@@ -84,30 +90,38 @@ final class StateManager {
     }
   }
 
-  synchronized long getWatermark() {
+  long getWatermark() {
     return watermark;
   }
 
-  synchronized long getChangeCount() {
-    return changeCount;
+  long getChangeCount() {
+    return changeCount.get();
   }
 
   /** Returns whether the watermark advanced. */
-  synchronized boolean advanceWatermark(long timestamp) {
-    boolean isAdvanced = timestamp > watermark;
-    watermark = Math.max(watermark, timestamp);
-    return isAdvanced;
+  boolean advanceWatermark(long timestamp) {
+    if (timestamp <= watermark) {
+      return false;
+    }
+    watermark = timestamp;
+    return true;
   }
 
   /** Adds rows from {@link SortedRows#createRows}. */
-  synchronized void addRows(IndexOrder order, long[] rows) {
+  void addRows(IndexOrder order, long[] rows) {
     long timestamp = Rows.getTimestamp(rows[Rows.VERSION_COLUMN]);
-    if (timestamp < maxTimestamp) {
+    synchronized (timestampLock) {
+      if (timestamp >= maxTimestamp) {
+        maxTimestamp = timestamp;
+        state.getOrder(order).active().addRows(rows);
+        return;
+      }
+    }
+    synchronized (this) {
       Key end = Key.of(rows, rows.length - Rows.WIDTH).getSuccessor();
       prepareLateVersions(order, new KeyInterval(Key.of(rows, 0), end), timestamp);
+      state.getOrder(order).active().addRows(rows);
     }
-    maxTimestamp = Math.max(maxTimestamp, timestamp);
-    state.getOrder(order).active().addRows(rows);
   }
 
   /** Adds a run as {@link SegmentIndex#addRun} does. */
@@ -133,11 +147,12 @@ final class StateManager {
   }
 
   synchronized void removeExpiredHistory() {
+    long timestamp = watermark;
     for (IndexOrder order : IndexOrder.values()) {
       OrderState current = state.getOrder(order);
-      if (current.index().hasExpiredHistory(watermark)) {
+      if (current.index().hasExpiredHistory(timestamp)) {
         replaceOrder(
-            order, current.withIndex(current.index().removeExpiredHistory(watermark)), watermark);
+            order, current.withIndex(current.index().removeExpiredHistory(timestamp)), timestamp);
       }
     }
   }
@@ -151,20 +166,24 @@ final class StateManager {
       orders.add(new OrderState(current.index(), createMemtable(), current.active().getView()));
     }
     replaceState(orders, 0);
-    return Stream.of(IndexOrder.values()).map(order -> beginTask(order, Long.MAX_VALUE)).toList();
+    return Stream.of(IndexOrder.values())
+        .map(order -> beginTask(order, Long.MAX_VALUE, watermark))
+        .toList();
   }
 
   synchronized Task beginTask(IndexOrder order) {
-    return beginTask(order, state.getOrder(order).getFlushedTimestamp());
+    // Read first: all versions up to the watermark are then in the memtables or in the segments.
+    long taskWatermark = watermark;
+    return beginTask(order, state.getOrder(order).getFlushedTimestamp(), taskWatermark);
   }
 
   /** Replaces the frozen memtable by its segments, which the running checkpoint makes durable. */
   synchronized void installFlush(Task task, Rewrite rewrite) {
     OrderState current = state.getOrder(task.order);
-    long previousChangeCount = changeCount;
+
     installRewrite(
         task, rewrite, new OrderState(current.index(), current.active(), MemtableView.EMPTY));
-    changeCount = previousChangeCount;
+    changeCount.decrementAndGet();
   }
 
   synchronized void installCompaction(Task task, Rewrite rewrite) {
@@ -191,8 +210,8 @@ final class StateManager {
     }
   }
 
-  private Task beginTask(IndexOrder order, long flushedTimestamp) {
-    Task task = new Task(order, retainState(), flushedTimestamp, watermark);
+  private Task beginTask(IndexOrder order, long flushedTimestamp, long taskWatermark) {
+    Task task = new Task(order, retainState(), flushedTimestamp, taskWatermark);
     tasks.add(task);
     return task;
   }
@@ -207,10 +226,14 @@ final class StateManager {
   }
 
   private void prepareSlice(IndexOrder order, Slice slice) {
-    if (slice.getMinTimestamp() < maxTimestamp) {
+    boolean isLate;
+    synchronized (timestampLock) {
+      isLate = slice.getMinTimestamp() < maxTimestamp;
+      maxTimestamp = Math.max(maxTimestamp, slice.getMaxTimestamp());
+    }
+    if (isLate) {
       prepareLateVersions(order, slice.getBounds(), slice.getMinTimestamp());
     }
-    maxTimestamp = Math.max(maxTimestamp, slice.getMaxTimestamp());
   }
 
   /** Prepares for versions that are older than one that is already stored. */
@@ -233,7 +256,7 @@ final class StateManager {
     List<OrderState> orders = new ArrayList<>(state.getOrders());
     orders.set(order.ordinal(), orderState);
     replaceState(orders, collectedTimestamp);
-    changeCount++;
+    changeCount.incrementAndGet();
   }
 
   private void replaceState(List<OrderState> orders, long collectedTimestamp) {

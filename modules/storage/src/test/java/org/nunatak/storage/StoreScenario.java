@@ -46,7 +46,7 @@ final class StoreScenario {
     random = new Random(seed);
     simulation = new Simulation(seed);
     node = simulation.addNode("node");
-    segmentRowCount = 16 << random.nextInt(7);
+    segmentRowCount = 16 << random.nextInt(11);
     subjectCount = 2 << random.nextInt(7);
     store = openStore();
   }
@@ -243,7 +243,7 @@ final class StoreScenario {
 
   private void verifyPrefixes(StatementCursor cursor, ModelStore expected, long snapshot) {
     int prefixLength = random.nextInt(1, 5);
-    List<Key> prefixes = new ArrayList<>(generateKeys(random.nextInt(40)));
+    List<Key> prefixes = new ArrayList<>(generateKeys(random.nextInt(100)));
     if (random.nextInt(4) > 0) {
       Collections.sort(prefixes);
     }
