@@ -3,7 +3,6 @@ package org.nunatak.query;
 import com.google.common.math.LongMath;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -13,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.cluster.Keyspace;
-import org.nunatak.cluster.SpanSet;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.NodeInfo;
 import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.query.access.ClusterSource;
@@ -39,7 +38,6 @@ import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.MemoryPool;
-import org.nunatak.storage.IndexOrder;
 
 /**
  * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
@@ -70,7 +68,7 @@ public final class QueryEngine implements AutoCloseable {
     int coreCount = Runtime.getRuntime().availableProcessors();
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
-    this.scheduler = new QueryScheduler(coreCount);
+    this.scheduler = new QueryScheduler(coreCount, this::countColocatedNodes);
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
             Math.max(1, coreCount / 2),
@@ -167,6 +165,16 @@ public final class QueryEngine implements AutoCloseable {
     return scheduler.getRecentLatency();
   }
 
+  private int countColocatedNodes() {
+    ClusterState state = gateway.getClusterState();
+    NodeInfo self = state.findNode(gateway.getNodeId());
+    int nodeCount = 0;
+    for (NodeInfo node : state.getNodes()) {
+      nodeCount += self != null && node.peer().host().equals(self.peer().host()) ? 1 : 0;
+    }
+    return nodeCount;
+  }
+
   private RunningQuery admitQuery(QueryRequest request) {
     Deadline deadline = request.terms().getDeadline();
     deadline.checkActive();
@@ -176,7 +184,7 @@ public final class QueryEngine implements AutoCloseable {
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
     LocalRead read = request.snapshot().getLocalRead();
     StatementSource source =
-        servesAllStatements(read)
+        read.getServedSpans().isComplete()
             ? new LocalSource(read)
             : new ClusterSource(
                 spanOperations,
@@ -192,12 +200,6 @@ public final class QueryEngine implements AutoCloseable {
         query.resolveConstants(request.parameterIds(), request.terms()),
         GraphSet.of(request.dataset().defaultGraphs(), true),
         GraphSet.of(request.dataset().namedGraphs(), false));
-  }
-
-  private static boolean servesAllStatements(LocalRead read) {
-    SpanSet spans = read.getServedSpans();
-    return spans.isComplete()
-        || Arrays.stream(IndexOrder.values()).map(Keyspace::of).allMatch(spans::containsAll);
   }
 
   private static Execution createExecution(

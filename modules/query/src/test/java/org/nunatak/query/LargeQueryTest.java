@@ -73,6 +73,10 @@ class LargeQueryTest {
         "SELECT * { ?a :livesIn ?c . ?c :partOf+ :city2 }",
         "SELECT * { ?a :knows+ :person9900 }",
         "SELECT * { ?a :partOf+ ?b }",
+        "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT DISTINCT ?x { ?s :age ?x FILTER (?x > 3) }",
+        "SELECT ?d (COUNT(*) AS ?n) (COUNT(?e) AS ?m)"
+            + " { ?a :livesIn ?c . ?c :partOf ?d OPTIONAL { ?e :partOf ?c } } GROUP BY ?d",
         "SELECT * { ?a :type :Mayor ; ?p ?x . ?b :livesIn ?y FILTER (?x = ?y) }",
         "SELECT * { :person1 :age ?x . ?b :age ?y FILTER (?x = ?y) }",
         "SELECT DISTINCT ?d { ?a :livesIn :city299 ; :knows ?b . ?b :knows ?c . ?c :knows ?d }",

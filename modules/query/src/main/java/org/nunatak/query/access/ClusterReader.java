@@ -1,11 +1,8 @@
 package org.nunatak.query.access;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
@@ -99,16 +96,11 @@ final class ClusterReader implements RowReader {
         fetchPages(columns);
         continue;
       }
-      int count = Math.min(limit - rowCount, page.prefixIndexes().length - pageOffset);
-      System.arraycopy(page.prefixIndexes(), pageOffset, prefixIndexes, rowCount, count);
-      for (int column = 0; column < columns.length; column++) {
-        if (columns[column] != null) {
-          System.arraycopy(page.columns()[column], pageOffset, columns[column], rowCount, count);
-        }
-      }
+      int count = Math.min(limit - rowCount, page.rowCount() - pageOffset);
+      page.copyRows(pageOffset, count, columns, prefixIndexes, rowCount);
       rowCount += count;
       pageOffset += count;
-      if (pageOffset == page.prefixIndexes().length) {
+      if (pageOffset == page.rowCount()) {
         pieces.removeFirst();
         pageOffset = 0;
       }
@@ -144,7 +136,7 @@ final class ClusterReader implements RowReader {
   }
 
   /** Returns all columns after {@code probes} in one round, or null if that does not suffice. */
-  @Nullable Page readSinglePage(Prefixes probes) {
+  @Nullable List<Page> readInOneRound(Prefixes probes) {
     int columnMask = (1 << IndexOrder.COLUMN_COUNT) - (1 << probes.length());
     List<Page> pages =
         Lists.transform(
@@ -155,14 +147,7 @@ final class ClusterReader implements RowReader {
         return null;
       }
     }
-    if (pages.size() == 1) {
-      return pages.getFirst();
-    }
-    long[][] columns = new long[IndexOrder.COLUMN_COUNT][];
-    Arrays.setAll(
-        columns, i -> Longs.concat(pages.stream().map(p -> p.columns()[i]).toArray(long[][]::new)));
-    return new Page(
-        Ints.concat(pages.stream().map(Page::prefixIndexes).toArray(int[][]::new)), columns, null);
+    return pages;
   }
 
   private List<SpanResult<Page>> requestPages(Prefixes probes, List<Span> spans, int columnMask) {
@@ -183,7 +168,7 @@ final class ClusterReader implements RowReader {
     int bufferedRowCount = 0;
     for (Piece piece : pieces) {
       if (piece.page() != null) {
-        bufferedRowCount += piece.page().prefixIndexes().length;
+        bufferedRowCount += piece.page().rowCount();
       } else if (prefixes.count() > 1 || spans.size() < MAX_SCAN_SPAN_COUNT) {
         spans.add(piece.span());
       }
@@ -193,7 +178,7 @@ final class ClusterReader implements RowReader {
 
   private void addPage(SpanResult<Page> result, ArrayDeque<Piece> target) {
     Span span = result.span();
-    if (result.value().prefixIndexes().length > 0) {
+    if (result.value().rowCount() > 0) {
       target.add(new Piece(span, result.value()));
     }
     Key resumeKey = result.value().resumeKey();

@@ -53,12 +53,12 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public boolean isLocal() {
-    return false;
+    return servesOrder(IndexOrder.SPO) && servesOrder(IndexOrder.POS);
   }
 
   @Override
   public RowReader openReader(IndexOrder order) {
-    return new ClusterReader(this, order);
+    return servesOrder(order) ? localSource.openReader(order) : new ClusterReader(this, order);
   }
 
   @Override
@@ -68,12 +68,16 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
-    return estimateRowCounts(prefixes, coverPrefixes(Keyspace.of(order), prefixes, 0));
+    return servesOrder(order)
+        ? localSource.estimateRowCounts(order, prefixes)
+        : estimateRowCounts(prefixes, coverPrefixes(Keyspace.of(order), prefixes, 0));
   }
 
   @Override
   public long estimateRowCount(IndexOrder order, List<KeyInterval> intervals) {
-    return estimateRowCounts(Prefixes.EMPTY_PREFIX, cutIntervals(Keyspace.of(order), intervals))[0];
+    return servesOrder(order)
+        ? localSource.estimateRowCount(order, intervals)
+        : estimateRowCounts(Prefixes.EMPTY_PREFIX, cutIntervals(Keyspace.of(order), intervals))[0];
   }
 
   @Override
@@ -111,6 +115,10 @@ public final class ClusterSource implements StatementSource {
 
   LocalSource getLocalSource() {
     return localSource;
+  }
+
+  private boolean servesOrder(IndexOrder order) {
+    return read.getServedSpans().containsAll(Keyspace.of(order));
   }
 
   boolean servesSpans(List<Span> spans) {

@@ -21,6 +21,10 @@ public final class Keys {
     return new long[] {key.first(), key.second(), key.third(), key.fourth()};
   }
 
+  static Key fromArray(long[] values) {
+    return new Key(values[0], values[1], values[2], values[3]);
+  }
+
   static Key readKey(long[][] columns, int row) {
     return new Key(columns[0][row], columns[1][row], columns[2][row], columns[3][row]);
   }

@@ -34,9 +34,9 @@ public record Prefixes(long[][] columns, int length, int count) {
       key[column] = columns[column][0];
     }
     key[length] = start;
-    Key startKey = new Key(key[0], key[1], key[2], key[3]);
+    Key startKey = Keys.fromArray(key);
     key[length] = end;
-    return new KeyInterval(startKey, new Key(key[0], key[1], key[2], key[3]));
+    return new KeyInterval(startKey, Keys.fromArray(key));
   }
 
   /** Returns the index of the first prefix that has a key at or after {@code key}, or the count. */

@@ -30,7 +30,7 @@ final class SpanHandlers {
       Page page =
           new PageBuilder(cursor, request.probes().get(i), remainingRowCount)
               .readPage(spans.get(i).interval(), request.columnMask());
-      remainingRowCount -= page.prefixIndexes().length;
+      remainingRowCount -= page.rowCount();
       pages.add(page);
     }
     return new Pages(pages);
@@ -99,16 +99,13 @@ final class SpanHandlers {
       if (rowCount == limit) {
         resumeKey = rowCount == 0 ? span.start() : Keys.getSuccessor(getLastKey());
       }
-      long[][] pageColumns = new long[IndexOrder.COLUMN_COUNT][];
-      Arrays.setAll(
-          pageColumns,
-          column ->
-              rowCount > 0 && (columnMask >> column & 1) != 0
-                  ? Arrays.copyOf(columns[column], rowCount)
-                  : Buffers.NO_LONGS);
-      int[] pageIndexes = new int[rowCount];
-      Arrays.setAll(pageIndexes, row -> probe.firstIndex() + prefixIndexes[row]);
-      return new Page(pageIndexes, pageColumns, resumeKey);
+      List<PackedIds> pageColumns = new ArrayList<>(columns.length);
+      for (int column = 0; column < columns.length; column++) {
+        pageColumns.add(
+            PackedIds.packIds(columns[column], (columnMask >> column & 1) == 0 ? 0 : rowCount));
+      }
+      int[] pageIndexes = last == 0 ? Buffers.NO_INTS : Arrays.copyOf(prefixIndexes, rowCount);
+      return new Page(rowCount, probe.firstIndex(), pageIndexes, pageColumns, resumeKey);
     }
 
     private void readClipped(int index, KeyInterval span) {
@@ -126,7 +123,7 @@ final class SpanHandlers {
     /** Grows the buffers if they are full, and returns the number of rows that may be added. */
     private int reserveRows() {
       if (rowCount == prefixIndexes.length && rowCount < limit) {
-        int capacity = Math.min(limit, Math.max(4 * rowCount, 2 * prefixes.count() + 8));
+        int capacity = Math.min(limit, Math.max(8 * rowCount, 2 * prefixes.count() + 8));
         prefixIndexes = Arrays.copyOf(prefixIndexes, capacity);
         for (int column = prefixes.length(); column < columns.length; column++) {
           columns[column] = Buffers.ensureLength(columns[column], capacity);
@@ -140,7 +137,7 @@ final class SpanHandlers {
       for (int column = prefixes.length(); column < key.length; column++) {
         key[column] = columns[column][rowCount - 1];
       }
-      return new Key(key[0], key[1], key[2], key[3]);
+      return Keys.fromArray(key);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.query.access;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Span;
@@ -26,20 +27,43 @@ final class SpanMessages {
    */
   record Request(List<Probe> probes, int columnMask, int limit) {
     static Request create(Prefixes prefixes, List<Span> spans, int columnMask, int limit) {
-      return new Request(
-          spans.stream().map(span -> Probe.selectPrefixes(prefixes, span)).toList(),
-          columnMask,
-          limit);
+      List<Probe> probes = new ArrayList<>(spans.size());
+      for (Span span : spans) {
+        probes.add(Probe.selectPrefixes(prefixes, span));
+      }
+      return new Request(probes, columnMask, limit);
     }
   }
 
   /**
    * The first rows of a span.
    *
+   * @param prefixIndexes the prefix of each row; empty if all have {@code firstIndex}
    * @param columns the key columns, empty where they were not requested
    * @param resumeKey the start of the part of the span that was not read, or null if there is none
    */
-  record Page(int[] prefixIndexes, long[][] columns, @Nullable Key resumeKey) {}
+  record Page(
+      int rowCount,
+      int firstIndex,
+      int[] prefixIndexes,
+      List<PackedIds> columns,
+      @Nullable Key resumeKey) {
+    /**
+     * Copies {@code count} rows from {@code start} on to the non-null columns at {@code offset}.
+     */
+    void copyRows(
+        int start, int count, long[] @Nullable [] target, int[] targetIndexes, int offset) {
+      for (int i = 0; i < count; i++) {
+        targetIndexes[offset + i] =
+            firstIndex + (prefixIndexes.length == 0 ? 0 : prefixIndexes[start + i]);
+      }
+      for (int column = 0; column < target.length; column++) {
+        if (target[column] != null) {
+          columns.get(column).copyIds(start, target[column], offset, count);
+        }
+      }
+    }
+  }
 
   /** One page per span. */
   record Pages(List<Page> pages) {}

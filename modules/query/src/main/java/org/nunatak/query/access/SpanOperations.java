@@ -23,12 +23,12 @@ public final class SpanOperations {
     Executor shortExecutor = Runnable::run;
     shortRead =
         reader.register(
-            RpcMethod.of("query.read", Request.class, Pages.class),
+            new RpcMethod<>("query.read", PageCodecs.REQUEST, PageCodecs.PAGES, false),
             shortExecutor,
             SpanHandlers::readPages);
     bulkRead =
         reader.register(
-            RpcMethod.ofBulk("query.readBulk", Request.class, Pages.class),
+            new RpcMethod<>("query.readBulk", PageCodecs.REQUEST, PageCodecs.PAGES, true),
             bulkExecutor,
             SpanHandlers::readPages);
     estimate =

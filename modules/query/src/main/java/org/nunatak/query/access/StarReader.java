@@ -132,12 +132,21 @@ final class StarReader implements RowReader {
       probes[0][i] = subjects[i / predicates.length];
       probes[PREDICATE_COLUMN][i] = predicates[i % predicates.length];
     }
-    SpanMessages.Page page = reader.readSinglePage(new Prefixes(probes, 2, probeCount));
-    if (page == null) {
+    List<SpanMessages.Page> pages = reader.readInOneRound(new Prefixes(probes, 2, probeCount));
+    if (pages == null) {
       return null;
     }
-    int[] probeIndexes = page.prefixIndexes();
-    long[][] columns = page.columns();
+    int rowCount = 0;
+    for (SpanMessages.Page page : pages) {
+      rowCount += page.rowCount();
+    }
+    int[] probeIndexes = new int[rowCount];
+    long[][] columns = {null, null, new long[rowCount], new long[rowCount]};
+    int offset = 0;
+    for (SpanMessages.Page page : pages) {
+      page.copyRows(0, page.rowCount(), columns, probeIndexes, offset);
+      offset += page.rowCount();
+    }
     columns[PREDICATE_COLUMN] = new long[probeIndexes.length];
     Buffers.gatherValues(
         probes[PREDICATE_COLUMN], probeIndexes, probeIndexes.length, columns[PREDICATE_COLUMN], 0);

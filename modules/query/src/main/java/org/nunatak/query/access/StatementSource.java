@@ -7,7 +7,7 @@ import org.nunatak.storage.KeyInterval;
 
 /** The statements that one query reads, wherever they are stored. Thread-safe and blocking. */
 public interface StatementSource {
-  /** Returns whether this node serves every key. */
+  /** Returns whether this node serves the SPO and POS orders, which nearly all lookups use. */
   boolean isLocal();
 
   RowReader openReader(IndexOrder order);

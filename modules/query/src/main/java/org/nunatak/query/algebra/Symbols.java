@@ -23,6 +23,7 @@ public final class Symbols {
     parameters.forEach(this::getConstantOperand);
     parameterCount = parameters.size();
     checkState(createHiddenSlot() == Batch.ROW_NUMBER_SLOT);
+    checkState(createHiddenSlot() == Batch.WEIGHT_SLOT);
   }
 
   public int getSlotCount() {

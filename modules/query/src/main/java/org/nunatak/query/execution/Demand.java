@@ -1,6 +1,7 @@
 package org.nunatak.query.execution;
 
 import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
 
 /**
@@ -29,10 +30,16 @@ public record Demand(
 
   /** Returns the demand before a step that evaluates {@code formula}. */
   public Demand addFormula(Formula formula) {
+    boolean isDeterministic = formula.expression().isDeterministic();
     return new Demand(
-        slots.add(formula.operands()),
-        ignoresDuplicates && formula.expression().isDeterministic(),
+        (isDeterministic ? slots : getUnweightedSlots()).add(formula.operands()),
+        ignoresDuplicates && isDeterministic,
         sortSlot,
         isJoinedLater);
+  }
+
+  /** Returns the slots, without the permission to let one row stand for several. */
+  public SlotSet getUnweightedSlots() {
+    return slots.subtract(SlotSet.of(Batch.WEIGHT_SLOT));
   }
 }

@@ -16,7 +16,7 @@ public final class PipelineRun {
   private static final int DEFAULT_FIRST_BATCH_ROW_COUNT = 2048;
   private static final int MIN_FIRST_BATCH_ROW_COUNT = 16;
 
-  private static final int CHUNK_ROW_COUNT = 65_536;
+  private static final int CHUNK_ROW_COUNT = 32_768;
 
   private final Pipeline pipeline;
   private final Execution execution;

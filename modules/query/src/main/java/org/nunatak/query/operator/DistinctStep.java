@@ -30,7 +30,9 @@ public final class DistinctStep extends Step {
     if (demand.slots().contains(Batch.ROW_NUMBER_SLOT)) {
       keySlots = SlotSet.of(keySlots).add(Batch.ROW_NUMBER_SLOT).toArray();
     }
-    return pipeline.applyDemand(Demand.of(demand.slots().add(keySlots), true));
+    int sortSlot = keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT;
+    return pipeline.applyDemand(
+        new Demand(demand.getUnweightedSlots().add(keySlots), true, sortSlot));
   }
 
   @Override

@@ -22,6 +22,8 @@ final class IndexJoin {
   /** The cost of positioning a cursor, in scanned rows. */
   private static final int SEEK_WORK = 4;
 
+  private static final int MIN_COLLAPSED_ROW_COUNT = 32;
+
   private final Lane lane;
   private final BoundQuad quad;
   private final AccessPath path;
@@ -40,9 +42,16 @@ final class IndexJoin {
   /** Whether one match per key suffices, because nothing reads the statements or counts rows. */
   private final boolean testsExistence;
 
+  /** Null unless the plan reads only leading key columns and accepts one row for several. */
+  private final @Nullable RunCollapser collapser;
+
+  private final boolean ignoresDuplicates;
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
   private int[] prefixIndexes = Buffers.NO_INTS;
   private @Nullable PairWriter pairs;
+
+  /** The intervals being read; null if whole prefixes are. */
+  private @Nullable List<KeyInterval> intervals;
 
   IndexJoin(
       Lane lane,
@@ -69,6 +78,14 @@ final class IndexJoin {
     this.outputColumnMask = mask;
     this.readColumnMask = mask | filter.getCheckedColumns();
     this.testsExistence = mask == 0 && demand.ignoresDuplicates() && !filter.dependsOnInput();
+    this.ignoresDuplicates = demand.ignoresDuplicates();
+    int runLength = path.prefixLength() + Integer.bitCount(mask);
+    boolean hasRuns =
+        runLength < IndexOrder.COLUMN_COUNT - 1
+            && mask >> runLength == 0
+            && !filter.dependsOnInput();
+    boolean acceptsRuns = ignoresDuplicates || demand.slots().contains(Batch.WEIGHT_SLOT);
+    this.collapser = hasRuns && acceptsRuns ? new RunCollapser(mask) : null;
   }
 
   AccessPath getPath() {
@@ -97,13 +114,15 @@ final class IndexJoin {
     if (quad.ranges != null) {
       return joinIntervals(input, getIntervals());
     }
+    intervals = null;
     reader.seekPrefixes(prefixes, 0);
     lane.getWorker().addWork((long) SEEK_WORK * prefixes.count());
     return readMatches(input);
   }
 
-  boolean joinIntervals(Batch input, List<KeyInterval> intervals) {
-    reader.seekIntervals(intervals);
+  boolean joinIntervals(Batch input, List<KeyInterval> newIntervals) {
+    intervals = newIntervals;
+    reader.seekIntervals(newIntervals);
     return readMatches(input);
   }
 
@@ -127,6 +146,10 @@ final class IndexJoin {
         }
       } else {
         limit *= 8;
+        count = collapseRuns(input, count);
+        if (ignoresDuplicates && count == 1 && !isLast && collapser != null) {
+          skipRun();
+        }
       }
       if (!writeMatches(input, count, isLast)) {
         return false;
@@ -134,6 +157,28 @@ final class IndexJoin {
       if (isLast) {
         return writer.flushRows();
       }
+    }
+  }
+
+  /** Rows that already have weights are not collapsed, because the weights would multiply. */
+  private int collapseRuns(Batch input, int count) {
+    matches.setColumn(Batch.WEIGHT_SLOT, null);
+    if (collapser == null
+        || count < MIN_COLLAPSED_ROW_COUNT
+        || input.findColumn(Batch.WEIGHT_SLOT) != null) {
+      return count;
+    }
+    int runCount = collapser.collapseRows(columns, prefixIndexes, count);
+    matches.setColumn(Batch.WEIGHT_SLOT, ignoresDuplicates ? null : collapser.getWeights());
+    return runCount;
+  }
+
+  /** Continues a scan after the rows that have the same first output column as the first row. */
+  private void skipRun() {
+    if (prefixes.count() == 1 && Integer.bitCount(outputColumnMask) == 1) {
+      KeyInterval rest = prefixes.getInterval(columns[path.prefixLength()][0] + 1, Long.MAX_VALUE);
+      List<KeyInterval> scanned = intervals == null ? getIntervals() : intervals;
+      reader.seekIntervals(scanned.stream().filter(rest::overlaps).map(rest::intersect).toList());
     }
   }
 

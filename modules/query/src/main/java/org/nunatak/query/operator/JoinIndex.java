@@ -26,7 +26,14 @@ final class JoinIndex {
 
   private final RowStore rows;
 
-  JoinIndex(QueryMemory memory, RowStore source, int width, KeyPositions positions, Worker worker) {
+  /** Indexes {@code source}. Unless {@code needsRows}, the ranks answer every probe. */
+  JoinIndex(
+      QueryMemory memory,
+      RowStore source,
+      int width,
+      KeyPositions positions,
+      boolean needsRows,
+      Worker worker) {
     int rowCount = source.getRowCount();
     long wordCount = positions.getPositionCount() / Long.SIZE + 1;
     this.keyPositions = positions;
@@ -36,27 +43,35 @@ final class JoinIndex {
       computePositions(source, width, destinations, worker);
       long rankCount = markPositions(destinations, rowCount, wordCount);
       this.starts = rankCount == rowCount ? null : new LongStore(memory, rankCount + 2);
-      PipelineRun.runChunks(
-          worker,
-          rowCount,
-          (start, end) -> {
-            for (int row = start; row < end; row++) {
-              destinations.setValue(row, getRank(destinations.getValue(row)));
-            }
-          });
       if (starts != null) {
+        PipelineRun.runChunks(
+            worker,
+            rowCount,
+            (start, end) -> {
+              for (int row = start; row < end; row++) {
+                destinations.setValue(row, getRank(destinations.getValue(row)));
+              }
+            });
         assignRows(destinations, rowCount, starts, rankCount);
       }
-      rows.addEmptyRows(rowCount);
-      PipelineRun.runChunks(
-          worker,
-          rowCount,
-          (start, end) -> {
-            for (int row = start; row < end; row++) {
-              rows.copyRow(source, row, (int) destinations.getValue(row));
-            }
-          });
+      if (needsRows) {
+        copyRows(source, destinations, worker);
+      }
     }
+  }
+
+  /** Stores each row at its destination, which is still a position if keys are unique. */
+  private void copyRows(RowStore source, LongStore destinations, Worker worker) {
+    rows.addEmptyRows(source.getRowCount());
+    PipelineRun.runChunks(
+        worker,
+        source.getRowCount(),
+        (start, end) -> {
+          for (int row = start; row < end; row++) {
+            long destination = destinations.getValue(row);
+            rows.copyRow(source, row, (int) (starts == null ? getRank(destination) : destination));
+          }
+        });
   }
 
   KeyPositions getKeyPositions() {

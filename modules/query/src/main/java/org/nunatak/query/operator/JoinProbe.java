@@ -55,7 +55,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   @Override
   public boolean acceptRows(int boundMask, Batch batch) {
     if (index == null || boundMask != indexBoundMask) {
-      index = table.getIndex(boundMask, lane.getWorker());
+      index = table.getIndex(boundMask, overlapSlots != null, lane.getWorker());
       indexBoundMask = boundMask;
     }
     int rowCount = batch.getRowCount();

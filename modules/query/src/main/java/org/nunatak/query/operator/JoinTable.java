@@ -3,6 +3,7 @@ package org.nunatak.query.operator;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.locks.StampedLock;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
@@ -11,7 +12,7 @@ import org.nunatak.query.table.RowStore;
 
 /**
  * The rows of the build side of a hash join. The first columns are the variables that the sides
- * share. Rows are added under the table's lock; after that, probes are concurrent.
+ * share. Threads first add rows at once, and after that probe at once.
  */
 final class JoinTable {
   /** Further shared variables are compared after the index lookup. */
@@ -21,6 +22,10 @@ final class JoinTable {
   private final RowStore rows;
   private final int[] slots;
   private final int sharedCount;
+
+  /** Held shared to write rows, and exclusively to move them. */
+  private final StampedLock resizeLock = new StampedLock();
+
   private final Map<Integer, JoinIndex> indexesByKeyMask = new HashMap<>();
 
   /** For each possible key column, the bits that are set in some row, and those set in all. */
@@ -50,35 +55,62 @@ final class JoinTable {
     return sharedCount;
   }
 
-  synchronized boolean addRows(Batch batch) {
+  boolean addRows(Batch batch) {
     int rowCount = batch.getRowCount();
     long[][] columns = batch.getColumns(slots, new long[slots.length][]);
     for (int column = 0; column < bitsInAnyRow.length; column++) {
       long[] ids = columns[column];
-      long anyBits = bitsInAnyRow[column];
-      long allBits = bitsInAllRows[column];
+      long anyBits = 0;
+      long allBits = -1;
       for (int row = 0; row < rowCount; row++) {
         anyBits |= ids[row];
         allBits &= ids[row];
       }
-      bitsInAnyRow[column] = anyBits;
-      bitsInAllRows[column] = allBits;
-      if (allBits == 0 && Buffers.countBoundValues(ids, rowCount) < rowCount) {
-        partialColumnMask |= 1 << column;
-      }
+      recordBits(
+          column,
+          anyBits,
+          allBits,
+          allBits == 0 && Buffers.countBoundValues(ids, rowCount) < rowCount);
     }
-    rows.appendRows(columns, Batch.ALL_ROWS, rowCount);
+    int firstRow = claimRows(rowCount);
+    long stamp = resizeLock.readLock();
+    try {
+      rows.writeRows(firstRow, columns, Batch.ALL_ROWS, rowCount);
+    } finally {
+      resizeLock.unlockRead(stamp);
+    }
     return true;
   }
 
+  private synchronized void recordBits(int column, long anyBits, long allBits, boolean isPartial) {
+    bitsInAnyRow[column] |= anyBits;
+    bitsInAllRows[column] &= allBits;
+    partialColumnMask |= isPartial ? 1 << column : 0;
+  }
+
+  /** Appends empty rows and returns the index of the first. */
+  private synchronized int claimRows(int count) {
+    if (!rows.hasRoom(count)) {
+      long stamp = resizeLock.writeLock();
+      try {
+        rows.reserveRows(count);
+      } finally {
+        resizeLock.unlockWrite(stamp);
+      }
+    }
+    rows.addEmptyRows(count);
+    return rows.getRowCount() - count;
+  }
+
   /** Returns the index for probes that bind the shared columns in {@code boundMask}. */
-  synchronized JoinIndex getIndex(int boundMask, Worker worker) {
+  synchronized JoinIndex getIndex(int boundMask, boolean isOverlapTested, Worker worker) {
     return indexesByKeyMask.computeIfAbsent(
         boundMask & ~partialColumnMask,
         keyMask -> {
           KeyPositions positions =
               new KeyPositions(keyMask, bitsInAnyRow, bitsInAllRows, rows.getRowCount());
-          return new JoinIndex(memory, rows, slots.length, positions, worker);
+          boolean needsRows = isOverlapTested || !positions.isExact(slots.length);
+          return new JoinIndex(memory, rows, slots.length, positions, needsRows, worker);
         });
   }
 }

@@ -89,13 +89,18 @@ public final class LookupStep extends Step {
     if (source.isLocal() || path.order() != IndexOrder.SPO || starPredicates.length == 0) {
       return source.openReader(path.order());
     }
-    long[] predicates =
-        Arrays.stream(starPredicates)
-            .mapToLong(bindings::getConstant)
-            .sorted()
-            .distinct()
-            .toArray();
-    return source.openStarReader(predicates);
+    long[] predicates = new long[starPredicates.length];
+    for (int i = 0; i < predicates.length; i++) {
+      predicates[i] = bindings.getConstant(starPredicates[i]);
+    }
+    Arrays.sort(predicates);
+    int distinctCount = 1;
+    for (long predicate : predicates) {
+      if (predicate != predicates[distinctCount - 1]) {
+        predicates[distinctCount++] = predicate;
+      }
+    }
+    return source.openStarReader(Arrays.copyOf(predicates, distinctCount));
   }
 
   @Override

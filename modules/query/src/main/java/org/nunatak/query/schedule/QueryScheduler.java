@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.runtime.StoreException;
@@ -34,11 +35,19 @@ public final class QueryScheduler implements AutoCloseable {
   private static final long INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** With this rate of short queries per core, long queries keep only their guaranteed share. */
-  private static final double BUSY_SHORT_QUERIES_PER_CORE_SECOND = 40;
+  private static final double BUSY_SHORT_QUERIES_PER_CORE_SECOND = 10;
 
+  /** The share of the machine that long queries keep, over all nodes on it. */
   private static final double GUARANTEED_CORE_FRACTION = 0.5;
 
+  /** Nodes that share a machine are given up to this many times their share of its cores. */
+  private static final int MAX_CORE_OVERSUBSCRIPTION = 3;
+
+  /** A throttled query runs this long between sleeps, because each wakeup is costly. */
+  private static final long MIN_THROTTLED_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final int coreCount;
+  private final IntSupplier colocatedNodeCount;
   private final ThreadPoolExecutor helpers;
   private final Map<Long, RunningQuery> queries = new ConcurrentHashMap<>();
   private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
@@ -49,7 +58,9 @@ public final class QueryScheduler implements AutoCloseable {
   /** The cores per active long query. */
   private volatile double coreShare;
 
-  public QueryScheduler(int coreCount) {
+  /** {@code colocatedNodeCount} gives the number of nodes on this machine, including this one. */
+  public QueryScheduler(int coreCount, IntSupplier colocatedNodeCount) {
+    this.colocatedNodeCount = colocatedNodeCount;
     this.coreCount = coreCount;
     this.coreShare = coreCount;
     this.helpers =
@@ -125,19 +136,27 @@ public final class QueryScheduler implements AutoCloseable {
     }
   }
 
-  /** Ends a slice of a long query, and sleeps if the query's share is less than one core. */
+  /**
+   * Ends a slice of a long query, and sleeps if the query's share is less than one core.
+   *
+   * @param runStartNanos the time since which the calling thread has not slept
+   * @return the new value of {@code runStartNanos}
+   */
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is not preempted unless it yields.
-  void yieldSlice(long sliceNanos, long now) {
+  long yieldSlice(long runStartNanos, long now) {
     if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
       rebalanceCores(now);
     }
     double share = coreShare;
-    if (share < 1) {
-      LockSupport.parkNanos(
-          (long) (Math.min(sliceNanos, MAX_COUNTED_SLICE_NANOS) * (1 / share - 1)));
-    } else if (Thread.currentThread().isVirtual()) {
+    long runNanos = now - runStartNanos;
+    if (share < 1 && runNanos >= MIN_THROTTLED_RUN_NANOS) {
+      LockSupport.parkNanos((long) (Math.min(runNanos, MAX_COUNTED_SLICE_NANOS) * (1 / share - 1)));
+      return System.nanoTime();
+    }
+    if (Thread.currentThread().isVirtual()) {
       Thread.yield();
     }
+    return share < 1 ? runStartNanos : now;
   }
 
   private void rebalanceCores(long now) {
@@ -147,7 +166,9 @@ public final class QueryScheduler implements AutoCloseable {
     double shortQueryLoad =
         shortLatencies.getSummary().ratePerSecond()
             / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
-    double coreFraction = 1 - (1 - GUARANTEED_CORE_FRACTION) * Math.min(1, shortQueryLoad);
+    int sharingNodeCount = Math.clamp(colocatedNodeCount.getAsInt(), 1, MAX_CORE_OVERSUBSCRIPTION);
+    double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
+    double coreFraction = 1 - (1 - guaranteedFraction) * Math.min(1, shortQueryLoad);
     coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
   }
 

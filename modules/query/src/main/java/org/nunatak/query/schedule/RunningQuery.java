@@ -63,8 +63,8 @@ public final class RunningQuery implements AutoCloseable {
    * Records a slice of work by the calling thread, checks the deadline and, in a long query, lets
    * other queries run.
    *
-   * @param sliceStartNanos the time at which the slice began
-   * @return the time at which the next slice begins
+   * @param sliceStartNanos the result of the previous call on this thread
+   * @return the time from which the thread's work counts toward its next sleep
    */
   public long finishSlice(long rowCount, long sliceStartNanos) {
     deadline.checkActive();
@@ -76,8 +76,7 @@ public final class RunningQuery implements AutoCloseable {
     if (!isLong.get() && isLong.compareAndSet(false, true)) {
       scheduler.admitLongQuery(this);
     }
-    scheduler.yieldSlice(now - sliceStartNanos, now);
-    return System.nanoTime();
+    return scheduler.yieldSlice(sliceStartNanos, now);
   }
 
   long getLastActiveNanos() {

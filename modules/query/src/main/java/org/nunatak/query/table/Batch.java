@@ -25,6 +25,12 @@ public final class Batch {
   /** The slot in which a nested pipeline carries the number of the outer row. */
   public static final int ROW_NUMBER_SLOT = 0;
 
+  /**
+   * The slot of the number of solutions that a row stands for, where 0 means 1. It is bound only if
+   * a later step demands it.
+   */
+  public static final int WEIGHT_SLOT = 1;
+
   /** The numbers from 1 to {@link #MAX_ROW_COUNT}. Read-only. */
   @SuppressWarnings("MutablePublicArray") // As above.
   public static final long[] ROW_NUMBERS = LongStream.rangeClosed(1, MAX_ROW_COUNT).toArray();

@@ -39,6 +39,10 @@ public final class LongStore implements AutoCloseable {
     }
   }
 
+  public long getCapacity() {
+    return capacity;
+  }
+
   public void ensureCapacity(long requiredCapacity) {
     if (requiredCapacity > capacity) {
       growCapacity(Math.max(requiredCapacity, 2 * capacity));

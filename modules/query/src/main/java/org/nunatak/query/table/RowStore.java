@@ -44,15 +44,26 @@ public final class RowStore implements AutoCloseable {
 
   /** Appends the rows {@code rows[0..count)} of {@code columns}. */
   public void appendRows(long[][] columns, int[] rows, int count) {
-    reserveRows(count);
+    addEmptyRows(count);
+    writeRows(rowCount - count, columns, rows, count);
+  }
+
+  /**
+   * Overwrites the rows from {@code firstRow} on with {@code rows[0..count)} of {@code columns}.
+   */
+  public void writeRows(int firstRow, long[][] columns, int[] rows, int count) {
     for (int column = 0; column < width; column++) {
       long[] source = columns[column];
-      long offset = (long) rowCount * width + column;
+      long offset = (long) firstRow * width + column;
       for (int i = 0; i < count; i++) {
         values.setValue(offset + (long) i * width, source[rows[i]]);
       }
     }
-    rowCount += count;
+  }
+
+  /** Returns whether {@code count} more rows fit without moving the others. */
+  public boolean hasRoom(int count) {
+    return ((long) rowCount + count) * width <= values.getCapacity();
   }
 
   /** Returns whether the row {@code index} equals the row {@code row} of {@code columns}. */

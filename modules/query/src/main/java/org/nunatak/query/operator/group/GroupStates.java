@@ -11,7 +11,6 @@ import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.Batch;
-import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.RowStore;
 import org.nunatak.term.InlineIntegers;
@@ -50,7 +49,10 @@ final class GroupStates implements AutoCloseable {
     }
   }
 
-  /** Adds {@code values[i]} to {@code groups[i]}, which is below {@code groupLimit}. */
+  /**
+   * Adds {@code values[i]} to {@code groups[i]}, which is below {@code groupLimit}. The values of a
+   * count are increments.
+   */
   void addValues(int call, int[] groups, long[] values, int count, int groupLimit) {
     LongStore callCounts = counts[call];
     if (callCounts != null) {
@@ -109,17 +111,14 @@ final class GroupStates implements AutoCloseable {
 
   /** Consecutive rows of one group, as sorted input has them, cause one update. */
   private static void countValues(LongStore target, int[] groups, long[] values, int count) {
-    if (Batch.isFirstRow(groups)) {
-      target.setValue(0, target.getValue(0) + Buffers.countBoundValues(values, count));
-      return;
-    }
+
     for (int i = 0; i < count; ) {
       int group = groups[i];
-      long boundCount = 0;
+      long increment = 0;
       for (; i < count && groups[i] == group; i++) {
-        boundCount += values[i] != 0 ? 1 : 0;
+        increment += values[i];
       }
-      target.setValue(group, target.getValue(group) + boundCount);
+      target.setValue(group, target.getValue(group) + increment);
     }
   }
 

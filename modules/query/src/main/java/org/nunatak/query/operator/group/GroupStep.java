@@ -40,6 +40,10 @@ public final class GroupStep extends Step {
       inputSlots = inputSlots.add(call.argumentSlots());
     }
     boolean ignoresDuplicates = calls.stream().allMatch(Pattern.AggregateCall::isDistinct);
+    if (!ignoresDuplicates
+        && calls.stream().allMatch(c -> c.isDistinct() || c.function() == null)) {
+      inputSlots = inputSlots.add(Batch.WEIGHT_SLOT);
+    }
     int sortSlot = keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT;
     Demand inputDemand = pipeline.applyDemand(new Demand(inputSlots, ignoresDuplicates, sortSlot));
     return Demand.of(demand.slots().union(inputDemand.slots()), false);

@@ -29,6 +29,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
   private final long[][] arguments;
 
   private final boolean[] @Nullable [] skippedRows;
+  private final long[] @Nullable [] increments;
 
   /** The common groups that this thread has seen, with their numbers in the shared table. */
   private @Nullable RowTable cachedGroups;
@@ -50,6 +51,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     this.states = new GroupStates(shared.execution, shared.calls, false);
     this.keys = new long[shared.keySlots.length][];
     this.arguments = new long[shared.calls.size()][];
+    this.increments = new long[shared.calls.size()][];
     this.skippedRows = new boolean[shared.calls.size()][];
   }
 
@@ -157,6 +159,10 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     Pattern.AggregateCall aggregate = shared.calls.get(call);
     arguments[call] =
         aggregate.countsRows() ? Batch.ROW_NUMBERS : batch.getColumn(aggregate.argumentSlots()[0]);
+    if (aggregate.function() == null) {
+      long[] weights = aggregate.isDistinct() ? null : batch.findColumn(Batch.WEIGHT_SLOT);
+      arguments[call] = computeIncrements(call, weights, batch.getRowCount());
+    }
     DistinctRows seen = shared.seenArguments[call];
     if (seen != null) {
       int[] slots = Ints.concat(shared.keySlots, aggregate.argumentSlots());
@@ -193,5 +199,19 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
       }
       target.addValues(call, selectedGroups, selectedValues, count, groupLimit);
     }
+  }
+
+  /** Returns what each row adds to a count: its weight if its argument is bound. */
+  private long[] computeIncrements(int call, long @Nullable [] weights, int rowCount) {
+    long[] ids = arguments[call];
+    long[] result = Buffers.ensureLength(increments[call], rowCount);
+    increments[call] = result;
+    for (int row = 0; row < rowCount; row++) {
+      result[row] = -ids[row] >>> 63;
+    }
+    for (int row = 0; weights != null && row < rowCount; row++) {
+      result[row] *= Math.max(1, weights[row]);
+    }
+    return result;
   }
 }
