@@ -23,13 +23,13 @@ public sealed interface LogRecord {
   /** Mints the absent terms in batch order. */
   record Intern(TermBatch terms) implements LogRecord {}
 
-  /** Mints the terms that are staged under {@code id} on every replica of {@code spans}. */
+  /** Mints the terms that are staged under {@code id} on every voter of {@code spans}. */
   record InternStaged(TransactionId id, List<Span> spans) implements Outcome {}
 
   /** Makes the staged segments of a load visible. */
   record Publish(TransactionId id, long loadId, List<StagedSpan> spans) implements Outcome {}
 
-  /** A span that a load changes, and the nodes that have sealed all of its segments. */
+  /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}
 
   /** Begins a load, whose ID is the position of this record. */

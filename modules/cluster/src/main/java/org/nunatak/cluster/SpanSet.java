@@ -93,6 +93,11 @@ public final class SpanSet {
     return spans.stream().filter(span::overlaps).map(span::intersect).toList();
   }
 
+  /** Returns the spans of the keys that are in both sets. */
+  public List<Span> intersect(SpanSet other) {
+    return other.spans.stream().flatMap(span -> intersect(span).stream()).toList();
+  }
+
   /** Returns the keys of this set that are not in {@code other}. */
   public SpanSet subtract(SpanSet other) {
     if (other.spans.isEmpty()) {

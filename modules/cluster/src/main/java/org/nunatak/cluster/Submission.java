@@ -1,27 +1,34 @@
 package org.nunatak.cluster;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request to order a record at most once.
  *
  * @param firstAttemptPosition a position that precedes every earlier attempt with the same ID
- * @param validatedPosition the position up to which the sender has verified the record's condition:
- *     that its retractions collide with nothing, or that its terms are staged on all replicas
- * @param fence present for a load with retractions
+ * @param validatedPosition the position up to which the record's retractions collide with nothing,
+ *     or at which its terms were staged
+ * @param condition present for a load with retractions and for staged terms
  */
 public record Submission(
     LogRecord.Outcome record,
     long firstAttemptPosition,
     long validatedPosition,
-    @Nullable Fence fence) {
+    @Nullable Condition condition) {
+
+  /** What the sequencer needs, beyond the record, to decide whether it is still valid. */
+  public sealed interface Condition {}
+
+  /** The nodes that have fsynced each span of a batch of terms. */
+  public record StagedOn(List<LogRecord.StagedSpan> spans) implements Condition {}
 
   /**
    * The statements that a load retracts.
    *
    * @param pauseMillis how long commits in the scope wait if the sender has to validate again
    */
-  public record Fence(ChangeScope scope, long pauseMillis) {}
+  public record Fence(ChangeScope scope, long pauseMillis) implements Condition {}
 
   /** The sequencer's answer. */
   public sealed interface Result {}

@@ -64,12 +64,12 @@ public final class LeaderClient {
   CompletableFuture<Submission.Result> submit(
       LogRecord.Outcome record,
       long validatedPosition,
-      Submission.@Nullable Fence fence,
+      Submission.@Nullable Condition condition,
       Duration timeout) {
     return start(
         new Call<>(
             LeaderMethods.SUBMIT,
-            firstPosition -> new Submission(record, firstPosition, validatedPosition, fence),
+            firstPosition -> new Submission(record, firstPosition, validatedPosition, condition),
             true,
             timeout,
             ATTEMPT_TIMEOUT));

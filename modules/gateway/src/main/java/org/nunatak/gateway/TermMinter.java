@@ -2,10 +2,12 @@ package org.nunatak.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +43,7 @@ final class TermMinter {
   private static final Duration STAGING_TIMEOUT = Duration.ofSeconds(2);
   private static final int STAGING_THRESHOLD_BYTES = 16 << 10;
 
-  /** A change of the lexicon's ranges invalidates what was staged before it. */
+  /** A voter that joins a range after the batch was staged invalidates it. */
   private static final int STAGING_ATTEMPT_LIMIT = 3;
 
   /** A replica applies a batch of this size in about a millisecond. */
@@ -100,14 +102,16 @@ final class TermMinter {
     Map<Range, IntArrayList> indexesByRange = groupByRange(terms, state.getRangeMap());
     IntArrayList loggedIndexes = new IntArrayList();
     Map<Long, IntArrayList> indexesByNode = new TreeMap<>();
-    List<Span> spans = new ArrayList<>();
+    List<LogRecord.StagedSpan> spans = new ArrayList<>();
+    Map<Long, List<Span>> spansByNode = new HashMap<>();
     indexesByRange.forEach((range, indexes) -> {
       if (range.getReplicas().stream().anyMatch(context.leaderTracker()::isSuspected)) {
         loggedIndexes.addAll(indexes);
       } else {
-        spans.add(range.span());
+        spans.add(new LogRecord.StagedSpan(range.span(), range.getReplicas()));
         for (long nodeId : range.getReplicas()) {
           indexesByNode.computeIfAbsent(nodeId, _ -> new IntArrayList()).addAll(indexes);
+          spansByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range.span());
         }
       }
     });
@@ -119,7 +123,8 @@ final class TermMinter {
     List<CompletableFuture<Empty>> receipts = new ArrayList<>();
     indexesByNode.forEach((nodeId, indexes) -> {
       ReplicaMethods.StagedTerms staged =
-          new ReplicaMethods.StagedTerms(id, basePosition, select(terms, indexes));
+          new ReplicaMethods.StagedTerms(
+              id, basePosition, requireNonNull(spansByNode.get(nodeId)), select(terms, indexes));
       peers.add(requireNonNull(state.findNode(nodeId)).peer());
       receipts.add(
           context
@@ -147,13 +152,15 @@ final class TermMinter {
   /** Calls {@code retry} only if the reference was certainly not ordered. */
   private CompletableFuture<Long> submitReference(
       TransactionId id,
-      List<Span> spans,
+      List<LogRecord.StagedSpan> spans,
       long basePosition,
       Function<Long, CompletableFuture<Long>> retry) {
-    LogRecord.InternStaged reference = new LogRecord.InternStaged(id, SpanSet.of(spans).getSpans());
+    LogRecord.InternStaged reference =
+        new LogRecord.InternStaged(
+            id, SpanSet.of(Lists.transform(spans, LogRecord.StagedSpan::span)).getSpans());
     return context
         .leader()
-        .submit(reference, basePosition, null, TIMEOUT)
+        .submit(reference, basePosition, new Submission.StagedOn(spans), TIMEOUT)
         .thenCompose(result ->
             result instanceof Submission.ValidationRequired(long position)
                 ? retry.apply(position)

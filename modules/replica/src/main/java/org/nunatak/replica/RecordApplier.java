@@ -198,16 +198,17 @@ final class RecordApplier {
 
   private void internStagedTerms(LogRecord.InternStaged intern, long position) {
     ReplicaMethods.StagedTerms staged = removeStagedTerms(intern.id());
+    SpanSet missing = SpanSet.of(intern.spans());
     if (staged != null) {
+      missing = missing.subtract(SpanSet.of(staged.spans()));
       internTerms(staged.terms());
-      return;
     }
-    recordedTerms = null;
-    SpanSet served = state.coverage().served();
-    openGaps(
-        intern.spans().stream().flatMap(span -> served.intersect(span).stream()).toList(),
-        position - 1,
-        position);
+    // The node has lost the batch, or was assigned a range after the batch was staged.
+    List<Span> missingSpans = missing.intersect(state.coverage().stored());
+    if (!missingSpans.isEmpty()) {
+      recordedTerms = null;
+      openGaps(missing.intersect(state.coverage().served()), position - 1, position);
+    }
   }
 
   private void publishLoad(LogRecord.Publish publish, long position) {

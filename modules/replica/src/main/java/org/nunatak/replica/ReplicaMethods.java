@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import java.util.List;
 import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.TransactionId;
@@ -21,8 +22,10 @@ public final class ReplicaMethods {
    * Terms that a later {@link LogRecord.InternStaged} refers to.
    *
    * @param basePosition the terms may be discarded once the watermark passes this position
+   * @param spans the spans for which {@code terms} holds the whole batch
    */
-  public record StagedTerms(TransactionId id, long basePosition, TermBatch terms) {}
+  public record StagedTerms(
+      TransactionId id, long basePosition, List<Span> spans, TermBatch terms) {}
 
   /** The versions that fill the start of a gap, which are exact from {@code watermark} on. */
   record CopiedVersions(StoreView.VersionChunk chunk, long watermark) {}

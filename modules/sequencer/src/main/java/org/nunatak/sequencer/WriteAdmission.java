@@ -87,9 +87,8 @@ final class WriteAdmission {
         }
       }
     }
-    if (!isValidated(submission, ranges)) {
-      Submission.Fence fence = submission.fence();
-      if (fence != null) {
+    if (!isValidated(submission)) {
+      if (submission.condition() instanceof Submission.Fence fence) {
         startPause(record.id(), fence);
       }
       return context
@@ -109,7 +108,7 @@ final class WriteAdmission {
   }
 
   /** Returns whether nothing after the validated position affects the record's condition. */
-  private boolean isValidated(Submission submission, List<Range> ranges) {
+  private boolean isValidated(Submission submission) {
     long position = submission.validatedPosition();
     return switch (submission.record()) {
       case LogRecord.Abort _ -> true;
@@ -117,13 +116,20 @@ final class WriteAdmission {
       // Replicas discard staged terms that are older than the watermark.
       case LogRecord.InternStaged _ ->
           position >= context.getState().getWatermark()
-              && ranges.stream().allMatch(range -> range.epoch() <= position);
+              && submission.condition()
+                  instanceof Submission.StagedOn(List<LogRecord.StagedSpan> spans)
+              && spans.stream().allMatch(this::isStagedOnAllVoters);
       case LogRecord.Publish publish -> {
         checkPublishable(publish);
-        Submission.Fence fence = submission.fence();
-        yield fence == null || !conflicts.mayHaveChanged(fence.scope(), position);
+        yield !(submission.condition() instanceof Submission.Fence fence)
+            || !conflicts.mayHaveChanged(fence.scope(), position);
       }
     };
+  }
+
+  private boolean isStagedOnAllVoters(LogRecord.StagedSpan staged) {
+    return context.getState().getRangeMap().findRanges(staged.span()).stream()
+        .allMatch(range -> staged.nodeIds().containsAll(range.voters()));
   }
 
   private void checkPublishable(LogRecord.Publish publish) {
