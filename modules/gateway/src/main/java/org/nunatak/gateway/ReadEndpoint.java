@@ -1,8 +1,7 @@
 package org.nunatak.gateway;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,8 +14,6 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.Codec;
-import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
 
 /** Both ends of one kind of read between two nodes, including the coverage check. */
@@ -24,16 +21,9 @@ final class ReadEndpoint<Q, R> {
   /** How long a replica waits to reach the snapshot before it refers the caller elsewhere. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(100);
 
-  record WireRequest(long snapshot, List<Span> spans, byte[] payload) {}
-
-  record WireResponse(List<Span> coveredSpans, byte[] payload) {}
-
-  private static final Codec<WireRequest> REQUEST_CODEC = Codecs.of(WireRequest.class);
-  private static final Codec<WireResponse> RESPONSE_CODEC = Codecs.of(WireResponse.class);
-
   private final GatewayContext context;
   private final RpcMethod<Q, R> method;
-  private final RpcMethod<WireRequest, WireResponse> wireMethod;
+  private final RpcMethod<ReadEnvelope, ReadEnvelope> wireMethod;
   private final Executor executor;
   private final RangeReader.Handler<Q, R> handler;
 
@@ -46,7 +36,8 @@ final class ReadEndpoint<Q, R> {
     this.method = method;
     this.executor = executor;
     this.handler = handler;
-    wireMethod = new RpcMethod<>(method.name(), REQUEST_CODEC, RESPONSE_CODEC, method.isBulk());
+    wireMethod =
+        new RpcMethod<>(method.name(), ReadEnvelope.CODEC, ReadEnvelope.CODEC, method.isBulk());
   }
 
   void registerHandler() {
@@ -62,30 +53,31 @@ final class ReadEndpoint<Q, R> {
     if (peer.nodeId() == context.self().nodeId()) {
       return serve(snapshot, spans, read -> handler.handle(read, spans, request));
     }
-    WireRequest wireRequest =
-        new WireRequest(snapshot, spans, method.requestCodec().encode(request));
+    ReadEnvelope envelope =
+        new ReadEnvelope(
+            snapshot, ReadEnvelope.packSpans(spans), method.requestCodec().encode(request));
     return context
         .transport()
-        .call(peer, wireMethod, wireRequest, timeout)
-        .thenApply(response -> {
-          checkState(
-              response.coveredSpans().equals(spans),
-              "node %s covered %s instead of %s",
-              peer.nodeId(),
-              response.coveredSpans(),
-              spans);
-          return method.responseCodec().decode(response.payload());
+        .call(peer, wireMethod, envelope, timeout)
+        .thenApply(reply -> {
+          if (!Arrays.equals(reply.packedSpans(), envelope.packedSpans())) {
+            throw new IllegalStateException(
+                "node %d covered %s instead of %s"
+                    .formatted(peer.nodeId(), reply.unpackSpans(), spans));
+          }
+          return method.responseCodec().decode(reply.payload());
         });
   }
 
-  private CompletableFuture<WireResponse> handleRequest(WireRequest request) {
+  private CompletableFuture<ReadEnvelope> handleRequest(ReadEnvelope request) {
+    List<Span> spans = request.unpackSpans();
     return serve(
         request.snapshot(),
-        request.spans(),
+        spans,
         read -> {
-          Q decoded = method.requestCodec().decode(request.payload());
-          R response = handler.handle(read, request.spans(), decoded);
-          return new WireResponse(request.spans(), method.responseCodec().encode(response));
+          R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
+          return new ReadEnvelope(
+              request.snapshot(), request.packedSpans(), method.responseCodec().encode(response));
         });
   }
 
