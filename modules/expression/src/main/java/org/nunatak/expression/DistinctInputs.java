@@ -18,6 +18,9 @@ final class DistinctInputs {
   /** For each selected position, the index of its representative. */
   int[] representativeIndexes = new int[0];
 
+  /** The column that varies, or -1 if none does. */
+  int varyingColumn;
+
   /** Returns whether the column has one ID in all rows up to the frame's last. */
   static boolean isConstant(Frame frame, int column) {
     long[] ids = frame.columns[column];
@@ -27,7 +30,7 @@ final class DistinctInputs {
 
   /** Returns the number of representatives, or -1 if several of {@code columns} vary. */
   int findRepresentatives(Frame frame, int[] columns) {
-    int varyingColumn = -1;
+    varyingColumn = -1;
     for (int column : columns) {
       if (!isConstant(frame, column)) {
         if (varyingColumn >= 0) {

@@ -151,7 +151,7 @@ public final class Expression {
     }
   }
 
-  private static boolean containsCall(Expr expr, Predicate<ExprFunction> test) {
+  static boolean containsCall(Expr expr, Predicate<ExprFunction> test) {
     return expr instanceof ExprFunction function
         && (test.test(function)
             || function.getArgs().stream().anyMatch(argument -> containsCall(argument, test)));

@@ -1,7 +1,9 @@
 package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,19 @@ final class Program {
 
   final Frame frame = new Frame();
 
+  private final Expr expr;
+  private final Map<Var, Integer> columns;
   private final Evaluator root;
+  private final boolean isWorthSending;
   private final int[] inputColumns;
   private final boolean isDeterministic;
   private final @Nullable ComparisonFilter comparisonFilter;
   private @Nullable DistinctInputs distinctInputs;
 
   Program(Expr expr, Map<Var, Integer> columns) {
+    this.expr = expr;
+    this.columns = columns;
+    isWorthSending = PortableFilter.isWorthSending(expr);
     root = new EvaluatorCompiler(frame, columns).compileExpression(expr);
     inputColumns = columns.values().stream().mapToInt(Integer::intValue).toArray();
     isDeterministic = Expression.isDeterministic(expr);
@@ -40,10 +48,12 @@ final class Program {
     }
     int[] rows = frame.selection;
     DistinctInputs distinct = selectRepresentatives();
-    byte[] passes = new byte[frame.selectedCount];
-    for (int position = 0; position < passes.length; position++) {
-      moveTo(position);
-      passes[position] = (byte) (root.evaluateBoolean() == InlineLiterals.TRUE ? 1 : 0);
+    byte[] passes = distinct == null ? null : testRemotely(distinct);
+    if (passes == null) {
+      passes = new byte[frame.selectedCount];
+      for (int position = 0; position < passes.length; position++) {
+        passes[position] = testRow(position);
+      }
     }
     int selectedCount = 0;
     for (int position = 0; position < count; position++) {
@@ -98,6 +108,40 @@ final class Program {
       }
     }
     return results.buildView();
+  }
+
+  /** Returns the outcome of each representative, or null if no other node tested any. */
+  private byte @Nullable [] testRemotely(DistinctInputs distinct) {
+    PortableFilter.RemoteTester tester = frame.getTerms().getRemoteTester();
+    int column = distinct.varyingColumn;
+    if (tester == null || !isWorthSending || column < 0) {
+      return null;
+    }
+    int[] rows = distinct.representatives;
+    long[] ids = new long[frame.selectedCount];
+    Arrays.setAll(ids, index -> frame.columns[column][rows[index]]);
+    byte[] outcomes =
+        tester.testTerms(
+            () -> PortableFilter.createFilter(expr, columns, frame, column),
+            ids,
+            frame.getDeadline());
+    if (outcomes != null) {
+      int[] undecided =
+          IntStream.range(0, ids.length)
+              .filter(index -> outcomes[index] == PortableFilter.UNDECIDED)
+              .toArray();
+      frame.selection = IntStream.of(undecided).map(index -> rows[index]).toArray();
+      frame.selectedCount = undecided.length;
+      for (int position = 0; position < undecided.length; position++) {
+        outcomes[undecided[position]] = testRow(position);
+      }
+    }
+    return outcomes;
+  }
+
+  private byte testRow(int position) {
+    moveTo(position);
+    return (byte) (root.evaluateBoolean() == InlineLiterals.TRUE ? 1 : 0);
   }
 
   /** Narrows the frame to one row per input value. Returns null if it leaves the frame as it is. */

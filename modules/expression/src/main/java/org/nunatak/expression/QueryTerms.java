@@ -21,10 +21,21 @@ public final class QueryTerms {
   private final TermDictionary dictionary;
   private final long snapshot;
   private final Deadline deadline;
+  private final PortableFilter.@Nullable RemoteTester remoteTester;
   private final LocalTermTable table = new LocalTermTable();
   private @Nullable Instant now;
 
   public QueryTerms(TermDictionary dictionary, long snapshot, Deadline deadline) {
+    this(dictionary, snapshot, deadline, null);
+  }
+
+  /** With a {@code remoteTester}, string filters on many terms run where the terms are stored. */
+  public QueryTerms(
+      TermDictionary dictionary,
+      long snapshot,
+      Deadline deadline,
+      PortableFilter.@Nullable RemoteTester remoteTester) {
+    this.remoteTester = remoteTester;
     this.dictionary = dictionary;
     this.snapshot = snapshot;
     this.deadline = deadline;
@@ -107,6 +118,10 @@ public final class QueryTerms {
   /** Returns the term of the bound {@code id}. Prefer {@link #getTerms} for several IDs. */
   public Node getNode(long id) {
     return getTerms(new long[] {id}, 1).getNode(0);
+  }
+
+  PortableFilter.@Nullable RemoteTester getRemoteTester() {
+    return remoteTester;
   }
 
   /** Returns the value of NOW(), which is the same throughout the query. */

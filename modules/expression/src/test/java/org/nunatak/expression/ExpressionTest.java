@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
@@ -161,17 +162,57 @@ class ExpressionTest {
       long[][] columns = {
         samples.ids, LongStream.generate(() -> constantId).limit(rowCount).toArray()
       };
-      long[] results = new long[rowCount];
-      expression.evaluate(columns, rowCount, results, samples.terms, true);
-      int[] selected = new int[rowCount];
-      int selectedCount = expression.filter(columns, rowCount, selected, samples.terms);
-      assertThat(Arrays.copyOf(selected, selectedCount))
-          .as("b=%s", samples.terms.getNode(constantId))
-          .isEqualTo(
-              IntStream.range(0, rowCount)
-                  .filter(row -> results[row] == InlineLiterals.TRUE)
-                  .toArray());
+      assertFilterAgreesWithEvaluation(expression, columns, samples.terms);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REGEX(STR(?a), ?b, 'i')",
+        "LANG(?a) NOT IN ('de', ?b) && !BOUND(?c)",
+        "STR(?a) = ?b || xsd:integer(?a) - -1 > 7",
+        "IF(isIRI(?a), STRLEN(STR(?a)) > 20, COALESCE(?c, SUBSTR(?a, 1, 1) = 'A'))"
+      })
+  void portableFilterAgreesWithLocalFilter(String text) {
+    MemoryDictionary dictionary = new MemoryDictionary();
+    AtomicInteger requestCount = new AtomicInteger();
+    QueryTerms terms =
+        new QueryTerms(
+            dictionary,
+            0,
+            samples.terms.getDeadline(),
+            (source, ids, deadline) -> {
+              PortableFilter filter = source.get();
+              byte[] outcomes =
+                  filter.testTerms(
+                      PortableFilter.compileText(filter.text()),
+                      ids,
+                      new QueryTerms(dictionary, 0, deadline));
+              outcomes[requestCount.incrementAndGet()] = PortableFilter.UNDECIDED;
+              return outcomes;
+            });
+    long[] ids = dictionary.internTerms(TermBatch.fromNodes(samples.nodes));
+    long constantId = terms.resolveNodes(List.of(SSE.parseNode("'a'")))[0];
+    long[][] columns = {ids, LongStream.generate(() -> constantId).limit(ids.length).toArray()};
+    assertFilterAgreesWithEvaluation(
+        Expression.compile(ExprUtils.parse(text), VARIABLES::indexOf), columns, terms);
+    assertThat(requestCount).hasPositiveValue();
+  }
+
+  private static void assertFilterAgreesWithEvaluation(
+      Expression expression, long[][] columns, QueryTerms terms) {
+    int rowCount = columns[0].length;
+    long[] results = new long[rowCount];
+    expression.evaluate(columns, rowCount, results, terms, true);
+    int[] selected = new int[rowCount];
+    int selectedCount = expression.filter(columns, rowCount, selected, terms);
+    assertThat(Arrays.copyOf(selected, selectedCount))
+        .as("b=%s", terms.getNode(columns[1][0]))
+        .isEqualTo(
+            IntStream.range(0, rowCount)
+                .filter(row -> results[row] == InlineLiterals.TRUE)
+                .toArray());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,6 +171,27 @@ class PitfallsTest {
             cluster.selectLines(
                 "SELECT DISTINCT ?t { { BIND(LCASE('NEW') AS ?t) } UNION { BIND('new' AS ?t) } }"))
         .hasSize(1);
+  }
+
+  @Test
+  void stringFiltersOnManyTermsAgreeOnEveryNode() {
+    List<String> labels =
+        IntStream.range(0, 9000).mapToObj(number -> "É\"" + Integer.toString(number, 36)).toList();
+    cluster.runUpdate(
+        labels.stream()
+            .map(label -> "'" + label + "'@en")
+            .collect(Collectors.joining(", ", "INSERT DATA { :c :label 7, :item7, ", " }")));
+    long expectedCount =
+        2
+            + labels.stream()
+                .filter(label -> label.endsWith("7") || label.startsWith("É\"a"))
+                .count();
+    for (int request = 0; request < 4; request++) {
+      assertThat(
+              cluster.selectLines(
+                  "SELECT ?v { :c :label ?v FILTER(REGEX(STR(?v), '7$') || BOUND(?w) || (STRSTARTS(LCASE(?v), 'é\"a') && LANG(?v) IN ('en', 'de'))) }"))
+          .hasSize((int) expectedCount);
+    }
   }
 
   @Test

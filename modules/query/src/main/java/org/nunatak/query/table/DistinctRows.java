@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class DistinctRows implements AutoCloseable {
   private static final int FREEZE_INPUT_ROW_COUNT = 16_384;
 
-  private record Partitions(RowTable[] tables, ReentrantLock[] locks) {}
+  /** {@code holdsAllRows} means that the rows of the initial table were moved to the partitions. */
+  private record Partitions(RowTable[] tables, ReentrantLock[] locks, boolean holdsAllRows) {}
 
   private final QueryMemory memory;
   private final int width;
@@ -29,6 +30,7 @@ public final class DistinctRows implements AutoCloseable {
   public static final class Selector {
     private long[] hashes = Buffers.NO_LONGS;
     private int[] selectedRows = Buffers.NO_INTS;
+    private int[] indexes = Buffers.NO_INTS;
     private int selectedCount;
     private @Nullable HashPartitioner partitioner;
 
@@ -59,7 +61,12 @@ public final class DistinctRows implements AutoCloseable {
     if (partitions == null && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
       RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
       Arrays.setAll(tables, _ -> new RowTable(memory, width));
-      partitions = new Partitions(tables, HashPartitioner.createLocks());
+      // If few rows repeat, a lookup in the initial table would nearly always miss.
+      boolean movesRows = initialTable.getRowCount() > inputRowCount / 2;
+      if (movesRows) {
+        moveInitialRows(tables);
+      }
+      partitions = new Partitions(tables, HashPartitioner.createLocks(), movesRows);
     }
     if (partitions != null) {
       return partitions;
@@ -74,18 +81,33 @@ public final class DistinctRows implements AutoCloseable {
     return null;
   }
 
+  private void moveInitialRows(RowTable[] tables) {
+    int count = initialTable.getRowCount();
+    long[][] columns = new long[width][];
+    initialTable.getRows().readRows(0, count, columns);
+    long[] hashes = RowTable.hashRows(columns, count, Buffers.NO_LONGS);
+    for (int row = 0; row < count; row++) {
+      RowTable table = tables[HashPartitioner.getPartition(hashes[row])];
+      table.reserveRows(1);
+      table.insertRow(columns, row, hashes[row]);
+    }
+  }
+
   private void addToPartitions(Partitions target, long[][] columns, int count, Selector selector) {
     long[] hashes = selector.hashes;
     int[] selected = selector.selectedRows;
     int missCount = 0;
     for (int row = 0; row < count; row++) {
-      if (initialTable.findRow(columns, row, hashes[row]) == RowTable.ABSENT) {
+      if (target.holdsAllRows()
+          || initialTable.findRow(columns, row, hashes[row]) == RowTable.ABSENT) {
         selected[missCount++] = row;
       }
     }
     if (selector.partitioner == null) {
       selector.partitioner = new HashPartitioner();
     }
+    int[] indexes = Buffers.ensureLength(selector.indexes, count);
+    selector.indexes = indexes;
     long[] newRowBits = new long[Math.ceilDiv(count, Long.SIZE)];
     selector.partitioner.visitPartitions(
         hashes,
@@ -94,10 +116,13 @@ public final class DistinctRows implements AutoCloseable {
         target.locks(),
         (partition, rows, start, end) -> {
           RowTable table = target.tables()[partition];
-          table.reserveRows(end - start);
+          int nextIndex = table.getRowCount();
+          table.insertRows(columns, hashes, rows, start, end, indexes);
           for (int i = start; i < end; i++) {
             int row = rows[i];
-            newRowBits[row >>> 6] |= table.addRow(columns, row, hashes[row]) ? 1L << row : 0;
+            int isNew = indexes[row] == nextIndex ? 1 : 0;
+            newRowBits[row >>> 6] |= (long) isNew << row;
+            nextIndex += isNew;
           }
         });
     for (int word = 0; word < newRowBits.length; word++) {

@@ -73,6 +73,36 @@ public final class RowTable implements AutoCloseable {
     }
   }
 
+  /**
+   * Inserts the rows {@code selection[start..end)} in order and stores their indexes in {@code
+   * indexes}, by row. The first two passes have no branch on loaded data, so their cache misses
+   * overlap; one row at a time would wait for a bucket and then for a key.
+   */
+  public void insertRows(
+      long[][] columns, long[] hashes, int[] selection, int start, int end, int[] indexes) {
+    reserveRows(end - start);
+    for (int i = start; i < end; i++) {
+      int row = selection[i];
+      long entry = buckets.getValue(hashes[row] >>> -bucketBits);
+      int tagMismatch = (int) (-((entry ^ hashes[row]) >>> 32) >> 63);
+      indexes[row] = ((int) entry - 1) | tagMismatch;
+    }
+    for (int column = 0; column < columns.length; column++) {
+      long[] keys = columns[column];
+      for (int i = start; i < end; i++) {
+        int row = selection[i];
+        long difference = keys[row] ^ rows.getValue(indexes[row] & ~(indexes[row] >> 31), column);
+        indexes[row] |= (int) ((difference | -difference) >> 63);
+      }
+    }
+    for (int i = start; i < end; i++) {
+      int row = selection[i];
+      if (indexes[row] == ABSENT) {
+        indexes[row] = insertRow(columns, row, hashes[row]);
+      }
+    }
+  }
+
   /** Inserts a row of {@code columns} and returns whether it is new. */
   public boolean addRow(long[][] columns, int row, long hash) {
     int formerRowCount = rows.getRowCount();

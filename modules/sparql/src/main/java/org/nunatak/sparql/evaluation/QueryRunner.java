@@ -15,11 +15,13 @@ public final class QueryRunner {
   private final Gateway gateway;
   private final QueryEngine engine;
   private final RemoteClient remoteClient;
+  private final LexiconFilters lexiconFilters;
 
   public QueryRunner(Gateway gateway, QueryEngine engine, RemoteClient remoteClient) {
     this.gateway = gateway;
     this.engine = engine;
     this.remoteClient = remoteClient;
+    lexiconFilters = new LexiconFilters(gateway);
   }
 
   public QueryEngine getEngine() {
@@ -49,7 +51,12 @@ public final class QueryRunner {
 
   public Evaluation createEvaluation(
       String text, Snapshot snapshot, RequestOptions options, TermDictionary dictionary) {
-    QueryTerms terms = new QueryTerms(dictionary, snapshot.getTimestamp(), options.deadline());
+    QueryTerms terms =
+        new QueryTerms(
+            dictionary,
+            snapshot.getTimestamp(),
+            options.deadline(),
+            lexiconFilters.findTester(snapshot));
     return new Evaluation(
         engine, text, snapshot, terms, new ServiceCaller(remoteClient, options.deadline()));
   }

@@ -31,6 +31,7 @@ final class DataUpdateParser {
   private final ConstantReader constants;
   private final IntArrayList quadTerms = new IntArrayList(128);
 
+  private final int[] recentTerms = new int[256];
   private final List<Block> blocks = new ArrayList<>();
   private final Map<String, Integer> blankNodesByLabel = new HashMap<>();
 
@@ -176,7 +177,8 @@ final class DataUpdateParser {
   private int readPredicate() {
     if (lexer.isKeyword("a") && lexer.text[lexer.start] == 'a') {
       lexer.readToken();
-      return terms.addText(TermBytes.IRI, RDF_TYPE, 0, RDF_TYPE.length);
+      terms.addText(TermBytes.IRI, RDF_TYPE, 0, RDF_TYPE.length);
+      return mergeLastTerm();
     }
     return readIri();
   }
@@ -231,7 +233,30 @@ final class DataUpdateParser {
       added = constants.addConstant();
     }
     lexer.readToken();
-    return added ? terms.getCount() - 1 : -1;
+    return added ? mergeLastTerm() : -1;
+  }
+
+  /** Returns the index of the last term, or drops it for an equal recent one, to intern it once. */
+  private int mergeLastTerm() {
+    int last = terms.getCount() - 1;
+    byte[] data = terms.getData();
+    int slot =
+        (int) TermBytes.computeHash(data, terms.getStart(last), terms.getEnd(last))
+            & (recentTerms.length - 1);
+    int recent = recentTerms[slot];
+    if (recent < last
+        && Arrays.equals(
+            data,
+            terms.getStart(recent),
+            terms.getEnd(recent),
+            data,
+            terms.getStart(last),
+            terms.getEnd(last))) {
+      terms.truncate(last);
+      return recent;
+    }
+    recentTerms[slot] = last;
+    return last;
   }
 
   private boolean acceptKeyword(String keyword) {

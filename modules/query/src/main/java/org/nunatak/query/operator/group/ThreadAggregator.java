@@ -100,10 +100,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
   public void visitRows(int partition, int[] rows, int start, int end) {
     Aggregation.Partitions partitions = requireNonNull(shared.findPartitions());
     RowTable table = partitions.tables()[partition];
-    table.reserveRows(end - start);
-    for (int i = start; i < end; i++) {
-      groups[rows[i]] = table.insertRow(keys, rows[i], hashes[rows[i]]);
-    }
+    table.insertRows(keys, hashes, rows, start, end, groups);
     addRows(partitions.states()[partition], table.getRowCount(), rows, start, end);
   }
 
