@@ -5,11 +5,11 @@
 #   bsbm.sh PEER_SCRIPTS WORK_DIRECTORY BSBM_TOOLS PRODUCTS 'STORE...' USE_CASE DRIVER_OPTION...
 #
 # BSBM_TOOLS is a copy of https://github.com/Tpt/bsbm-tools. USE_CASE is explore or
-# businessIntelligence. Typical driver options are -mt 32 -w 300 -runs 600.
+# businessIntelligence. A driver takes one URL, so DRIVER_COUNT of them run, spread over the nodes.
 set -euo pipefail
 (($# >= 6)) || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
 readonly peer_scripts=$1 product_count=$4 stores=$5 use_case=$6
-readonly RUN_COUNT=${RUN_COUNT:-3}
+readonly RUN_COUNT=${RUN_COUNT:-3} DRIVER_COUNT=${DRIVER_COUNT:-1}
 work_directory=$(realpath -m "$2")
 tools=$(realpath "$3")
 shift 6
@@ -32,9 +32,21 @@ for ((run = 0; run < RUN_COUNT; run++)); do
     is_loaded "$store" || load_store "$store" "$work_directory"/data/*.nt
     start_store "$store"
     report=$work_directory/reports/$store-$use_case-$(date +%s)
-    run_tool benchmark.testdriver.TestDriver -idir "$work_directory/parameters" -seed "$RANDOM" \
-      -ucf "usecases/$use_case/sparql.txt" -o "$report.xml" "$@" "${query_urls%%,*}" >"$report.txt"
-    echo "$store $use_case $(grep -E '^(QMpH|CQET \(geom)' "$report.txt" | tr -s ' \n' ' ')"
+    IFS=, read -ra urls <<<"$query_urls"
+    pids=()
+    for ((driver = 0; driver < DRIVER_COUNT; driver++)); do
+      run_tool benchmark.testdriver.TestDriver -idir "$work_directory/parameters" \
+        -seed $((run * DRIVER_COUNT + driver + 1)) -ucf "usecases/$use_case/sparql.txt" \
+        -o "$report-$driver.xml" "$@" "${urls[driver % ${#urls[@]}]}" >"$report-$driver.txt" &
+      pids+=($!)
+    done
+    for pid in "${pids[@]}"; do wait "$pid"; done
+    awk -v prefix="$store $use_case" '
+      /^QMpH:/ { mix_rate += $2 }
+      /^AQET\(geom/ { log_sum += log($2); query_count++ }
+      /^Number of timeouts:/ { timeout_count += $4 }
+      END { printf "%s: %d mixes/hour, geometric mean %.2f ms, %d timeouts\n", prefix, mix_rate,
+        1000 * exp(log_sum / query_count), timeout_count }' "$report"-*.txt
     stop_store
   done
 done

@@ -26,7 +26,7 @@ import org.nunatak.bench.http.HttpResponse;
 /** Server processes that this process starts and owns. Node i listens on 127.0.0.(10 + i). */
 public final class ProcessCluster implements AutoCloseable {
   private static final ConnectionSettings PROBE_SETTINGS =
-      new ConnectionSettings(Duration.ofSeconds(5), null, null);
+      new ConnectionSettings(Duration.ofSeconds(30), null, null);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Path launcher;
