@@ -46,7 +46,7 @@ final class LineParser {
     }
   }
 
-  private void parseChunk(byte[] data, int length) {
+  void parseChunk(byte[] data, int length) {
     data[length] = '\n';
     for (int start = 0; start < length; lineNumber++) {
       int termCount = terms.getCount();

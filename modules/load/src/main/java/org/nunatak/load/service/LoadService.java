@@ -11,24 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
-import org.nunatak.load.protocol.LoadMethods.Part;
-import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
@@ -42,12 +37,6 @@ public final class LoadService implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 256;
   private static final int MAX_GROUP_COUNT = 1024;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
-
-  /** The buffers of a worker, apart from its term cache. */
-  private static final long WORKER_BUFFER_BYTES = 4 << 20;
-
-  private static final long MIN_CACHE_BYTES = 1 << 20;
-  private static final long MAX_CACHE_BYTES = 8 << 20;
 
   @FunctionalInterface
   private interface Handler<Q, R> {
@@ -65,12 +54,11 @@ public final class LoadService implements AutoCloseable {
   private final BulkWriters writers;
   private final Gateway gateway;
   private final Duration timeout;
-  private final InternBatcher internBatcher;
+
   private final GraphScanner graphScanner;
-  private final int workerCount;
-  private final ExecutorService workers;
+
   private final ExecutorService scanExecutor = LoadThreads.createPool("load-scan-", 2);
-  private final ThreadLocal<QuadEncoder> encoders;
+
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("load-timer").daemon().factory());
@@ -87,25 +75,7 @@ public final class LoadService implements AutoCloseable {
     this.writers = writers;
     this.timeout = timeout;
     gateway = writers.getGateway();
-    internBatcher =
-        new InternBatcher(
-            gateway.getDictionary()::internTerms,
-            () -> gateway.getClusterState().getNodes().size());
     graphScanner = new GraphScanner(gateway, scanExecutor);
-    // Workers wait for input and for the lexicon about half of the time.
-    workerCount =
-        Math.clamp(
-            writers.getParserByteLimit() / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
-            2,
-            2 * Runtime.getRuntime().availableProcessors());
-    long cacheBytes =
-        Math.clamp(
-            writers.getParserByteLimit() / workerCount - WORKER_BUFFER_BYTES,
-            MIN_CACHE_BYTES,
-            MAX_CACHE_BYTES);
-    workers = LoadThreads.createPool("load-parse-", workerCount);
-    encoders =
-        ThreadLocal.withInitial(() -> new QuadEncoder(internBatcher::internTerms, cacheBytes));
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -115,7 +85,7 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.LIST_NODES, (_, _) -> listNodes());
     bind(LoadMethods.OPEN_SESSION, (_, _) -> openSession());
     bind(LoadMethods.POLL_SESSION, (sessionId, _) -> getSession(sessionId).getProgress());
-    bind(LoadMethods.SEND_PART, this::addPart);
+    bind(LoadMethods.SEND_PART, (part, body) -> getSession(part.sessionId()).addPart(part, body));
     bind(LoadMethods.RETRACT_GRAPH, (request, _) -> retractGraph(request));
     bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
     bind(
@@ -165,7 +135,7 @@ public final class LoadService implements AutoCloseable {
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
     sessions.put(sessionId, new LoadSession(writers));
-    return new OpenedSession(sessionId, workerCount);
+    return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 
   private static void checkCount(String subject, int count, int limit) {
@@ -187,26 +157,8 @@ public final class LoadService implements AutoCloseable {
     return session;
   }
 
-  private PartResult addPart(Part part, InputStream body) {
-    return Futures.await(
-        CompletableFuture.supplyAsync(
-            () -> {
-              try {
-                return getSession(part.sessionId())
-                    .addPart(part, body, encoders.get(), internBatcher.getTargetTermCount());
-              } catch (IOException failure) {
-                throw new StoreException(
-                    StoreException.Code.CANCELLED, "cannot read the part: " + failure.getMessage());
-              }
-            },
-            workers));
-  }
-
   private Empty retractGraph(GraphRetraction request) {
-    LoadSession session = getSession(request.sessionId());
-    Futures.await(
-        CompletableFuture.runAsync(
-            () -> session.retractGraph(request.graphIri(), internBatcher, graphScanner), workers));
+    getSession(request.sessionId()).retractGraph(request.graphIri(), graphScanner);
     return Empty.INSTANCE;
   }
 
@@ -247,7 +199,7 @@ public final class LoadService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
-    workers.shutdown();
+
     scanExecutor.shutdown();
   }
 }

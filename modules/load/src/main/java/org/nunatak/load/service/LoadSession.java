@@ -1,20 +1,16 @@
 package org.nunatak.load.service;
 
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
-import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.InvalidLineHandler;
-import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
@@ -23,6 +19,7 @@ import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.Retries;
 import org.nunatak.runtime.StoreException;
@@ -32,10 +29,11 @@ import org.nunatak.term.TermBatch;
 /** The parts that one loader has sent to this node. Thread-safe. */
 final class LoadSession implements AutoCloseable {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_PENDING_BATCH_COUNT = 5;
+
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
 
   private final Gateway gateway;
+  private final DocumentEncoder encoder;
   private final BulkWriter writer;
   private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
@@ -50,12 +48,11 @@ final class LoadSession implements AutoCloseable {
 
   LoadSession(BulkWriters writers) {
     gateway = writers.getGateway();
+    encoder = writers.getDocumentEncoder();
     writer = writers.createWriter();
   }
 
-  /** Interns the new terms whenever there are {@code internTermCount}, and at the end. */
-  PartResult addPart(Part part, InputStream input, QuadEncoder encoder, int internTermCount)
-      throws IOException {
+  PartResult addPart(Part part, InputStream input) {
     LongAdder partQuadCount = new LongAdder();
     LongAdder invalidLineCount = new LongAdder();
     ByteArrayOutputStream invalidLines = new ByteArrayOutputStream();
@@ -72,39 +69,22 @@ final class LoadSession implements AutoCloseable {
           invalidLines.write(data, start, end - start);
           invalidLines.write('\n');
         };
-    List<long[]> pendingQuads = new ArrayList<>();
-    RdfParser.parseDocument(
+    encoder.encodePart(
         input,
         part.source(),
-        batch -> {
-          pendingQuads.add(encoder.encodeKnownTerms(batch));
-          partQuadCount.add(batch.getCount() / IndexOrder.COLUMN_COUNT);
-          if (encoder.hasNewTerms(internTermCount)
-              || pendingQuads.size() == MAX_PENDING_BATCH_COUNT) {
-            addQuads(pendingQuads, encoder);
-          }
-        },
-        part.skipsInvalidLines() ? skipLine : null);
-    addQuads(pendingQuads, encoder);
+        part.skipsInvalidLines() ? skipLine : null,
+        quads -> {
+          int count = quads.length / IndexOrder.COLUMN_COUNT;
+          writer.addQuads(quads, count);
+          partQuadCount.add(count);
+          quadCount.add(count);
+        });
     return new PartResult(partQuadCount.sum(), invalidLineCount.sum(), invalidLines.toByteArray());
   }
 
-  private void addQuads(List<long[]> pendingQuads, QuadEncoder encoder) {
-    encoder.resolveNewTerms(pendingQuads);
-    for (long[] quads : pendingQuads) {
-      writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
-      quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
-    }
-    pendingQuads.clear();
-  }
-
-  void retractGraph(@Nullable String graphIri, InternBatcher dictionary, GraphScanner scanner) {
+  void retractGraph(@Nullable String graphIri, GraphScanner scanner) {
     RdfSource.checkAbsolute("graph", graphIri);
-    long graphId =
-        graphIri == null
-            ? IndexOrder.DEFAULT_GRAPH
-            : dictionary
-                .internTerms(TermBatch.fromNodes(List.of(NodeFactory.createURI(graphIri))))[0];
+    long graphId = graphIri == null ? IndexOrder.DEFAULT_GRAPH : internIri(graphIri);
     Snapshot snapshot = Retries.awaitWithRetries(() -> gateway.openSnapshot(SNAPSHOT_TIMEOUT));
     synchronized (this) {
       if (isClosed || retractionSnapshot != null) {
@@ -118,6 +98,11 @@ final class LoadSession implements AutoCloseable {
         graphId,
         snapshot.getTimestamp(),
         quads -> writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT));
+  }
+
+  private long internIri(String iri) {
+    TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
+    return Retries.retry(() -> gateway.getDictionary().internTerms(terms))[0];
   }
 
   Samples sort() {

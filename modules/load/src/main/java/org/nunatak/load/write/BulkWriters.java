@@ -24,6 +24,7 @@ public final class BulkWriters implements AutoCloseable {
   private final Gateway gateway;
   private final Disk directory;
   private final long memoryByteLimit;
+  private final DocumentEncoder documentEncoder;
   private final int sorterCount;
   private final int runQuadCount;
   private final ExecutorService sortExecutor;
@@ -43,6 +44,7 @@ public final class BulkWriters implements AutoCloseable {
     directory = scratchDirectory;
     directory.listNames().forEach(directory::delete);
     memoryByteLimit = memoryPool.getLimitBytes();
+    documentEncoder = new DocumentEncoder(gateway, memoryByteLimit / 3);
     int coreCount = Runtime.getRuntime().availableProcessors();
     sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
     long bytesPerQuad =
@@ -72,9 +74,8 @@ public final class BulkWriters implements AutoCloseable {
     return gateway;
   }
 
-  /** Returns the memory that parsers may use. */
-  public long getParserByteLimit() {
-    return memoryByteLimit / 3;
+  public DocumentEncoder getDocumentEncoder() {
+    return documentEncoder;
   }
 
   /** Returns the number of unsorted quads at which a writer must sort them. */
@@ -106,6 +107,7 @@ public final class BulkWriters implements AutoCloseable {
 
   @Override
   public void close() {
+    documentEncoder.close();
     sortExecutor.shutdown();
     mergeExecutor.shutdown();
   }

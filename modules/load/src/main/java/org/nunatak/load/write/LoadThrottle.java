@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  */
 public final class LoadThrottle {
   /** The quads per second and node that loads may always process. */
-  public static final long DEFAULT_GUARANTEED_RATE = 150_000;
+  public static final long DEFAULT_GUARANTEED_RATE = 500_000;
 
   public static final Duration DEFAULT_LATENCY_TARGET = Duration.ofMillis(20);
 

@@ -34,8 +34,8 @@ final class RunMerger {
   private static final long MIN_SLICE_BYTES = 2 << 20;
   private static final int SLICES_PER_THREAD = 2;
 
-  /** Merging a row of one order costs about a tenth of what the throttle counts as a quad. */
-  private static final int ROWS_PER_THROTTLED_QUAD = 10;
+  /** Merging a row of one order costs about a twentieth of what the throttle counts as a quad. */
+  private static final int ROWS_PER_THROTTLED_QUAD = 20;
 
   private final BulkWriters node;
   private final RunFile file;

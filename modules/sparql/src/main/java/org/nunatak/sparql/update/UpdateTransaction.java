@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ResultSink;
 import org.nunatak.sparql.RequestOptions;
@@ -36,6 +38,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final String text;
   private final RequestOptions options;
   private final ChangeSet changes;
+  private final DocumentEncoder documentEncoder;
   private final TermDictionary dictionary;
 
   /** Opened on first use: a request that only adds statements needs none. */
@@ -47,6 +50,7 @@ final class UpdateTransaction implements AutoCloseable {
     this.text = text;
     this.options = options;
     changes = new ChangeSet(bulkWriters);
+    documentEncoder = bulkWriters.getDocumentEncoder();
     dictionary =
         new TransactionDictionary(runner.getGateway().getDictionary(), changes::retainsAdds);
   }
@@ -137,15 +141,21 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   void addDocument(InputStream content, RdfSource source) {
-    QuadEncoder encoder = new QuadEncoder(dictionary);
+
+    Consumer<long[]> addQuads =
+        quads -> {
+          options.deadline().checkActive();
+          changes.addQuads(quads, quads.length / WIDTH);
+        };
     try {
-      RdfParser.parseDocument(
-          content,
-          source,
-          batch -> {
-            options.deadline().checkActive();
-            changes.addQuads(encoder.encodeQuads(batch), batch.getCount() / WIDTH);
-          });
+      if (changes.retainsAdds()) {
+        // Later operations look up these terms in the dictionary of this transaction.
+        QuadEncoder encoder = new QuadEncoder(dictionary);
+        RdfParser.parseDocument(
+            content, source, batch -> addQuads.accept(encoder.encodeQuads(batch)));
+      } else {
+        documentEncoder.encodeDocument(content, source, addQuads);
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -1,4 +1,4 @@
-package org.nunatak.load.service;
+package org.nunatak.load.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.nunatak.load.service;
+package org.nunatak.load.write;
 
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -6,7 +6,6 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
-import org.nunatak.load.write.Retries;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 

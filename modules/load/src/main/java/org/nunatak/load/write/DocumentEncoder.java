@@ -1,0 +1,164 @@
+package org.nunatak.load.write;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.encode.QuadEncoder;
+import org.nunatak.load.parse.DocumentPiece;
+import org.nunatak.load.parse.InvalidLineHandler;
+import org.nunatak.load.parse.RdfParser;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+
+/** Turns documents into quads of term IDs on the parser threads of a node. Thread-safe. */
+public final class DocumentEncoder {
+  /** The buffers of a worker, apart from its term cache. */
+  private static final long WORKER_BUFFER_BYTES = 4 << 20;
+
+  private static final long MIN_CACHE_BYTES = 1 << 20;
+  private static final long MAX_CACHE_BYTES = 8 << 20;
+
+  /** Enough batches for a whole part of a loader to need only one lexicon request. */
+  private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
+
+  private static final int MAX_PIECES_PER_DOCUMENT = 8;
+
+  /** Passes batches of parsed quads to its argument. */
+  @FunctionalInterface
+  private interface BatchSource {
+    void readBatches(Consumer<TermBatch> consumer) throws IOException;
+  }
+
+  private final TermDictionary dictionary;
+  private final InternBatcher internBatcher;
+  private final int workerCount;
+  private final ExecutorService workers;
+  private final ThreadLocal<QuadEncoder> encoders;
+  private final Semaphore piecePermits;
+
+  DocumentEncoder(Gateway gateway, long memoryByteLimit) {
+    dictionary = gateway.getDictionary();
+    internBatcher =
+        new InternBatcher(
+            dictionary::internTerms, () -> gateway.getClusterState().getNodes().size());
+    // Workers wait for input and for the lexicon about half of the time.
+    workerCount =
+        Math.clamp(
+            memoryByteLimit / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
+            2,
+            2 * Runtime.getRuntime().availableProcessors());
+    long cacheBytes =
+        Math.clamp(
+            memoryByteLimit / workerCount - WORKER_BUFFER_BYTES, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
+    workers = LoadThreads.createPool("load-parse-", workerCount);
+    encoders =
+        ThreadLocal.withInitial(() -> new QuadEncoder(internBatcher::internTerms, cacheBytes));
+    piecePermits = new Semaphore(workerCount, true);
+  }
+
+  public int getWorkerCount() {
+    return workerCount;
+  }
+
+  /**
+   * Reads and encodes {@code input} on one worker, which also calls the handler and the consumer.
+   */
+  public void encodePart(
+      InputStream input,
+      RdfSource source,
+      @Nullable InvalidLineHandler invalidLineHandler,
+      Consumer<long[]> consumer) {
+    BatchSource batches =
+        batchConsumer -> RdfParser.parseDocument(input, source, batchConsumer, invalidLineHandler);
+    Futures.await(CompletableFuture.runAsync(() -> encodeBatches(batches, consumer), workers));
+  }
+
+  /**
+   * Encodes {@code input} on several workers, and passes the quads to {@code consumer} in document
+   * order on the calling thread. A small document needs no worker.
+   */
+  public void encodeDocument(InputStream input, RdfSource source, Consumer<long[]> consumer)
+      throws IOException {
+    Queue<CompletableFuture<List<long[]>>> results = new ArrayDeque<>();
+    AtomicBoolean isFirstPiece = new AtomicBoolean(true);
+    RdfParser.splitDocument(
+        input,
+        source,
+        piece -> {
+          if (isFirstPiece.getAndSet(false) || piece.isOversized()) {
+            drainResults(results, 0, consumer);
+            QuadEncoder encoder = new QuadEncoder(dictionary);
+            piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
+          } else {
+            results.add(startPiece(piece));
+            drainResults(results, MAX_PIECES_PER_DOCUMENT, consumer);
+          }
+        });
+    drainResults(results, 0, consumer);
+  }
+
+  private static void drainResults(
+      Queue<CompletableFuture<List<long[]>>> results,
+      int remainingCount,
+      Consumer<long[]> consumer) {
+    while (results.size() > remainingCount) {
+      Futures.await(results.remove()).forEach(consumer);
+    }
+  }
+
+  private CompletableFuture<List<long[]>> startPiece(DocumentPiece piece) {
+    piecePermits.acquireUninterruptibly();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            List<long[]> quads = new ArrayList<>();
+            encodeBatches(piece::parsePiece, quads::add);
+            return quads;
+          } finally {
+            piecePermits.release();
+          }
+        },
+        workers);
+  }
+
+  private void encodeBatches(BatchSource source, Consumer<long[]> consumer) {
+    QuadEncoder encoder = encoders.get();
+    List<long[]> unresolvedQuads = new ArrayList<>();
+    Runnable resolveQuads =
+        () -> {
+          encoder.resolveNewTerms(unresolvedQuads);
+          unresolvedQuads.forEach(consumer);
+          unresolvedQuads.clear();
+        };
+    try {
+      source.readBatches(batch -> {
+        unresolvedQuads.add(encoder.encodeKnownTerms(batch));
+        if (encoder.hasNewTerms(internBatcher.getTargetTermCount())
+            || unresolvedQuads.size() == MAX_UNRESOLVED_BATCH_COUNT) {
+          resolveQuads.run();
+        }
+      });
+    } catch (IOException failure) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "cannot read the document: " + failure.getMessage());
+    }
+    resolveQuads.run();
+  }
+
+  void close() {
+    workers.shutdown();
+  }
+}
