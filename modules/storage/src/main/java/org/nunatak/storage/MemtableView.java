@@ -30,11 +30,9 @@ record MemtableView(long[][] runs, long[] filter, long minTimestamp) {
 
   boolean mayContainPrefix(long prefixHash) {
     return prefixHash == PrefixFilter.NO_PREFIX
-        || (PrefixFilter.getBits(prefixHash) & ~readFilterWord(prefixHash)) == 0;
-  }
-
-  long readFilterWord(long prefixHash) {
-    return filter[PrefixFilter.getWordIndex(prefixHash, filter.length)];
+        || (PrefixFilter.getBits(prefixHash)
+                & ~filter[PrefixFilter.getWordIndex(prefixHash, filter.length)])
+            == 0;
   }
 
   MemtableView withRuns(long[][] newRuns) {

@@ -30,19 +30,6 @@ final class PackedColumn {
     return decodeCode(data, codesOffset, code, descriptor & 0xff);
   }
 
-  /** Reads the code of {@code row} and the first 16 bases with independent loads. */
-  static int prefetchValue(ByteBuffer data, int blockOffset, int descriptor, int row) {
-    int codesOffset = blockOffset + (descriptor >>> 16);
-    int codeWidth = getCodeWidth(descriptor);
-    int sum = data.get(codesOffset - 1) + data.get(codesOffset + ((row * codeWidth) >>> 3));
-    if (codeWidth > (descriptor & 0xff)) {
-      sum +=
-          data.get(Math.max(blockOffset, codesOffset - 64))
-              + data.get(Math.max(blockOffset, codesOffset - 128));
-    }
-    return sum;
-  }
-
   /** Decodes {@code count} rows to {@code target[offset...]}. */
   static void decodeValues(
       ByteBuffer data,

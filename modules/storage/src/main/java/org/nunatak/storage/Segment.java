@@ -27,6 +27,7 @@ final class Segment {
   static final int GROUP_SHIFT = 4;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCH_BYTES = 32 * CACHE_LINE_BYTES;
 
   private final ByteBuffer data;
   private final int rowCount;
@@ -196,22 +197,10 @@ final class Segment {
         + verifiedBlocks[firstBlock >>> 5];
   }
 
-  /** Like {@link #prefetchIndex}, for up to {@code byteLimit} bytes of {@code block}. */
-  int prefetchBlock(int block, int byteLimit) {
+  /** Like {@link #prefetchIndex}, for the contents of {@code block}. */
+  int prefetchBlock(int block) {
     int offset = getBlockOffset(block);
-    return prefetchBytes(offset, Math.min(getBlockOffset(block + 1), offset + byteLimit));
-  }
-
-  /** Like {@link #prefetchIndex}, for the last two key columns of a row in a verified block. */
-  int prefetchValues(int block, int blockRow) {
-    int offset = getBlockOffset(block);
-    return PackedColumn.prefetchValue(data, offset, readDescriptor(offset, 2), blockRow)
-        + PackedColumn.prefetchValue(data, offset, readDescriptor(offset, 3), blockRow);
-  }
-
-  /** Like {@link #prefetchIndex}, for {@link #mayContainPrefix}. */
-  int prefetchFilter(long prefixHash) {
-    return filterWordCount == 0 ? 0 : (int) readFilterWord(prefixHash);
+    return prefetchBytes(offset, Math.min(getBlockOffset(block + 1), offset + MAX_PREFETCH_BYTES));
   }
 
   /** Returns the offset of {@code block}, which it verifies on the first call. */

@@ -14,7 +14,6 @@ import static org.nunatak.storage.SegmentFormat.BLOCK_SHIFT;
  */
 final class SegmentSearch {
   private static final int NEAR_ROW_COUNT = 31;
-  private static final int BLOCK_PREFETCH_BYTES = 2048;
 
   /** Keeps the prefetching loads from being removed as dead code. */
   @SuppressWarnings("UnusedVariable")
@@ -50,7 +49,7 @@ final class SegmentSearch {
   }
 
   /** Returns the last group in (first, last] that starts below {@code key}, or else first. */
-  static int findGroup(Segment segment, long[] key, int first, int last) {
+  private static int findGroup(Segment segment, long[] key, int first, int last) {
     int low = first;
     for (int length = last - first + 1; length > 1; ) {
       int half = length >>> 1;
@@ -61,7 +60,7 @@ final class SegmentSearch {
   }
 
   /** Returns the last block in (first, last] that starts below {@code key}, or else first. */
-  static int findBlock(Segment segment, long[] key, int first, int last) {
+  private static int findBlock(Segment segment, long[] key, int first, int last) {
     int low = first;
     for (int length = last - first + 1; length > 1; ) {
       int half = length >>> 1;
@@ -76,7 +75,7 @@ final class SegmentSearch {
    *
    * @param isNear whether to expect it shortly after {@code fromRow}
    */
-  static int findBlockRow(
+  private static int findBlockRow(
       Segment segment, long[] key, int block, int fromRow, int toRow, boolean isNear) {
     int blockStart = block << BLOCK_SHIFT;
     int blockOffset = segment.openBlock(block);
@@ -102,7 +101,7 @@ final class SegmentSearch {
     int highBlock = Math.min(lastBlock, ((group + 1) << GROUP_SHIFT) - 1);
     prefetchSum += segment.prefetchIndex(lowBlock, highBlock);
     int block = findBlock(segment, key, lowBlock, highBlock);
-    prefetchSum += segment.prefetchBlock(block, BLOCK_PREFETCH_BYTES);
+    prefetchSum += segment.prefetchBlock(block);
     return findBlockRow(segment, key, block, fromRow, toRow, false);
   }
 

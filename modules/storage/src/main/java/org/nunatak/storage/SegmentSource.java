@@ -12,7 +12,6 @@ final class SegmentSource extends RowSource {
   private static final int LONG_SPAN_ROW_COUNT = 24;
 
   private final SegmentSearch search = new SegmentSearch();
-  private @Nullable Slice slice;
   private Segment segment;
   private long[] values = SortedRows.NO_ROWS;
   private long @Nullable [] boundKey;
@@ -38,17 +37,8 @@ final class SegmentSource extends RowSource {
   }
 
   /** Restricts later seeks to the rows of {@code slice}. */
-  @SuppressWarnings("ReferenceEquality") // Only skips repeated work.
-  void selectSlice(Slice newSlice) {
-    if (newSlice != slice) {
-      slice = newSlice;
-      selectRows(
-          newSlice.getSegment(),
-          newSlice.firstRow(),
-          newSlice.rowLimit(),
-          newSlice.loadTimestamp());
-    }
-    startRow = -1;
+  void selectSlice(Slice slice) {
+    selectRows(slice.getSegment(), slice.firstRow(), slice.rowLimit(), slice.loadTimestamp());
   }
 
   private void selectRows(Segment segment, int firstRow, int rowLimit, long loadTimestamp) {
@@ -77,18 +67,12 @@ final class SegmentSource extends RowSource {
     if (!segment.mayContainPrefix(range.prefixHash)) {
       return false;
     }
-    return seekRow(
+    startRow =
         startRow < 0
             ? search.findRow(segment, range.start, firstRow, rowLimit)
-            : search.findRowAhead(segment, range.start, startRow, rowLimit),
-        range.end);
-  }
-
-  /** Positions the source on the rows from {@code row} to the key {@code end}, if there are any. */
-  boolean seekRow(int row, long[] end) {
-    startRow = row;
-    nextRow = row;
-    endRow = search.findAdjacentRow(segment, end, row, rowLimit);
+            : search.findRowAhead(segment, range.start, startRow, rowLimit);
+    nextRow = startRow;
+    endRow = search.findAdjacentRow(segment, range.end, startRow, rowLimit);
     resetBuffer();
     return nextRow < endRow;
   }

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotCursor implements StatementCursor {
   private static final long[][] NO_COLUMNS = {};
 
-  /** Fewer prefixes have too few cache misses to overlap. */
-  private static final int MIN_BATCH_SIZE = 3;
-
   private final SourceSelector selector;
   private final SourceHeap heap;
   private final long[] start = new long[Rows.KEY_WIDTH];
@@ -22,10 +19,6 @@ final class SnapshotCursor implements StatementCursor {
   private int prefixLength;
   private int prefixIndex;
   private int prefixLimit;
-  private @Nullable PrefixLocator locator;
-
-  /** The end of the prefixes that {@link #locator} holds. */
-  private int locatedLimit;
 
   SnapshotCursor(SourceSelector selector) {
     this.selector = selector;
@@ -84,7 +77,6 @@ final class SnapshotCursor implements StatementCursor {
     prefixLength = newPrefixLength;
     prefixIndex = from;
     prefixLimit = to;
-    locatedLimit = from;
     if (from < to) {
       seekPrefix();
     }
@@ -117,26 +109,7 @@ final class SnapshotCursor implements StatementCursor {
     } else {
       end[prefixLength - 1]++;
     }
-    if (prefixIndex >= locatedLimit
-        && prefixLength > 0
-        && prefixLimit - prefixIndex >= MIN_BATCH_SIZE) {
-      locatePrefixes();
-    }
-    if (locator != null && prefixIndex < locatedLimit && locator.isLocated(prefixIndex)) {
-      selector.seekLocated(start, end, locator, prefixIndex);
-    } else {
-      selector.seek(start, end);
-    }
-    orderSources();
-  }
-
-  private void locatePrefixes() {
-    int count = Math.min(prefixLimit - prefixIndex, PrefixLocator.MAX_BATCH_SIZE);
-    if (locator == null || locator.getCapacity() < count) {
-      locator = selector.createLocator(count);
-    }
-    locator.locatePrefixes(prefixColumns, prefixLength, prefixIndex, count);
-    locatedLimit = prefixIndex + count;
+    seek(start, end);
   }
 
   /** A single source keeps its buffer empty, so that it can be read without one. */

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class SourceSelector {
   private final SourceHeap heap = new SourceHeap();
   private final SegmentIndex index;
-  private final List<MemtableView> memtables;
   private final VersionFilter filter;
   private final long[] boundaries;
   private final MemtableSources[] memtableSources;
@@ -30,7 +29,6 @@ final class SourceSelector {
   /** Creates a selector over {@code index} and non-empty {@code memtables}. */
   SourceSelector(SegmentIndex index, List<MemtableView> memtables, VersionFilter filter) {
     this.index = index;
-    this.memtables = memtables;
     this.filter = filter;
     boundaries = index.getBoundaries();
     memtableSources = new MemtableSources[memtables.size()];
@@ -56,26 +54,6 @@ final class SourceSelector {
     }
     Rows.copyKey(newEnd, 0, end, 0);
     addSources(start, 0, isAhead);
-  }
-
-  PrefixLocator createLocator(int capacity) {
-    return new PrefixLocator(index, memtables, capacity);
-  }
-
-  /** Like {@link #seek}, for the key range of a {@code prefix} that {@code locator} has located. */
-  void seekLocated(long[] start, long[] newEnd, PrefixLocator locator, int prefix) {
-    boolean isAhead = Rows.compareKeys(start, 0, range.start, 0) >= 0;
-    partitionIndex = -1;
-    hasNextPartition = false;
-    range.setBounds(start, 0, newEnd, 0);
-    heap.clear();
-    for (int probe = locator.getFirstProbe(prefix); probe < locator.getProbeEnd(prefix); probe++) {
-      SegmentSource source = selectSlice(heap.getSize(), locator.getSlice(probe));
-      if (source.seekRow(locator.getRow(probe), range.end)) {
-        heap.addSource(source);
-      }
-    }
-    addUnpartitionedSources(isAhead);
   }
 
   /** Replaces the heap's contents by the sources of the next partition, or returns false. */
@@ -108,19 +86,16 @@ final class SourceSelector {
     partitionIndex = newPartitionIndex;
     Slice[] slices = index.getSlices(newPartitionIndex);
     sliceCount = slices.length;
+    if (sliceSources.length < sliceCount) {
+      int oldLength = sliceSources.length;
+      sliceSources = Arrays.copyOf(sliceSources, sliceCount);
+      for (int i = oldLength; i < sliceCount; i++) {
+        sliceSources[i] = new SegmentSource(filter, slices[i].getSegment());
+      }
+    }
     for (int i = 0; i < sliceCount; i++) {
-      selectSlice(i, slices[i]);
+      sliceSources[i].selectSlice(slices[i]);
     }
-  }
-
-  /** Points the source at {@code sourceIndex}, which may be the next new one, to {@code slice}. */
-  private SegmentSource selectSlice(int sourceIndex, Slice slice) {
-    if (sourceIndex == sliceSources.length) {
-      sliceSources = Arrays.copyOf(sliceSources, sourceIndex + 1);
-      sliceSources[sourceIndex] = new SegmentSource(filter, slice.getSegment());
-    }
-    sliceSources[sourceIndex].selectSlice(slice);
-    return sliceSources[sourceIndex];
   }
 
   private void addSources(long[] startKeys, int startOffset, boolean isAhead) {
@@ -139,10 +114,6 @@ final class SourceSelector {
         heap.addSource(sliceSources[i]);
       }
     }
-    addUnpartitionedSources(isAhead);
-  }
-
-  private void addUnpartitionedSources(boolean isAhead) {
     for (MemtableSources sources : memtableSources) {
       sources.addSources(range, isAhead, heap);
     }
