@@ -70,12 +70,14 @@ final class Verification {
   void injectFaults(
       ProcessCluster cluster,
       @Nullable PrivateNetwork network,
+      Duration warmup,
       Iterator<Fault> faults,
       @Nullable BackgroundWorkload workload)
       throws IOException, InterruptedException {
     FaultInjector injector =
         new FaultInjector(cluster, network, history, new SplittableRandom(seed));
     clients.startClients();
+    Thread.sleep(warmup);
     try {
       while (faults.hasNext()) {
         InjectedFault injected = injector.injectFault(faults.next());

@@ -89,6 +89,13 @@ public final class VerifyCommand implements Callable<Integer> {
   private int trialCount;
 
   @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description =
+          "Time under load before the first fault, in which the nodes compile their code. Default: 0.")
+  private int warmupSeconds;
+
+  @Option(
       names = "--triples",
       paramLabel = "N",
       description =
@@ -189,6 +196,7 @@ public final class VerifyCommand implements Callable<Integer> {
       verification.injectFaults(
           cluster,
           network,
+          Duration.ofSeconds(warmupSeconds),
           trialCount > 0 ? Fault.createTrials(kinds, trialCount).iterator() : drawFaults(kinds),
           workload);
       return verification.printVerdict() ? 0 : 1;
@@ -208,7 +216,9 @@ public final class VerifyCommand implements Callable<Integer> {
    * Returns faults of each kind in turn, until the duration has passed and every kind has occurred.
    */
   private Iterator<Fault> drawFaults(List<FaultKind> kinds) {
-    long endNanos = System.nanoTime() + Duration.ofSeconds(durationSeconds).toNanos();
+    long endNanos =
+        System.nanoTime()
+            + Duration.ofSeconds(warmupSeconds).plusSeconds(durationSeconds).toNanos();
     SplittableRandom random = new SplittableRandom(seed);
     return IntStream.iterate(
             0, index -> index < kinds.size() || System.nanoTime() < endNanos, index -> index + 1)
