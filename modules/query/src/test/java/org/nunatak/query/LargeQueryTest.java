@@ -73,6 +73,8 @@ class LargeQueryTest {
         "SELECT * { ?a :livesIn ?c . ?c :partOf+ :city2 }",
         "SELECT * { ?a :knows+ :person9900 }",
         "SELECT * { ?a :partOf+ ?b }",
+        "SELECT * { ?a :name ?n OPTIONAL { ?a :knows ?b } } ORDER BY ?n ?a ?b LIMIT 30",
+        "SELECT ?a ?n { ?a :name ?n OPTIONAL { ?a :knows ?b } } ORDER BY ?n ?a OFFSET 3 LIMIT 30",
         "SELECT DISTINCT ?p { ?s ?p ?o }",
         "SELECT DISTINCT ?x { ?s :age ?x FILTER (?x > 3) }",
         "SELECT ?d (COUNT(*) AS ?n) (COUNT(?e) AS ?m)"

@@ -35,7 +35,7 @@ public final class OverlaySource implements StatementSource {
 
   @Override
   public RowReader openReader(IndexOrder order) {
-    return new MergingReader(
+    return new OverlayReader(
         base.openReader(order), changesByOrder.computeIfAbsent(order, this::indexChanges));
   }
 
@@ -72,7 +72,7 @@ public final class OverlaySource implements StatementSource {
 
   private record Row(Key key, int prefixIndex) {}
 
-  private static final class MergingReader implements RowReader {
+  private static final class OverlayReader implements RowReader {
     private static final int BASE_READ_ROW_COUNT = 256;
 
     private final RowReader base;
@@ -82,7 +82,7 @@ public final class OverlaySource implements StatementSource {
     private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
     private boolean hasMoreBaseRows;
 
-    MergingReader(RowReader base, NavigableMap<Key, Boolean> changes) {
+    OverlayReader(RowReader base, NavigableMap<Key, Boolean> changes) {
       this.base = base;
       this.changes = changes;
     }

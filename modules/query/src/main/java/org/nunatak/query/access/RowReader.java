@@ -18,4 +18,9 @@ public interface RowReader {
    * and none of those in a prefix. Returns the row count, less than {@code limit} only at the end.
    */
   int readRows(long[] @Nullable [] columns, int[] prefixIndexes, int limit);
+
+  /** Returns whether a read would scan across {@code prefixes}, and not seek for each. */
+  default boolean canMerge(Prefixes prefixes) {
+    return false;
+  }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.query.algebra;
 
+import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,7 +134,11 @@ final class ModifierTranslator {
       boolean isDescending = condition.getDirection() == Query.ORDER_DESCENDING;
       keys.add(new SortKey(evaluateInSlot(condition.getExpression()), isDescending));
     }
-    pattern = Patterns.createSlice(pattern, keys, offset, limit);
+    Pattern input =
+        keys.isEmpty() || limit == Long.MAX_VALUE || Operands.isVariable(names.graph())
+            ? pattern
+            : LimitPushdown.limitPattern(pattern, keys, LongMath.saturatedAdd(offset, limit));
+    pattern = Patterns.createSlice(input, keys, offset, limit);
   }
 
   /** Returns a slot that holds the value of {@code expression}, extending the pattern if needed. */

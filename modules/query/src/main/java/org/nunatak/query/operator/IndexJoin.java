@@ -24,6 +24,8 @@ final class IndexJoin {
 
   private static final int MIN_COLLAPSED_ROW_COUNT = 32;
 
+  private static final int SORTED_ROWS_PER_SEEK = 8;
+
   private final Lane lane;
   private final BoundQuad quad;
   private final AccessPath path;
@@ -100,6 +102,13 @@ final class IndexJoin {
   /** Returns whether the input has one key whose matches can be read in separate parts. */
   boolean isSplittable() {
     return prefixes.count() == 1 && !testsExistence && !quad.isUnsatisfiable();
+  }
+
+  /** Returns the work of joining {@code input} in seeks, including that of sorting it. */
+  long estimateSeekCount(Batch input) {
+    boolean isSorted = Batch.isAllRows(prefixBuilder.getGroups().getSortedRows());
+    return (reader.canMerge(prefixes) ? 0L : prefixes.count())
+        + (isSorted ? 0 : input.getRowCount() / SORTED_ROWS_PER_SEEK);
   }
 
   /** Returns the intervals that the one key of the input matches. */

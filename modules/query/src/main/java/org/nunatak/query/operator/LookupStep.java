@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.MergingReader;
 import org.nunatak.query.access.Morsels;
 import org.nunatak.query.access.RowReader;
 import org.nunatak.query.access.StatementSource;
@@ -26,7 +27,7 @@ import org.nunatak.storage.KeyInterval;
 
 /**
  * Joins rows with a triple pattern by looking up their sorted, distinct keys in an index. With no
- * bound variable it is a scan. Once it has had so many rows that reading the whole pattern into a
+ * bound variable it is a scan. Once it has made so many seeks that reading the whole pattern into a
  * hash table costs less than further lookups, it switches to that.
  */
 public final class LookupStep extends Step {
@@ -41,11 +42,11 @@ public final class LookupStep extends Step {
   private static final int MIN_COUNTED_ROW_COUNT = 128;
 
   /**
-   * The hash join that replaces the lookups after {@code rowCount} input rows.
+   * The hash join that replaces the lookups after {@code seekCount} seeks.
    *
    * @param isExpected whether the planner expects that many
    */
-  public record HashSwitch(Pipeline pipeline, long rowCount, boolean isExpected) {}
+  public record HashSwitch(Pipeline pipeline, long seekCount, boolean isExpected) {}
 
   private final Pattern.Quad quad;
   private final @Nullable HashSwitch hashSwitch;
@@ -84,9 +85,12 @@ public final class LookupStep extends Step {
     starPredicates = operands;
   }
 
-  private RowReader openReader(Bindings bindings, AccessPath path) {
+  private RowReader openReader(Bindings bindings, AccessPath path, boolean isDense) {
     StatementSource source = bindings.source();
-    if (source.isLocal() || path.order() != IndexOrder.SPO || starPredicates.length == 0) {
+    if (source.isLocal()) {
+      return isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
+    }
+    if (path.order() != IndexOrder.SPO || starPredicates.length == 0) {
       return source.openReader(path.order());
     }
     long[] predicates = new long[starPredicates.length];
@@ -148,7 +152,7 @@ public final class LookupStep extends Step {
     /** The most recently used variant, which links to the others. */
     private @Nullable Variant variants;
 
-    private @Nullable AtomicLong inputRowCount;
+    private @Nullable AtomicLong seekCount;
     private @Nullable Operator hashJoin;
 
     LookupOperator(Lane lane, Operator next) {
@@ -160,24 +164,26 @@ public final class LookupStep extends Step {
 
     @Override
     public boolean pushBatch(Batch batch) {
-      if (hashJoin == null && hashSwitch != null && batch.getRowCount() >= MIN_COUNTED_ROW_COUNT) {
-        countInput(hashSwitch, batch.getRowCount());
+      if (hashJoin == null
+          && hashSwitch != null
+          && seekCount != null
+          && seekCount.get() > hashSwitch.seekCount) {
+        hashJoin = lane.createNestedChain(hashSwitch.pipeline, next);
       }
       return hashJoin != null
           ? hashJoin.pushBatch(batch)
           : BoundMasks.splitBatch(batch, quad.operands(), this);
     }
 
-    private void countInput(HashSwitch target, int rowCount) {
-      if (inputRowCount == null) {
-        inputRowCount =
+    /** Counts the seeks of a batch, and returns whether all of them together justify the switch. */
+    private boolean countSeeks(HashSwitch target, long count) {
+      if (seekCount == null) {
+        seekCount =
             lane.getExecution()
                 .getSharedValues()
                 .getValue(LookupStep.this, AtomicLong.class, AtomicLong::new);
       }
-      if (inputRowCount.addAndGet(rowCount) > target.rowCount) {
-        hashJoin = lane.createNestedChain(target.pipeline, next);
-      }
+      return seekCount.addAndGet(count) > target.seekCount;
     }
 
     @Override
@@ -190,6 +196,11 @@ public final class LookupStep extends Step {
       if (isLargeScan && join.isSplittable() && lane.getParallelism() > 1) {
         deferMorsels(variantKey, join, batch.copyRows());
         return true;
+      }
+      if (hashSwitch != null
+          && batch.getRowCount() >= MIN_COUNTED_ROW_COUNT
+          && countSeeks(hashSwitch, join.estimateSeekCount(batch))) {
+        return pushBatch(batch);
       }
       return join.joinInput(batch);
     }
@@ -222,13 +233,13 @@ public final class LookupStep extends Step {
           return variant.join();
         }
       }
+      boolean isDense = (variantKey & DENSE_BIT) != 0;
       BoundQuad bound = new BoundQuad(quad, variantKey & ~DENSE_BIT, lane.getBindings());
       AccessPath path =
-          requiredPath != null
-              ? requiredPath
-              : bound.choosePath(batch, (variantKey & DENSE_BIT) != 0, demand.sortSlot());
+          requiredPath != null ? requiredPath : bound.choosePath(batch, isDense, demand.sortSlot());
       IndexJoin join =
-          new IndexJoin(lane, bound, path, openReader(lane.getBindings(), path), demand, writer);
+          new IndexJoin(
+              lane, bound, path, openReader(lane.getBindings(), path, isDense), demand, writer);
       variants = new Variant(variantKey, join, variants);
       return join;
     }

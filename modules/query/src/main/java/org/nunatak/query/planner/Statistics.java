@@ -21,17 +21,19 @@ import org.nunatak.storage.IndexOrder;
 public final class Statistics {
   private static final int SAMPLE_SIZE = 64;
 
+  private static final int MIN_EFFECTIVE_SAMPLE_SIZE = 16;
+
   /** The matches assumed in a sample that has none. */
   private static final double MIN_SAMPLE_MATCH_COUNT = 0.3;
 
   /** A pattern whose size changes by a factor of 2 gets new samples. */
   private record Column(TriplePattern pattern, int sizeClass, int position) {}
 
-  private record JoinKey(Column sampled, Column probed) {}
+  private record JoinKey(Column smaller, Column larger) {}
 
   private final Cache<TriplePattern, Long> rowCounts = createCache(Duration.ofSeconds(5), 65_536);
   private final Cache<Column, long[]> samples = createCache(Duration.ofMinutes(10), 4096);
-  private final Cache<JoinKey, Double> matchCounts = createCache(Duration.ofMinutes(10), 32_768);
+  private final Cache<JoinKey, Double> selectivities = createCache(Duration.ofMinutes(10), 32_768);
   private final Cache<Column, Double> distinctCounts = createCache(Duration.ofMinutes(10), 8192);
 
   /** Returns a recent estimate of the statements that match {@code pattern}. */
@@ -78,20 +80,37 @@ public final class Statistics {
     long rightCount = getRowCount(source, right);
     Column leftColumn = new Column(left, getSizeClass(leftCount), leftPosition);
     Column rightColumn = new Column(right, getSizeClass(rightCount), rightPosition);
-    JoinKey key =
-        leftCount <= rightCount
-            ? new JoinKey(leftColumn, rightColumn)
-            : new JoinKey(rightColumn, leftColumn);
-    double matchCount =
-        getCached(
-            matchCounts,
-            key,
-            () -> {
-              long[] counts = countMatches(source, getSample(source, key.sampled), key.probed);
-              double total = Math.max(MIN_SAMPLE_MATCH_COUNT, (double) Arrays.stream(counts).sum());
-              return total / Math.max(1, counts.length);
-            });
-    return Math.min(1, matchCount / Math.max(1, Math.max(leftCount, rightCount)));
+    boolean isLeftSmaller = leftCount <= rightCount;
+    Column smaller = isLeftSmaller ? leftColumn : rightColumn;
+    Column larger = isLeftSmaller ? rightColumn : leftColumn;
+    return getCached(
+        selectivities,
+        new JoinKey(smaller, larger),
+        () -> {
+          long[] counts = countMatches(source, getSample(source, smaller), larger);
+          double selectivity = getMean(counts) / Math.max(1, Math.max(leftCount, rightCount));
+          if (getEffectiveSize(counts) >= MIN_EFFECTIVE_SAMPLE_SIZE) {
+            return Math.min(1, selectivity);
+          }
+          // A few rows of the smaller pattern may account for most matches of the larger one.
+          long[] reverseCounts = countMatches(source, getSample(source, larger), smaller);
+          return Math.min(
+              1,
+              getEffectiveSize(reverseCounts) > getEffectiveSize(counts)
+                  ? getMean(reverseCounts) / Math.max(1, Math.min(leftCount, rightCount))
+                  : selectivity);
+        });
+  }
+
+  private static double getMean(long[] counts) {
+    return Math.max(MIN_SAMPLE_MATCH_COUNT, (double) Arrays.stream(counts).sum())
+        / Math.max(1, counts.length);
+  }
+
+  /** Returns the number of equal counts whose mean would be as reliable as that of these. */
+  private static double getEffectiveSize(long[] counts) {
+    double sum = Arrays.stream(counts).asDoubleStream().sum();
+    return sum * sum / Math.max(1, Arrays.stream(counts).asDoubleStream().map(c -> c * c).sum());
   }
 
   /** Estimates the distinct values in one position of {@code pattern}; at least 1. */
