@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param rangeByteLimit the size above which a range splits
  * @param isBalancingEnabled whether ranges are split and moved for load and size; repair always
  *     runs
+ * @param localCopyByteLimit the most data that a small, busy cluster copies to every node
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -24,7 +25,9 @@ public record ClusterSettings(
     Duration repairDelay,
     Duration loadTimeout,
     long rangeByteLimit,
-    boolean isBalancingEnabled) {
+    boolean isBalancingEnabled,
+    long localCopyByteLimit) {
+  private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -36,4 +39,26 @@ public record ClusterSettings(
           Duration.ofMinutes(1),
           256L << 20,
           true);
+
+  /** Creates settings with the default {@code localCopyByteLimit}. */
+  public ClusterSettings(
+      int replicationFactor,
+      Duration retention,
+      Duration maximumQueryAge,
+      long logByteLimit,
+      Duration repairDelay,
+      Duration loadTimeout,
+      long rangeByteLimit,
+      boolean isBalancingEnabled) {
+    this(
+        replicationFactor,
+        retention,
+        maximumQueryAge,
+        logByteLimit,
+        repairDelay,
+        loadTimeout,
+        rangeByteLimit,
+        isBalancingEnabled,
+        DEFAULT_LOCAL_COPY_BYTE_LIMIT);
+  }
 }

@@ -2,15 +2,7 @@ package org.nunatak.placement;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.KeySample;
@@ -18,58 +10,66 @@ import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.OpenLoad;
 
 /**
- * The placement policies in their order of priority: repair, preparation for loads, splits, hot
- * ranges, merges and moves. Deterministic, and without state that a new leader could not rebuild.
+ * The placement policies in their order of priority: repair, the initial layout, the lexicon,
+ * preparation for loads, splits, read replicas, merges and moves. Deterministic, and without state
+ * that a new leader could not rebuild.
  */
 public final class Balancer implements Placement {
   private static final long IDLE_ROUND_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** How long balancing waits after a node joins, so that nodes added together form groups. */
+  private static final long JOIN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** A node that stores nothing is removed after this many repair delays of silence. */
   private static final int REMOVAL_DELAY_FACTOR = 5;
 
-  private static final Comparator<KeySample> SAMPLE_ORDER =
-      Comparator.comparing(KeySample::keyspace).thenComparing(KeySample::key);
-
   private final ClusterSettings settings;
   private final RangeEstimator estimator = new RangeEstimator();
-  private final Map<Long, List<KeySample>> samplesByLoad = new TreeMap<>();
-  private final Set<Long> preparedLoadIds = new HashSet<>();
-  private List<KeySample> loadSamples = List.of();
-  private @Nullable ClusterState lastState;
+  private final InitialLayout initialLayout = new InitialLayout();
+  private final LocalCopyPolicy localCopyPolicy;
+  private final AnnouncedLoads loads = new AnnouncedLoads();
+  private ClusterState lastState = ClusterState.EMPTY;
   private long lastRoundNanos;
+  private long lastJoinNanos;
 
   public Balancer(ClusterSettings settings) {
     this.settings = settings;
+    localCopyPolicy = new LocalCopyPolicy(settings.localCopyByteLimit());
   }
 
   @Override
   public List<PlacementAction> planActions(ClusterObservation observation) {
     ClusterState state = observation.getState();
-    if (samplesByLoad.keySet().removeIf(loadId -> !state.isLoadOpen(loadId))) {
-      preparedLoadIds.retainAll(samplesByLoad.keySet());
-      sortLoadSamples();
-    }
-    boolean isPreparing = preparedLoadIds.size() < samplesByLoad.size();
-    if (!isPreparing
+    long nowNanos = observation.getNanoTime();
+    loads.updateLoads(state);
+    if (!loads.isPreparing()
         && state.equals(lastState)
-        && observation.getNanoTime() - lastRoundNanos < IDLE_ROUND_INTERVAL_NANOS) {
+        && nowNanos - lastRoundNanos < IDLE_ROUND_INTERVAL_NANOS) {
       return List.of();
     }
+    if (state.getNodes().size() > lastState.getNodes().size()) {
+      lastJoinNanos = nowNanos;
+    }
     lastState = state;
-    lastRoundNanos = observation.getNanoTime();
+    lastRoundNanos = nowNanos;
 
     ClusterPlan plan =
-        new ClusterPlan(observation, settings, estimator.updateEstimates(observation), loadSamples);
+        new ClusterPlan(
+            observation,
+            settings,
+            estimator.updateEstimates(observation),
+            loads.getSortedSamples());
     RepairPolicy repairPolicy = new RepairPolicy(plan);
     repairPolicy.planRepairs();
+    // A publish needs a majority of the voters that received the load's segments.
     boolean mayMoveVoters = state.getLoads().stream().noneMatch(OpenLoad::isStaging);
     if (mayMoveVoters) {
       repairPolicy.planZoneMoves();
     }
-    if (isPreparing) {
-      prepareLoads(plan, mayMoveVoters);
-    } else if (settings.isBalancingEnabled() && hasEstimates(plan)) {
+    if (settings.isBalancingEnabled()) {
       planBalancing(plan, mayMoveVoters);
+    } else {
+      loads.markAllPrepared();
     }
     List<PlacementAction> actions = plan.collectActions();
     actions.addAll(planRemovals(plan, state));
@@ -83,48 +83,35 @@ public final class Balancer implements Placement {
 
   @Override
   public void addLoadSamples(long loadId, List<KeySample> samples) {
-    // A retried request repeats its samples.
-    samplesByLoad.merge(
-        loadId,
-        samples,
-        (known, added) -> Stream.concat(known.stream(), added.stream()).distinct().toList());
-    sortLoadSamples();
+    loads.addSamples(loadId, samples);
   }
 
   @Override
   public boolean isLoadPrepared(long loadId, ClusterObservation observation) {
-    return preparedLoadIds.contains(loadId) || !samplesByLoad.containsKey(loadId);
+    return loads.isPrepared(loadId);
   }
 
-  /** Splits the ranges that loads will fill, and scatters them while they are cheap to move. */
-  private void prepareLoads(ClusterPlan plan, boolean mayMoveVoters) {
-    Predicate<RangePlan> isScattered =
-        range -> range.loadBytes > Math.max(RangePlan.BASE_BYTES, 2 * range.estimate.byteCount);
-    if (settings.isBalancingEnabled() && mayMoveVoters) {
-      SplitPolicy.planLoadSplits(plan);
-      if (plan.hasReshaping()) {
-        return;
-      }
-      new MovePolicy(plan, isScattered).planMoves();
-      boolean isScattering =
-          plan.ranges.stream()
-              .filter(isScattered)
-              .anyMatch(range ->
-                  !range.isStable() && range.voters.stream().allMatch(NodePlan::isEligible));
-      if (isScattering) {
-        return;
-      }
+  private void planBalancing(ClusterPlan plan, boolean mayMoveVoters) {
+    LexiconBalance.planSplits(plan, settings.rangeByteLimit());
+    if (mayMoveVoters && initialLayout.planLayout(plan)) {
+      return;
     }
-    preparedLoadIds.addAll(samplesByLoad.keySet());
-  }
-
-  private static void planBalancing(ClusterPlan plan, boolean mayMoveVoters) {
-    SplitPolicy.planSizeSplits(plan);
-    HotRangePolicy.planHotRanges(plan);
-    // Splits and read replicas keep the voters that hold a load's staged segments; moves do not.
-    if (mayMoveVoters) {
-      MergePolicy.planMerges(plan);
-      new MovePolicy(plan, range -> range.estimate.isMeasured).planMoves();
+    boolean isMembershipSteady = plan.nowNanos - lastJoinNanos >= JOIN_DELAY_NANOS;
+    // Loads stage no lexicon segments, so the lexicon can move at any time.
+    if (isMembershipSteady && !plan.hasReshaping()) {
+      MovePlanner.planMoves(plan, new LexiconBalance(plan));
+    }
+    if (loads.isPreparing()) {
+      if (!mayMoveVoters || ScatterPolicy.planScatter(plan)) {
+        loads.markAllPrepared();
+      }
+    } else if (hasEstimates(plan)) {
+      SplitPolicy.planSizeSplits(plan);
+      HotRangePolicy.planHotRanges(plan, localCopyPolicy.planCopies(plan));
+      if (mayMoveVoters && isMembershipSteady) {
+        MergePolicy.planMerges(plan);
+        MovePlanner.planMoves(plan, new StatementBalance(plan, range -> range.estimate.isMeasured));
+      }
     }
   }
 
@@ -147,10 +134,5 @@ public final class Balancer implements Placement {
   /** Returns false while a new leader still awaits the first reports of healthy ranges. */
   private static boolean hasEstimates(ClusterPlan plan) {
     return plan.ranges.stream().allMatch(range -> range.estimate.isKnown || !range.isMovable());
-  }
-
-  private void sortLoadSamples() {
-    loadSamples =
-        samplesByLoad.values().stream().flatMap(List::stream).sorted(SAMPLE_ORDER).toList();
   }
 }

@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.KeySample;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.storage.Key;
+import org.nunatak.term.TermIds;
 
 /** The working copy of the cluster on which the policies of one round record their decisions. */
 final class ClusterPlan {
@@ -58,12 +61,19 @@ final class ClusterPlan {
             .collect(
                 Collectors.groupingBy(
                     sample -> rangeMap.findIndex(sample.keyspace(), sample.key())));
+    long shardBytes =
+        IntStream.range(0, estimates.size())
+                .filter(index -> rangeMap.getRanges().get(index).span().isLexicon())
+                .mapToLong(index -> estimates.get(index).byteCount)
+                .sum()
+            / TermIds.SHARD_COUNT;
     for (int index = 0; index < estimates.size(); index++) {
       addRange(
           new RangePlan(
               rangeMap.getRanges().get(index),
               estimates.get(index),
-              samplesByIndex.getOrDefault(index, List.of())));
+              samplesByIndex.getOrDefault(index, List.of()),
+              shardBytes));
     }
     int nodeCount = Math.max(1, eligibleNodes.size());
     double totalWork = ranges.stream().mapToDouble(range -> range.readWork).sum();
@@ -80,6 +90,15 @@ final class ClusterPlan {
 
   NodePlan getNode(long nodeId) {
     return requireNonNull(nodesById.get(nodeId));
+  }
+
+  List<RangePlan> getRanges(Keyspace keyspace) {
+    return ranges.stream().filter(range -> range.getSpan().keyspace() == keyspace).toList();
+  }
+
+  /** Returns the number of members that are not leaving. */
+  int getStayingNodeCount() {
+    return (int) nodesById.values().stream().filter(node -> node.role != NodeRole.LEAVING).count();
   }
 
   /** Returns whether there are more nodes than one range has voters. */

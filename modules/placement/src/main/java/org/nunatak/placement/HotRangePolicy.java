@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.storage.Key;
 
 /**
@@ -24,10 +26,12 @@ final class HotRangePolicy {
 
   private HotRangePolicy() {}
 
-  static void planHotRanges(ClusterPlan plan) {
+  /** Leaves out {@code copiedKeyspaces}, which every node serves already. */
+  static void planHotRanges(ClusterPlan plan, Set<Keyspace> copiedKeyspaces) {
     for (RangePlan range : plan.ranges) {
       if (plan.nowNanos - range.estimate.creationNanos < OBSERVATION_NANOS
-          || !range.estimate.isMeasured) {
+          || !range.estimate.isMeasured
+          || copiedKeyspaces.contains(range.getSpan().keyspace())) {
         continue;
       }
       if (isHot(plan, range) && range.isStable()) {

@@ -6,13 +6,13 @@ import java.util.Map;
 import org.nunatak.cluster.Keyspace;
 
 /**
- * Merges small, cold neighbours. The thresholds are far below those of splits, so a merged range
- * does not split again.
+ * Merges small, cold neighbours of an index order. The thresholds are far below those of splits, so
+ * a merged range does not split again.
  */
 final class MergePolicy {
   private static final long MIN_AGE_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final int MIN_STATEMENT_RANGE_COUNT = 4;
-  private static final int MIN_LEXICON_RANGE_COUNT = 16;
+  private static final int MIN_RANGE_COUNT = 4;
+
   private static final double COLD_REPLICA_WORK = HotRangePolicy.HOT_REPLICA_WORK / 4;
 
   /** A range below this fraction of the size limit is moved to a neighbour in order to merge. */
@@ -26,10 +26,10 @@ final class MergePolicy {
     for (RangePlan left : plan.ranges) {
       RangePlan right = left.next;
       Keyspace keyspace = left.getSpan().keyspace();
-      int minimumCount =
-          keyspace == Keyspace.LEXICON ? MIN_LEXICON_RANGE_COUNT : MIN_STATEMENT_RANGE_COUNT;
+
       if (right == null
-          || rangeCounts.getOrDefault(keyspace, 0) <= minimumCount
+          || keyspace == Keyspace.LEXICON
+          || rangeCounts.getOrDefault(keyspace, 0) <= MIN_RANGE_COUNT
           || !isMergeable(plan, left, right)) {
         continue;
       }
@@ -66,15 +66,12 @@ final class MergePolicy {
         || !neighbour.voters.stream().allMatch(node -> node.canReceive(fragment))) {
       return false;
     }
-    fragment.changeReplicas(() -> {
-      fragment.voters.clear();
-      fragment.voters.addAll(neighbour.voters);
-    });
+    fragment.setVoters(neighbour.voters);
     // Neither takes part in another action until the next round, and both stay until they merge.
     fragment.isReshaped = true;
     neighbour.isReshaped = true;
-    MovePolicy.startCooldown(plan, fragment);
-    MovePolicy.startCooldown(plan, neighbour);
+    fragment.startCooldown(plan.nowNanos);
+    neighbour.startCooldown(plan.nowNanos);
     return true;
   }
 }

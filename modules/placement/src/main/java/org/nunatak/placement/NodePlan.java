@@ -29,6 +29,9 @@ final class NodePlan {
   /** This node's share of the read work of {@link #ranges}. */
   double readWork;
 
+  /** The number of lexicon shards in {@link #ranges}. */
+  int shardCount;
+
   private int incomingCount;
   private long incomingBytes;
 
@@ -63,6 +66,7 @@ final class NodePlan {
 
   /** Adds ({@code sign} 1) or removes ({@code sign} -1) the totals of one replica. */
   void accountReplica(RangePlan range, int sign) {
+    shardCount += sign * range.shardCount;
     size += sign * range.getSize();
     readWork += sign * range.getWorkPerReplica();
     if (!range.isFilledOn(this)) {

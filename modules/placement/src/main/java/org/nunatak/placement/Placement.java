@@ -4,8 +4,9 @@ import java.util.List;
 import org.nunatak.cluster.KeySample;
 
 /**
- * Decides where data lives. The log leader creates one per leadership and calls it on its event
- * loop about ten times a second, so a call must take no more than a few milliseconds.
+ * Decides where data lives. The log leader creates one per leadership. It calls {@link
+ * #planActions} on a planning thread, up to ten times a second, and the other methods concurrently
+ * on its event loop.
  *
  * <p>This is policy only. The sequencer carries out each action safely and ignores those that no
  * longer apply.

@@ -12,6 +12,9 @@ final class RangeEstimate {
   /** Read work per second over all replicas, smoothed. */
   double readWork;
 
+  /** Read work per second over all replicas, in their latest reports. */
+  double latestReadWork;
+
   /** Whether a replica has reported exactly this span. */
   boolean isMeasured;
 

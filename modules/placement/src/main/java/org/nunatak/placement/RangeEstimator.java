@@ -97,6 +97,7 @@ final class RangeEstimator {
       totalWork += report.readWorkPerSecond();
       highestWork = Math.max(highestWork, report.readWorkPerSecond());
     }
+    estimate.latestReadWork = totalWork;
     estimate.readWork += weight * (totalWork - estimate.readWork);
     List<Key> samples = new ArrayList<>();
     for (RangeStatistics report : reports) {

@@ -1,5 +1,6 @@
 package org.nunatak.placement;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,10 @@ import org.nunatak.cluster.Span;
 
 /** A range with its target replicas, which the policies of one round change. */
 final class RangePlan {
-  /** The size that even an empty range counts, so that the ranges of a new cluster spread too. */
+  /** The size that even an empty range counts. Copying up to this much costs next to nothing. */
   static final long BASE_BYTES = 32 << 10;
+
+  private static final long COOLDOWN_NANOS = Duration.ofSeconds(20).toNanos();
 
   final Range range;
   final RangeEstimate estimate;
@@ -19,6 +22,11 @@ final class RangePlan {
   final List<KeySample> loadSamples;
 
   final long loadBytes;
+
+  /** The number of lexicon shards; 0 in an index order. */
+  final int shardCount;
+
+  private long expectedBytes;
   final double readWork;
   final List<NodePlan> voters = new ArrayList<>();
   final List<NodePlan> nonVoters = new ArrayList<>();
@@ -28,21 +36,24 @@ final class RangePlan {
   /** Whether this round already splits or merges the range, which excludes any other action. */
   boolean isReshaped;
 
-  RangePlan(Range range, RangeEstimate estimate, List<KeySample> loadSamples) {
+  RangePlan(Range range, RangeEstimate estimate, List<KeySample> loadSamples, long shardBytes) {
     this.range = range;
     this.estimate = estimate;
     this.loadSamples = loadSamples;
     loadBytes = loadSamples.stream().mapToLong(KeySample::byteCount).sum();
     readWork = estimate.readWork;
+    Span span = range.span();
+    shardCount = span.isLexicon() ? span.getEndShard() - span.getFirstShard() : 0;
+    expectedBytes = span.isLexicon() ? shardCount * shardBytes : estimate.byteCount + loadBytes;
   }
 
   Span getSpan() {
     return range.span();
   }
 
-  /** Returns the stored and the announced bytes. */
+  /** Returns the stored and the announced bytes, taking all lexicon shards as equally large. */
   long getExpectedBytes() {
-    return estimate.byteCount + loadBytes;
+    return expectedBytes;
   }
 
   /** Returns the quantity that balancing evens out. */
@@ -84,6 +95,34 @@ final class RangePlan {
     return count;
   }
 
+  /** Returns whether {@code nodes} have the disk space, and are spread over zones no worse. */
+  boolean permitsVoters(List<NodePlan> nodes) {
+    return countZonePairs(nodes) <= countZonePairs(voters)
+        && nodes.stream().allMatch(node -> !nonVoters.contains(node) && node.hasDiskSpaceFor(this));
+  }
+
+  boolean hasVoters(List<NodePlan> nodes) {
+    return voters.size() == nodes.size() && voters.containsAll(nodes);
+  }
+
+  void setVoters(List<NodePlan> nodes) {
+    changeReplicas(() -> {
+      voters.clear();
+      voters.addAll(nodes);
+      nonVoters.removeAll(nodes);
+    });
+  }
+
+  /** Includes or excludes the announced bytes in the sizes of this range and its nodes. */
+  void setLoadCounted(boolean isCounted) {
+    changeReplicas(() -> expectedBytes = estimate.byteCount + (isCounted ? loadBytes : 0));
+  }
+
+  /** Keeps balancing from moving this range again soon. */
+  void startCooldown(long nowNanos) {
+    estimate.nextMoveNanos = nowNanos + COOLDOWN_NANOS;
+  }
+
   /** Applies {@code change} to the replica lists and updates the totals of the affected nodes. */
   void changeReplicas(Runnable change) {
     accountReplicas(-1);
@@ -107,6 +146,16 @@ final class RangePlan {
     return voterIds.equals(range.targetVoters()) && nonVoterIds.equals(range.targetNonVoters())
         ? null
         : new PlacementAction.Relocate(getSpan(), voterIds, nonVoterIds);
+  }
+
+  private static int countZonePairs(List<NodePlan> nodes) {
+    int count = 0;
+    for (int index = 0; index < nodes.size(); index++) {
+      for (int other = 0; other < index; other++) {
+        count += nodes.get(index).zone.equals(nodes.get(other).zone) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   private void accountReplicas(int sign) {

@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +54,10 @@ final class RepairPolicy {
   }
 
   private void repairRange(RangePlan range) {
-    if (range.nonVoters.stream().anyMatch(RepairPolicy::isUnusable)) {
-      range.changeReplicas(() -> range.nonVoters.removeIf(RepairPolicy::isUnusable));
+    Predicate<NodePlan> isDropped =
+        node -> range.isFilledOn(node) ? node.role == NodeRole.LEAVING : isUnusable(node);
+    if (range.nonVoters.stream().anyMatch(isDropped)) {
+      range.changeReplicas(() -> range.nonVoters.removeIf(isDropped));
     }
     boolean lacksMajority = 2 * countReachableVoters(range) <= range.range.voters().size();
     for (NodePlan voter : List.copyOf(range.voters)) {
@@ -60,7 +65,7 @@ final class RepairPolicy {
       if (voter.role == NodeRole.LEAVING || ((lacksMajority || isIncoming) && isUnusable(voter))) {
         addVoter(range, voter, lacksMajority);
         if (isIncoming && range.voters.contains(voter) && chooseTarget(range, voter) == null) {
-          abandonMove(range);
+          range.setVoters(range.range.voters().stream().map(plan::getNode).toList());
           return;
         }
       }
@@ -70,14 +75,6 @@ final class RepairPolicy {
     }
   }
 
-  private void abandonMove(RangePlan range) {
-    range.changeReplicas(() -> {
-      range.voters.clear();
-      range.range.voters().forEach(nodeId -> range.voters.add(plan.getNode(nodeId)));
-      range.nonVoters.removeAll(range.voters);
-    });
-  }
-
   private void addVoter(RangePlan range, @Nullable NodePlan replaced, boolean isUrgent) {
     NodePlan target = chooseTarget(range, replaced);
     if (target != null && (isUrgent || target.canReceive(range))) {
@@ -85,8 +82,9 @@ final class RepairPolicy {
     }
   }
 
-  /** Prefers an unused zone, then a node that has the data, then the node that stores least. */
+  /** Prefers an unused zone, a node that has the data, a replica group, and then a small node. */
   private @Nullable NodePlan chooseTarget(RangePlan range, @Nullable NodePlan replaced) {
+    Set<NodePlan> groupNodes = findGroupNodes(range);
     return plan.eligibleNodes.stream()
         .filter(node -> !range.voters.contains(node) && node.hasDiskSpaceFor(range))
         .min(
@@ -94,8 +92,24 @@ final class RepairPolicy {
                     range.countVotersInZone(node.zone)
                         - (replaced != null && replaced.zone.equals(node.zone) ? 1 : 0))
                 .thenComparing(node -> !range.isFilledOn(node))
-                .thenComparingDouble(node -> node.size))
+                .thenComparing(node -> !groupNodes.contains(node))
+                .thenComparingDouble(node -> range.shardCount > 0 ? node.shardCount : node.size))
         .orElse(null);
+  }
+
+  /** Returns the replica group that has begun to take over a range whose voters all leave. */
+  private Set<NodePlan> findGroupNodes(RangePlan range) {
+    if (range.range.voters().stream()
+        .anyMatch(nodeId -> plan.getNode(nodeId).role != NodeRole.LEAVING)) {
+      return Set.of();
+    }
+    return range.voters.stream()
+        .filter(NodePlan::isEligible)
+        .flatMap(voter -> voter.ranges.stream())
+        .filter(other -> other.voters.stream().allMatch(NodePlan::isEligible))
+        .limit(1)
+        .flatMap(other -> other.voters.stream())
+        .collect(Collectors.toSet());
   }
 
   private int countReachableVoters(RangePlan range) {

@@ -3,13 +3,15 @@ package org.nunatak.placement;
 import java.util.List;
 import org.nunatak.storage.Key;
 
-/** Splits ranges that are, or after an announced load will be, too large. */
+/** Splits ranges of statements that are, or after an announced load will be, too large. */
 final class SplitPolicy {
   private SplitPolicy() {}
 
   static void planSizeSplits(ClusterPlan plan) {
     for (RangePlan range : plan.ranges) {
-      if (range.estimate.byteCount > plan.rangeByteLimit && range.isStable()) {
+      if (range.shardCount == 0
+          && range.estimate.byteCount > plan.rangeByteLimit
+          && range.isStable()) {
         splitIfPossible(plan, range, SplitKeys.chooseBySize(range));
       }
     }

@@ -6,6 +6,7 @@ import static org.nunatak.placement.ModelCluster.createKey;
 import com.google.common.collect.ImmutableList;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,6 +47,28 @@ class BalancerTest {
   }
 
   @Test
+  void spreadsTheLexiconByShardCountAndLeavesItAloneWhileItGrows() {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 48, 3);
+    cluster.runFor(Duration.ofSeconds(10));
+    List<Range> lexicon = cluster.getState().getRangeMap().getRanges(Keyspace.LEXICON);
+    assertThat(lexicon).hasSize(64);
+    assertThat(cluster.getState().getNodes())
+        .allMatch(node ->
+            lexicon.stream().filter(range -> range.isStoredOn(node.getNodeId())).count() == 4);
+    cluster.actionCount = 0;
+    for (int second = 0; second < 30; second++) {
+      IntStream.range(0, 256)
+          .forEach(shard ->
+              cluster
+                  .bytesByKey
+                  .get(Keyspace.LEXICON)
+                  .merge(createKey(shard), 100_000L + shard * 50L, Long::sum));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(cluster.actionCount).isZero();
+  }
+
+  @Test
   void usesFiveVotersForReplicationFactorFive() {
     ModelCluster cluster = new ModelCluster(createSettings(5, true), 7, 3);
     cluster.runFor(Duration.ofSeconds(5));
@@ -74,12 +97,14 @@ class BalancerTest {
     IntStream.range(0, 6).forEach(index -> cluster.addNode("zone" + index % zoneCount));
     cluster.runFor(Duration.ofSeconds(60));
     assertEvenBytes(cluster);
+    assertThat(cluster.countGroups()).isEqualTo(4);
     long storedBytes = 3L * ORDERS.size() * KEY_COUNT * KEY_BYTES;
     assertThat(cluster.copiedBytes).isLessThan(storedBytes * 6 / 10);
     LongStream.rangeClosed(1, 6)
         .forEach(nodeId -> cluster.setNodeState(nodeId, NodeInfo.State.DECOMMISSIONING));
     cluster.runFor(Duration.ofSeconds(60));
     assertThat(cluster.getState().getNodes()).hasSize(6);
+    assertThat(cluster.countGroups()).isEqualTo(2);
     assertEvenBytes(cluster);
     assertQuiescent(cluster);
   }
@@ -122,7 +147,7 @@ class BalancerTest {
   void abandonsCopiesToANodeThatFails() {
     ModelCluster cluster = createFilledCluster(3, 1);
     cluster.addNode("zone0");
-    cluster.runFor(Duration.ofMillis(200));
+    cluster.runFor(Duration.ofMillis(2200));
     assertThat(cluster.getRanges()).anyMatch(range -> range.learners().contains(4L));
     cluster.failNode(4);
     cluster.runFor(Duration.ofSeconds(8));
@@ -169,6 +194,33 @@ class BalancerTest {
   }
 
   @Test
+  void copiesQueriedDataToEveryNodeOfASmallClusterWhileItIsBusy() {
+    ModelCluster cluster = createFilledCluster(5, 1);
+    assertThat(cluster.getRanges()).allMatch(range -> range.nonVoters().isEmpty());
+    addUniformWork(cluster, 2000);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getRanges())
+        .allMatch(range ->
+            range.getFilledReplicas().size()
+                == (range.span().keyspace() == Keyspace.SPO || range.span().isLexicon() ? 5 : 3));
+    assertQuiescent(cluster);
+    ORDERS.forEach(order ->
+        cluster
+            .workByKey
+            .get(order)
+            .put(createKey(FIRST_KEY), order == Keyspace.POS ? 900.0 : 500.0));
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getState().getRangeMap().getRanges(Keyspace.POS))
+        .allMatch(range -> range.getFilledReplicas().size() == 5);
+    assertThat(cluster.getState().getRangeMap().getRanges(Keyspace.OSP))
+        .anyMatch(range -> range.getFilledReplicas().size() == 3);
+    cluster.workByKey.values().forEach(Map::clear);
+    cluster.runFor(Duration.ofMinutes(8));
+    assertThat(cluster.getRanges()).allMatch(range -> range.nonVoters().isEmpty());
+    assertEvenBytes(cluster);
+  }
+
+  @Test
   void mergesRangesAfterTheirDataIsDeleted() {
     ModelCluster cluster = createFilledCluster(6, 1);
     cluster.bytesByKey.get(Keyspace.POS).clear();
@@ -198,12 +250,16 @@ class BalancerTest {
     addData(cluster);
     assertEvenBytes(cluster);
     assertThat(cluster.copiedBytes).isZero();
+    assertThat(cluster.countGroups()).isEqualTo(4);
+    ORDERS.forEach(order -> assertThat(cluster.countRuns(order)).isLessThanOrEqualTo(6));
     cluster.addNode("zone0");
     cluster.runFor(Duration.ofSeconds(10));
-    assertThat(countReplicas(cluster, 13)).isZero();
+    assertThat(cluster.getRanges())
+        .noneMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
     cluster.applyRecord(new LogRecord.AbortLoad(loadId));
     cluster.runFor(Duration.ofSeconds(10));
-    assertThat(countReplicas(cluster, 13)).isPositive();
+    assertThat(cluster.getRanges())
+        .anyMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
   }
 
   private static ClusterSettings createSettings(int replicationFactor, boolean isBalancingEnabled) {

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterMetadata;
@@ -59,10 +60,14 @@ final class ModelCluster implements ClusterObservation {
     for (Keyspace keyspace : Keyspace.values()) {
       bytesByKey.put(keyspace, new TreeMap<>());
       workByKey.put(keyspace, new TreeMap<>());
+      long step = keyspace == Keyspace.LEXICON ? 64 : 1;
       for (int index = 0; index < 4; index++) {
         ranges.add(
             Range.of(
-                Span.of(keyspace, createKey(index), index == 3 ? Key.MAX : createKey(index + 1)),
+                Span.of(
+                    keyspace,
+                    createKey(index * step),
+                    index == 3 ? Key.MAX : createKey((index + 1) * step)),
                 0,
                 List.of(1L)));
       }
@@ -118,6 +123,20 @@ final class ModelCluster implements ClusterObservation {
 
   List<Range> getRanges() {
     return state.getRangeMap().getRanges();
+  }
+
+  /** Returns the number of distinct voter sets. */
+  long countGroups() {
+    return getRanges().stream().map(Range::voters).distinct().count();
+  }
+
+  /** Returns the number of runs of adjacent ranges with equal voters. */
+  long countRuns(Keyspace keyspace) {
+    List<Range> ranges = state.getRangeMap().getRanges(keyspace);
+    return 1
+        + IntStream.range(1, ranges.size())
+            .filter(index -> !ranges.get(index).voters().equals(ranges.get(index - 1).voters()))
+            .count();
   }
 
   /** Returns each node's share of the stored bytes, relative to the mean. */

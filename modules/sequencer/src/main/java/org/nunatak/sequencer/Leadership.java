@@ -3,6 +3,7 @@ package org.nunatak.sequencer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.Heartbeat;
@@ -40,11 +41,17 @@ final class Leadership {
   private final MembershipCoordinator membership;
   private final RangeReconfigurer ranges;
   private final RetentionCoordinator retention;
+  private final PlacementRunner placement;
   private Phase phase = Phase.POLLING;
   private boolean isLogIncomplete;
   private boolean isAcknowledgementScheduled;
 
-  Leadership(Peer self, Transport transport, LeaderContext context, SnapshotHistory history) {
+  Leadership(
+      Peer self,
+      Transport transport,
+      LeaderContext context,
+      SnapshotHistory history,
+      Executor planningExecutor) {
     this.self = self;
     this.transport = transport;
     this.context = context;
@@ -54,6 +61,7 @@ final class Leadership {
     membership = new MembershipCoordinator(context);
     ranges = new RangeReconfigurer(context);
     retention = new RetentionCoordinator(context, history, acknowledgements);
+    placement = new PlacementRunner(context, planningExecutor, this::startActions);
   }
 
   boolean isActive() {
@@ -88,13 +96,7 @@ final class Leadership {
     if (isActive() && context.nodes().hearsFromMajority()) {
       membership.updateLogVoters();
       ranges.advanceMoves();
-      List<PlacementAction> actions = context.placement().planActions(context.nodes());
-      ranges.startActions(actions);
-      for (PlacementAction action : actions) {
-        if (action instanceof PlacementAction.RemoveNode(long nodeId)) {
-          membership.removeNode(nodeId);
-        }
-      }
+      placement.startRound();
       loads.tick();
       retention.tick();
     }
@@ -179,6 +181,18 @@ final class Leadership {
     acknowledgements.close(failure);
     admission.close(failure);
     loads.close(failure);
+  }
+
+  private void startActions(List<PlacementAction> actions) {
+    if (!isActive()) {
+      return;
+    }
+    ranges.startActions(actions);
+    for (PlacementAction action : actions) {
+      if (action instanceof PlacementAction.RemoveNode(long nodeId)) {
+        membership.removeNode(nodeId);
+      }
+    }
   }
 
   private boolean isInLog(ProgressReport report) {

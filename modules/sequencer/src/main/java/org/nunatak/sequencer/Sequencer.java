@@ -2,6 +2,7 @@ package org.nunatak.sequencer;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ public final class Sequencer implements AutoCloseable {
   private final NodeInfo self;
   private final ClusterSettings settings;
   private final Supplier<Placement> placementFactory;
+  private final Executor planningExecutor;
   private final CommittedLog committedLog = new CommittedLog();
   private final SnapshotHistory history;
   private final ReplicatedLog log;
@@ -59,6 +61,7 @@ public final class Sequencer implements AutoCloseable {
       Supplier<Placement> placementFactory,
       boolean isFounder) {
     this.placementFactory = placementFactory;
+    planningExecutor = environment.createEventLoop("placement");
     this.loop = loop;
     this.transport = transport;
     this.self = self;
@@ -180,7 +183,7 @@ public final class Sequencer implements AutoCloseable {
       LeaderContext context =
           new LeaderContext(
               loop, settings, log, committedLog, appender, nodes, placementFactory.get());
-      leadership = new Leadership(self.peer(), transport, context, history);
+      leadership = new Leadership(self.peer(), transport, context, history, planningExecutor);
       leadership.tick();
     }
 

@@ -1,0 +1,59 @@
+package org.nunatak.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The nodes and replica groups that may receive the next move. */
+record MoveTargets(List<NodePlan> nodes, List<List<NodePlan>> groups) {
+  private static final int NODES_PER_ZONE = 6;
+  private static final int GROUPS_PER_NODE = 3;
+
+  /** Selects the least loaded nodes of each zone, and the voter sets that they are part of. */
+  static MoveTargets selectTargets(ClusterPlan plan, Balance balance) {
+    Set<NodePlan> nodes = new LinkedHashSet<>();
+    for (Comparator<NodePlan> order : balance.getTargetOrders()) {
+      Map<String, Integer> countsByZone = new HashMap<>();
+      for (NodePlan node : plan.eligibleNodes.stream().sorted(order).toList()) {
+        if (countsByZone.merge(node.zone, 1, Integer::sum) <= NODES_PER_ZONE) {
+          nodes.add(node);
+        }
+      }
+    }
+    Set<Set<NodePlan>> groups = new LinkedHashSet<>();
+    for (NodePlan node : nodes) {
+      node.ranges.stream()
+          .filter(range -> range.voters.contains(node))
+          .map(range -> (Set<NodePlan>) new LinkedHashSet<>(range.voters))
+          .distinct()
+          .limit(GROUPS_PER_NODE)
+          .forEach(groups::add);
+    }
+    groups.add(formNewGroup(plan));
+    groups.removeIf(group ->
+        group.size() != plan.replicationFactor || !group.stream().allMatch(NodePlan::isEligible));
+    return new MoveTargets(List.copyOf(nodes), groups.stream().map(List::copyOf).toList());
+  }
+
+  /** Returns up to a group's worth of nodes that store nothing, from as many zones as possible. */
+  private static Set<NodePlan> formNewGroup(ClusterPlan plan) {
+    List<NodePlan> unused = new ArrayList<>(plan.eligibleNodes);
+    unused.removeIf(node -> !node.ranges.isEmpty());
+    Set<NodePlan> group = new LinkedHashSet<>();
+    while (group.size() < plan.replicationFactor && !unused.isEmpty()) {
+      NodePlan chosen =
+          Collections.min(
+              unused,
+              Comparator.comparingLong(
+                  node -> group.stream().filter(member -> member.zone.equals(node.zone)).count()));
+      unused.remove(chosen);
+      group.add(chosen);
+    }
+    return group;
+  }
+}
