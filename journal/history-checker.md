@@ -1,0 +1,32 @@
+# Checking histories from outside
+
+## Problem
+
+The simulation runs the protocol code but not HTTP, the query engine, the loader, real threads or
+real files. The guarantees need a second check that shares no assumption with the implementation, so
+`verify` was written from the promises and the public interface alone.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| How to judge a history | Search for a serial order; replay by the reported timestamps | Replay. Every response names a timestamp, so the check is linear and exact. A wrong timestamp fails the replay or the real-time check |
+| Unknown outcomes | Enumerate both outcomes; resolve them | Keyed writes retry until they have an outcome. Unkeyed ones add only their own statements, so the first snapshot that shows one bounds its timestamp |
+| State size | One growing set; many short-lived groups | Groups of 54 statements, so a read is five 64-bit masks, and every group brings new terms to race on |
+| Partitions | A TCP proxy; a namespace per node; address rules in one namespace | Address rules. They drop packets silently, so TCP retransmission and backoff are real, and nodes stay on loopback addresses and need no credentials. The transport had to bind outgoing connections to its own address |
+
+Only the chosen options were built.
+
+## What went wrong
+
+- The first stall figures showed 5 s and 19 s for pauses. An operation was charged in full to every
+  fault that it overlapped, including one that had waited for its own node to restart after the
+  previous fault. Stalls now count from the start of the fault.
+- The first ten-trial runs began two seconds after the load, on cold JVMs that shared 8 cores. The
+  worst non-leader stalls were 213 ms (kill), 816 ms (pause) and 532 ms (partition), and for pauses the
+  first four trials fell steadily (816, 444, 289, 190 ms). `--warmup` was added to separate
+  compilation from failure handling. Both results are reported.
+- On five machines without zones, cutting off two stalled the other three for the whole partition.
+  That is as documented: with three replicas, two nodes hold a majority of some range.
+- With loads several times the size of the base graph, no key kept one query shape under its size
+  limit, and the driver stopped. The limit now rises after repeated rejections.
