@@ -18,14 +18,14 @@ import org.nunatak.runtime.MappedFile;
  * header     FileFormat header
  * runs       see SegmentRun
  * checksums  the CRC-32C of each 4 KiB page up to here
- * metadata   offset of the checksums, symbol table, run count, run layouts
+ * metadata   offset of the checksums, symbol tables, run count, run layouts
  * trailer    length and CRC-32C of the metadata
  * </pre>
  *
  * Opening reads only the metadata. A page is verified when it is first read.
  */
 final class LexiconSegment implements AutoCloseable {
-  static final FileFormat FORMAT = new FileFormat("lexicon segment", 1);
+  static final FileFormat FORMAT = new FileFormat("lexicon segment", 2);
   static final int PAGE_BITS = 12;
   static final int PAGE_SIZE = 1 << PAGE_BITS;
   static final int TRAILER_SIZE = 2 * Integer.BYTES;
@@ -36,7 +36,7 @@ final class LexiconSegment implements AutoCloseable {
   private final long number;
   private final MappedFile file;
   private final long checksumsOffset;
-  private final SymbolTable symbolTable;
+  private final SymbolTables symbolTables;
   private final List<SegmentRun> runs = new ArrayList<>();
 
   /** One bit per page. Updates race, but a lost bit only repeats a verification. */
@@ -47,7 +47,7 @@ final class LexiconSegment implements AutoCloseable {
     this.file = file;
     ByteBuffer metadata = readMetadata();
     checksumsOffset = metadata.getLong();
-    symbolTable = SymbolTable.read(metadata);
+    symbolTables = SymbolTables.read(metadata);
     verifiedPages = new long[(int) (checksumsOffset / PAGE_SIZE / Long.SIZE) + 1];
     for (int runCount = metadata.getInt(); runCount > 0; runCount--) {
       runs.add(new SegmentRun(this, file.getMemory(), SegmentRun.Layout.read(metadata)));
@@ -104,8 +104,8 @@ final class LexiconSegment implements AutoCloseable {
     return file.getMemory().byteSize();
   }
 
-  SymbolTable getSymbolTable() {
-    return symbolTable;
+  SymbolTables getSymbolTables() {
+    return symbolTables;
   }
 
   /** Returns the runs in shard and index order, including those of dropped shards. */

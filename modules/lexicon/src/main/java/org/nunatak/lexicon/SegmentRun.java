@@ -10,13 +10,15 @@ import java.util.Arrays;
  * The terms of one shard in a {@link LexiconSegment}.
  *
  * <pre>
- * terms      each either raw or encoded by the segment's symbol table; padded to 4 bytes
- * addresses  termCount + 1 integers: the start of each term, with RAW_FLAG if it is raw
+ * terms      each either raw or encoded by one of the segment's tables; padded to 4 bytes
+ * addresses  termCount + 1 integers: the start of each term, RAW_FLAG and LITERAL_FLAG
  * slots      a linear probing table: low hash bits above (offset + 1); 0 is an empty slot
  * </pre>
  */
 final class SegmentRun implements TermRun {
   static final int RAW_FLAG = Integer.MIN_VALUE;
+  static final int LITERAL_FLAG = 1 << 30;
+  static final int ADDRESS_MASK = LITERAL_FLAG - 1;
 
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -140,22 +142,18 @@ final class SegmentRun implements TermRun {
   @Override
   public void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
     int address = readInt(addressesOffset, offset);
-    int start = address & ~RAW_FLAG;
-    int byteCount = (readInt(addressesOffset, offset + 1) & ~RAW_FLAG) - start;
+    int start = address & ADDRESS_MASK;
+    int byteCount = (readInt(addressesOffset, offset + 1) & ADDRESS_MASK) - start;
     if (address < 0) {
       copyBytes(start, byteCount, target);
     } else {
       buffers.codes.length = 0;
       copyBytes(start, byteCount, buffers.codes);
-      segment.getSymbolTable().decode(buffers.codes.bytes, byteCount, target);
+      segment
+          .getSymbolTables()
+          .getTable((address & LITERAL_FLAG) != 0)
+          .decode(buffers.codes.bytes, byteCount, target);
     }
-  }
-
-  /**
-   * Returns whether {@link #readTerm} leaves the term's encoded form in {@link ReadBuffers#codes}.
-   */
-  boolean isEncoded(int offset) {
-    return readInt(addressesOffset, offset) >= 0;
   }
 
   private void copyBytes(int start, int byteCount, ByteSink target) {
@@ -184,7 +182,10 @@ final class SegmentRun implements TermRun {
 
   @Override
   public int prefetchTerm(int offset) {
-    return memory.get(
-        ValueLayout.JAVA_BYTE, termsOffset + (readInt(addressesOffset, offset) & ~RAW_FLAG));
+    long start = termsOffset + (prefetchAddress(offset) & ADDRESS_MASK);
+    long end = termsOffset + (prefetchAddress(offset + 1) & ADDRESS_MASK);
+    // The addresses are not verified yet, so they may be anywhere.
+    return memory.get(ValueLayout.JAVA_BYTE, Math.min(start, addressesOffset))
+        + memory.get(ValueLayout.JAVA_BYTE, Math.min(end, addressesOffset));
   }
 }

@@ -99,7 +99,7 @@ final class SegmentSet {
 
   /** Makes the drops durable, and then the frozen memory runs, which a new segment replaces. */
   void flushRuns(BitSet droppedShards, Map<Integer, List<TermRun>> runsByShard) {
-    LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTable());
+    LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTables());
     synchronized (this) {
       droppedShards.stream().forEach(durableShards::clearShard);
       runsByShard.forEach(
@@ -120,7 +120,7 @@ final class SegmentSet {
               run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
       LexiconSegment largest =
           Collections.max(inputs, Comparator.comparingLong(LexiconSegment::getByteCount));
-      installSegment(writeSegment(runsByShard, largest.getSymbolTable()), runsByShard, inputs);
+      installSegment(writeSegment(runsByShard, largest.getSymbolTables()), runsByShard, inputs);
       return true;
     }
   }
@@ -148,23 +148,23 @@ final class SegmentSet {
         .toList();
   }
 
-  private synchronized SymbolTable getNewestSymbolTable() {
+  private synchronized SymbolTables getNewestSymbolTables() {
     return segments.reversed().stream()
-        .map(LexiconSegment::getSymbolTable)
+        .map(LexiconSegment::getSymbolTables)
         .filter(table -> !table.isEmpty())
         .findFirst()
-        .orElse(SymbolTable.EMPTY);
+        .orElse(SymbolTables.EMPTY);
   }
 
   /** Returns null if there are no runs, or if writes were cancelled. */
   private @Nullable LexiconSegment writeSegment(
-      Map<Integer, List<TermRun>> runsByShard, SymbolTable preferredTable) {
+      Map<Integer, List<TermRun>> runsByShard, SymbolTables preferredTables) {
     if (runsByShard.isEmpty()) {
       return null;
     }
     long number = nextNumber.getAndIncrement();
     try (DiskFile file = directory.openFile(LexiconSegment.getFileName(number))) {
-      if (!SegmentWriter.writeSegment(file, runsByShard, preferredTable, () -> isClosed)) {
+      if (!SegmentWriter.writeSegment(file, runsByShard, preferredTables, () -> isClosed)) {
         return null;
       }
     }

@@ -1,5 +1,7 @@
 package org.nunatak.lexicon;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,47 +22,47 @@ final class SegmentWriter {
   /** Smaller inputs are stored raw: training costs a few milliseconds. */
   private static final long MIN_COMPRESSED_INPUT_BYTES = 256 << 10;
 
-  private static final int SAMPLE_TERM_COUNT = 1500;
+  private static final int SAMPLE_TERM_COUNT = 2400;
   private static final int MAX_SAMPLE_LENGTH = 512;
 
-  /** An existing table is kept unless a new one encodes the sample this much shorter. */
-  private static final double MIN_RETRAINING_GAIN = 1.04;
-
-  private static final int MAX_RUN_BYTE_COUNT = 1 << 30;
+  private static final int MAX_RUN_BYTE_COUNT = 1 << 29;
 
   private final PagedOutput output;
-  private final SymbolTable symbolTable;
-  private final SymbolTable.@Nullable Encoder encoder;
+  private final SymbolTables tables;
+  private final SymbolTable.@Nullable Encoder resourceEncoder;
+  private final SymbolTable.@Nullable Encoder literalEncoder;
   private final List<SegmentRun.Layout> layouts = new ArrayList<>();
   private final ReadBuffers buffers = new ReadBuffers();
   private final IntArrayList addresses = new IntArrayList();
   private final IntArrayList hashes = new IntArrayList();
   private long runOffset;
 
-  private SegmentWriter(PagedOutput output, SymbolTable symbolTable) {
+  private SegmentWriter(PagedOutput output, SymbolTables tables) {
     this.output = output;
-    this.symbolTable = symbolTable;
-    encoder = symbolTable.isEmpty() ? null : symbolTable.createEncoder();
+    this.tables = tables;
+    resourceEncoder = tables.resources().isEmpty() ? null : tables.resources().createEncoder();
+    literalEncoder = tables.literals().isEmpty() ? null : tables.literals().createEncoder();
   }
 
   /**
    * Writes and syncs a segment with the consecutive runs of each shard.
    *
-   * @param preferredTable the table to use if it fits the terms, so that merges need not re-encode
+   * @param preferredTables the tables to use if they fit the terms, so that merges need not
+   *     re-encode
    * @return false if {@code isCancelled} interrupted it
    */
   static boolean writeSegment(
       DiskFile file,
       Map<Integer, List<TermRun>> runsByShard,
-      SymbolTable preferredTable,
+      SymbolTables preferredTables,
       BooleanSupplier isCancelled) {
     List<TermRun> runs = runsByShard.values().stream().flatMap(List::stream).toList();
     long inputByteCount = runs.stream().mapToLong(TermRun::getByteCount).sum();
-    SymbolTable table =
+    SymbolTables tables =
         inputByteCount < MIN_COMPRESSED_INPUT_BYTES
-            ? SymbolTable.EMPTY
-            : chooseTable(runs, preferredTable);
-    SegmentWriter writer = new SegmentWriter(new PagedOutput(file, inputByteCount), table);
+            ? SymbolTables.EMPTY
+            : preferredTables.adaptTo(sampleTerms(runs));
+    SegmentWriter writer = new SegmentWriter(new PagedOutput(file, inputByteCount), tables);
     writer.output.writeBytes(LexiconSegment.FORMAT.createHeader(), FileFormat.HEADER_BYTES);
     for (Map.Entry<Integer, List<TermRun>> entry : runsByShard.entrySet()) {
       if (isCancelled.getAsBoolean()) {
@@ -70,16 +72,6 @@ final class SegmentWriter {
     }
     writer.writeFooter();
     return true;
-  }
-
-  private static SymbolTable chooseTable(List<TermRun> runs, SymbolTable preferredTable) {
-    List<byte[]> samples = sampleTerms(runs);
-    SymbolTable trainedTable = SymbolTableTrainer.train(samples.subList(0, samples.size() * 2 / 3));
-    List<byte[]> heldOut = samples.subList(samples.size() * 2 / 3, samples.size());
-    return SymbolTableTrainer.getEncodedSize(preferredTable, heldOut)
-            > MIN_RETRAINING_GAIN * SymbolTableTrainer.getEncodedSize(trainedTable, heldOut)
-        ? trainedTable
-        : preferredTable;
   }
 
   private static List<byte[]> sampleTerms(List<TermRun> runs) {
@@ -105,51 +97,59 @@ final class SegmentWriter {
     long firstIndex = runs.getFirst().getFirstIndex();
     runOffset = output.getOffset();
     for (TermRun run : runs) {
-      SegmentRun reusableRun =
+      SymbolTables inputTables =
           run instanceof SegmentRun stored
-                  && stored.getSegment().getSymbolTable().hasSameSymbols(symbolTable)
-              ? stored
-              : null;
+              ? stored.getSegment().getSymbolTables()
+              : SymbolTables.EMPTY;
+      boolean reusesResources = inputTables.resources().hasSameSymbols(tables.resources());
+      boolean reusesLiterals = inputTables.literals().hasSameSymbols(tables.literals());
       for (int offset = 0; offset < run.getTermCount(); offset++) {
         if (hashes.size() == TermRun.MAX_TERM_COUNT
             || output.getOffset() - runOffset >= MAX_RUN_BYTE_COUNT) {
           firstIndex += finishRun(shard, firstIndex);
         }
-        writeTerm(run, offset, reusableRun != null && reusableRun.isEncoded(offset));
+        buffers.term.length = 0;
+        buffers.codes.length = 0;
+        run.readTerm(offset, buffers.term, buffers);
+        boolean isLiteral = SymbolTables.isLiteral(buffers.term.bytes[0]);
+        writeTerm(
+            isLiteral, buffers.codes.length > 0 && (isLiteral ? reusesLiterals : reusesResources));
       }
     }
     finishRun(shard, firstIndex);
   }
 
-  private void writeTerm(TermRun run, int offset, boolean reusesCodes) {
+  /** Writes the term in {@link #buffers}, whose codes are current if {@code isEncoded}. */
+  private void writeTerm(boolean isLiteral, boolean isEncoded) {
     ByteSink term = buffers.term;
     ByteSink codes = buffers.codes;
-    term.length = 0;
-    run.readTerm(offset, term, buffers);
     hashes.add((int) TermBytes.computeHash(term.bytes, 0, term.length));
-    if (encoder != null && !reusesCodes) {
+    SymbolTable.Encoder encoder = isLiteral ? literalEncoder : resourceEncoder;
+    if (encoder != null && !isEncoded) {
       codes.length = 0;
       encoder.encode(term.bytes, 0, term.length, codes);
     }
     boolean isRaw = encoder == null || codes.length >= term.length;
-    int address = Math.toIntExact(output.getOffset() - runOffset);
-    addresses.add(isRaw ? address | SegmentRun.RAW_FLAG : address);
+    addresses.add(
+        getAddress()
+            | (isRaw ? SegmentRun.RAW_FLAG : 0)
+            | (isLiteral ? SegmentRun.LITERAL_FLAG : 0));
     ByteSink stored = isRaw ? term : codes;
     output.writeBytes(stored.bytes, stored.length);
+  }
+
+  private int getAddress() {
+    long address = output.getOffset() - runOffset;
+    checkState(address <= SegmentRun.ADDRESS_MASK, "a run of %s bytes is too large", address);
+    return (int) address;
   }
 
   /** Writes the indexes of the current run and returns its term count. */
   private int finishRun(int shard, long firstIndex) {
     int termCount = hashes.size();
-    addresses.add(Math.toIntExact(output.getOffset() - runOffset));
+    addresses.add(getAddress());
     output.alignToInt();
-    layouts.add(
-        new SegmentRun.Layout(
-            shard,
-            firstIndex,
-            termCount,
-            runOffset,
-            Math.toIntExact(output.getOffset() - runOffset)));
+    layouts.add(new SegmentRun.Layout(shard, firstIndex, termCount, runOffset, getAddress()));
     output.writeInts(addresses.elements(), addresses.size());
     int[] slots = SegmentRun.buildSlots(hashes.toIntArray());
     output.writeInts(slots, slots.length);
@@ -162,12 +162,12 @@ final class SegmentWriter {
   private void writeFooter() {
     int metadataLength =
         Long.BYTES
-            + symbolTable.getSerializedSize()
+            + tables.getSerializedSize()
             + Integer.BYTES
             + layouts.size() * SegmentRun.Layout.SERIALIZED_SIZE;
     ByteBuffer footer = ByteBuffer.allocate(metadataLength + LexiconSegment.TRAILER_SIZE);
     footer.putLong(output.getOffset());
-    symbolTable.write(footer);
+    tables.write(footer);
     footer.putInt(layouts.size());
     layouts.forEach(layout -> layout.write(footer));
     footer

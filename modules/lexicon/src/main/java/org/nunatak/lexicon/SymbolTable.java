@@ -20,6 +20,7 @@ final class SymbolTable {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int BUCKET_BITS = 11;
+  private static final int DECODE_SLICE_LENGTH = 64;
 
   private final int symbolCount;
   private final long[] symbols;
@@ -72,23 +73,23 @@ final class SymbolTable {
 
   /** Appends the decoded form of the first {@code codeCount} bytes of {@code codes}. */
   void decode(byte[] codes, int codeCount, ByteSink target) {
-    byte[] output = target.bytes;
-    int length = target.length;
-    for (int index = 0; index < codeCount; index++) {
-      if (length > output.length - MAX_SYMBOL_LENGTH) {
-        target.length = length;
-        target.reserve(MAX_SYMBOL_LENGTH);
-        output = target.bytes;
+    for (int index = 0; index < codeCount; ) {
+      // Reserving for a slice at a time keeps a long term from reserving 8 times its size.
+      int sliceEnd = Math.min(codeCount, index + DECODE_SLICE_LENGTH);
+      target.reserve((long) MAX_SYMBOL_LENGTH * (sliceEnd - index));
+      byte[] output = target.bytes;
+      int length = target.length;
+      while (index < sliceEnd) {
+        int code = codes[index++] & 0xff;
+        if (code == ESCAPE) {
+          output[length++] = codes[index++];
+        } else {
+          LONGS.set(output, length, symbols[code]);
+          length += lengths[code];
+        }
       }
-      int code = codes[index] & 0xff;
-      if (code == ESCAPE) {
-        output[length++] = codes[++index];
-      } else {
-        LONGS.set(output, length, symbols[code]);
-        length += lengths[code];
-      }
+      target.length = length;
     }
-    target.length = length;
   }
 
   /** Builds the lookup tables for compression, which readers do not need. */

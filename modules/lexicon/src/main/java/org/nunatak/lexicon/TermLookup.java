@@ -74,7 +74,7 @@ final class TermLookup {
   }
 
   TermBatch getTerms(long[] ids, int count) {
-    ByteSink data = new ByteSink(Math.min(count, 1 << 16) * 64);
+    ByteSink data = new ByteSink(Math.min(count, 1 << 16) * 80 + 512);
     int[] ends = new int[count + 1];
     @Nullable TermRun[] runs = new TermRun[Math.min(GROUP_SIZE, count)];
     int[] offsets = new int[runs.length];
@@ -111,6 +111,12 @@ final class TermLookup {
       runs[index] = run;
       if (run != null) {
         offsets[index] = (int) (TermIds.getCounter(id) - run.getFirstIndex());
+      }
+    }
+    // Short loops without unpredictable branches let the processor run furthest ahead.
+    for (int index = 0; index < groupSize; index++) {
+      TermRun run = runs[index];
+      if (run != null) {
         prefetchSum += run.prefetchAddress(offsets[index]);
       }
     }

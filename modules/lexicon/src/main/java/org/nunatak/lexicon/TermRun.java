@@ -20,7 +20,9 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   /** Returns the offset of the term in {@code bytes[start, end)}, or -1. */
   int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers);
 
-  /** Appends the bytes of a term to {@code target}. */
+  /**
+   * Appends the bytes of a term to {@code target}, and leaves any encoded form in {@code buffers}.
+   */
   void readTerm(int offset, ByteSink target, ReadBuffers buffers);
 
   /**
@@ -32,6 +34,6 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   /** Like {@link #prefetchSlot}, for the address that {@link #readTerm} will read. */
   int prefetchAddress(int offset);
 
-  /** Like {@link #prefetchSlot}, for the first byte that {@link #readTerm} will read. */
+  /** Like {@link #prefetchSlot}, for the bytes that {@link #readTerm} will read. */
   int prefetchTerm(int offset);
 }
