@@ -1,5 +1,6 @@
 package org.nunatak.sequencer;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +27,14 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
 
+  /** Each leadership appends an entry, so quick handovers would soon outgrow the missing ones. */
+  private static final Duration INCOMPLETE_HANDOVER_DELAY = Duration.ofSeconds(10);
+
   private enum Phase {
     POLLING,
     ACTIVE,
+    /** A node has applied an entry that this log lacks. */
+    INCOMPLETE,
     ENDED
   }
 
@@ -42,8 +48,8 @@ final class Leadership {
   private final RangeReconfigurer ranges;
   private final RetentionCoordinator retention;
   private final PlacementRunner placement;
+  private long incompleteSinceNanos;
   private Phase phase = Phase.POLLING;
-  private boolean isLogIncomplete;
   private boolean isAcknowledgementScheduled;
 
   Leadership(
@@ -88,8 +94,11 @@ final class Leadership {
     context.loop().schedule(LeaderTracker.HEARTBEAT_INTERVAL, this::tick);
     context.nodes().refresh();
     acknowledgements.expirePending();
-    if (isLogIncomplete) {
-      context.log().transferLeadership();
+    if (phase == Phase.INCOMPLETE) {
+      if (context.loop().getNanoTime() - incompleteSinceNanos
+          > INCOMPLETE_HANDOVER_DELAY.toNanos()) {
+        context.log().transferLeadership();
+      }
       return;
     }
     sendHeartbeats();
@@ -137,16 +146,19 @@ final class Leadership {
   }
 
   void addProgress(ProgressReport report) {
-    if (phase == Phase.POLLING && !isInLog(report)) {
+    // A node that reports after the majority can still reveal a rollback of most voters.
+    if (context.nodes().getProgress(report.nodeId()) == null
+        && isMember(report)
+        && !isInLog(report)) {
       LOGGER.error(
           "node {} applied position {}, which this log lacks; giving up the leadership",
           report.nodeId(),
           report.appliedPosition());
-      isLogIncomplete = true;
+      phase = Phase.INCOMPLETE;
+      incompleteSinceNanos = context.loop().getNanoTime();
     }
     context.nodes().addProgress(report);
     if (phase == Phase.POLLING
-        && !isLogIncomplete
         && context.nodes().isMajority(nodeId -> context.nodes().getProgress(nodeId) != null)) {
       LOGGER.info("leading from position {}", acknowledgements.getSnapshot());
       phase = Phase.ACTIVE;
@@ -196,11 +208,15 @@ final class Leadership {
   }
 
   private boolean isInLog(ProgressReport report) {
-    if (report.appliedPosition() < context.log().getFirstPosition()) {
-      return true;
-    }
+    // An entry may be released already, or be committed and not yet delivered here.
     List<LogEntry> entries = context.log().read(report.appliedPosition(), 0);
-    return !entries.isEmpty() && entries.getFirst().hash() == report.appliedHash();
+    return entries.isEmpty()
+        ? report.appliedPosition() <= context.appender().getLastPosition()
+        : entries.getFirst().hash() == report.appliedHash();
+  }
+
+  private boolean isMember(ProgressReport report) {
+    return context.getState().findNode(report.nodeId()) != null;
   }
 
   private void sendHeartbeats() {

@@ -38,7 +38,9 @@ final class BoundedStall {
   /** Fails one machine of a cluster that is settled as in {@code status}, and leaves it failed. */
   void checkStalls(ClusterStatus status) {
     List<Session> sessions = new ArrayList<>(context.cluster().listSessions());
-    if (sessions.size() < MIN_NODE_COUNT) {
+    // Damage that a node has yet to notice would be a second failure.
+    if (sessions.size() < MIN_NODE_COUNT
+        || context.cluster().listMembers().stream().anyMatch(Member::isCorrupt)) {
       return;
     }
     RandomGenerator random = context.getRandom();

@@ -31,17 +31,16 @@ final class ClusterSimulation {
    * @throws Violation if a checker fails
    */
   static Summary run(Scenario scenario, Consumer<String> traceConsumer) {
-    Simulation simulation = new Simulation(scenario.seed());
-    Recorder recorder = new Recorder(simulation, traceConsumer);
-    SimulatedCluster cluster = new SimulatedCluster(scenario, simulation, recorder);
-    RunContext context = new RunContext(scenario, simulation, recorder, cluster, new History());
+    RunContext context = RunContext.create(scenario, traceConsumer);
+    Simulation simulation = context.simulation();
+    Recorder recorder = context.recorder();
     Checkers checkers = Checkers.start(context);
     Workload workload = new Workload(context, checkers);
     FaultSchedule faults = new FaultSchedule(context, checkers.minorityRefusal());
     Recovery recovery = new Recovery(context, checkers, workload);
 
     traceConsumer.accept(scenario.toString());
-    cluster.start();
+    context.cluster().start();
     simulation.runUntil(() -> context.history().getPosition() > 0, START_TIMEOUT);
     if (scenario.startsSettled()) {
       recovery.awaitSettled();

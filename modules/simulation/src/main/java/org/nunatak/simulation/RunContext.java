@@ -2,6 +2,7 @@ package org.nunatak.simulation;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.nunatak.simulator.Simulation;
 
@@ -12,6 +13,18 @@ record RunContext(
     Recorder recorder,
     SimulatedCluster cluster,
     History history) {
+  /** Creates a simulation and a cluster that has not started. */
+  static RunContext create(Scenario scenario, Consumer<String> traceConsumer) {
+    Simulation simulation = new Simulation(scenario.seed());
+    Recorder recorder = new Recorder(simulation, traceConsumer);
+    return new RunContext(
+        scenario,
+        simulation,
+        recorder,
+        new SimulatedCluster(scenario, simulation, recorder),
+        new History());
+  }
+
   RandomGenerator getRandom() {
     return simulation.getRandom();
   }

@@ -12,6 +12,7 @@ import org.nunatak.cluster.ClusterSettings;
  * @param spareNodeCount nodes that may join during the run
  * @param faultInterval the mean time between faults
  * @param requestInterval the mean time between requests of one kind
+ * @param loadInterval the mean time between bulk loads
  * @param reshapesRanges whether random splits, merges and moves are added to the balancer's
  * @param startsSettled whether the workload waits until the cluster has formed
  */
@@ -25,6 +26,7 @@ record Scenario(
     Duration duration,
     Duration faultInterval,
     Duration requestInterval,
+    Duration loadInterval,
     boolean reshapesRanges,
     boolean startsSettled) {
   private static final Duration LONG_RETENTION = Duration.ofDays(1);
@@ -55,6 +57,7 @@ record Scenario(
         Duration.ofSeconds(25),
         Duration.ofMillis(Choices.pick(random, List.of(300, 800, 2000))),
         Duration.ofMillis(60),
+        Duration.ofMillis(random.nextInt(5) == 0 ? 700 : 3000),
         random.nextInt(5) > 0,
         random.nextInt(4) > 0);
   }
@@ -81,6 +84,7 @@ record Scenario(
         Duration.ofSeconds(20),
         Duration.ofSeconds(1),
         Duration.ofMillis(20),
+        Duration.ofSeconds(1),
         true,
         true);
   }

@@ -1,5 +1,6 @@
 package org.nunatak.simulation;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -38,13 +39,15 @@ final class Workload {
 
   void start() {
     RandomGenerator random = context.getRandom();
-    repeatRequest("transaction", 1, session -> writers.runTransaction(session, random.nextInt(3)));
-    repeatRequest("query", 2, readers::runQuery);
-    repeatRequest("snapshot", 1, readers::requestTimestamp);
-    repeatRequest("term batch", 40, vocabulary::internLargeBatch);
+    Duration interval = context.scenario().requestInterval();
+    repeatRequest(
+        "transaction", interval, session -> writers.runTransaction(session, random.nextInt(3)));
+    repeatRequest("query", interval.multipliedBy(2), readers::runQuery);
+    repeatRequest("snapshot", interval, readers::requestTimestamp);
+    repeatRequest("term batch", interval.multipliedBy(40), vocabulary::internLargeBatch);
     repeatRequest(
         "load",
-        50,
+        context.scenario().loadInterval(),
         session -> loaders.runLoad(session, random.nextInt(2) * 4, random.nextInt(5) > 0));
   }
 
@@ -57,10 +60,10 @@ final class Workload {
   }
 
   private void repeatRequest(
-      String name, int intervalFactor, Function<Session, CompletableFuture<?>> request) {
+      String name, Duration meanInterval, Function<Session, CompletableFuture<?>> request) {
     Choices.repeatRandomly(
         context.simulation(),
-        context.scenario().requestInterval().multipliedBy(intervalFactor),
+        meanInterval,
         () -> !isStopped,
         () -> {
           Session session = context.cluster().pickSession();
