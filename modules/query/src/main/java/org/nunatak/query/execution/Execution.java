@@ -38,6 +38,9 @@ public final class Execution {
     this.memory = memory;
     this.serviceCaller = serviceCaller;
     this.profile = profile;
+    if (!bindings.source().isLocal()) {
+      query.markRemote();
+    }
   }
 
   public Bindings getBindings() {
@@ -106,6 +109,10 @@ public final class Execution {
     Throwable cause = failure;
     if (cause instanceof RuntimeException exception) {
       throw exception;
+    }
+    if (cause instanceof StackOverflowError) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED, "the query has too many patterns in sequence");
     }
     if (cause != null) {
       throw StoreException.from(cause);

@@ -87,8 +87,7 @@ public final class PipelineRun {
 
   private void runSeed(Batch seed, Worker worker) {
     Lane lane = new Lane(worker, firstBatchRowCount, this);
-    Operator head = lane.createChain(pipeline, terminalFactory.apply(worker));
-    runTask(_ -> head.pushBatch(seed), lane);
+    runTask(_ -> lane.createChain(pipeline, terminalFactory.apply(worker)).pushBatch(seed), lane);
     finishTasks(lane);
   }
 

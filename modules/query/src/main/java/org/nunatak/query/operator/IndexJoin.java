@@ -104,11 +104,12 @@ final class IndexJoin {
     return prefixes.count() == 1 && !testsExistence && !quad.isUnsatisfiable();
   }
 
-  /** Returns the work of joining {@code input} in seeks, including that of sorting it. */
+  /** Returns the seeks for the input. Sorted input that merges reads the pattern once at most. */
   long estimateSeekCount(Batch input) {
-    boolean isSorted = Batch.isAllRows(prefixBuilder.getGroups().getSortedRows());
-    return (reader.canMerge(prefixes) ? 0L : prefixes.count())
-        + (isSorted ? 0 : input.getRowCount() / SORTED_ROWS_PER_SEEK);
+    if (Batch.isAllRows(prefixBuilder.getGroups().getSortedRows())) {
+      return reader.canMerge(prefixes) ? 0 : prefixes.count();
+    }
+    return (long) prefixes.count() + input.getRowCount() / SORTED_ROWS_PER_SEEK;
   }
 
   /** Returns the intervals that the one key of the input matches. */
@@ -154,7 +155,7 @@ final class IndexJoin {
           reader.seekPrefixes(prefixes, nextPrefix);
         }
       } else {
-        limit *= 8;
+        limit *= 4;
         count = collapseRuns(input, count);
         if (ignoresDuplicates && count == 1 && !isLast && collapser != null) {
           skipRun();

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -44,6 +45,7 @@ final class CostModel {
 
   private final Statistics statistics;
   private final StatementSource source;
+  private final Deadline deadline;
   private final long hashTableRowLimit;
   private final boolean stopsEarly;
   private final IdentityHashMap<Pattern.Quad, QuadEstimate> estimates;
@@ -59,6 +61,7 @@ final class CostModel {
     this.stopsEarly = stopsEarly;
     this.statistics = statistics;
     this.source = bindings.source();
+    this.deadline = bindings.terms().getDeadline();
     this.estimates = estimates;
   }
 
@@ -84,6 +87,7 @@ final class CostModel {
   }
 
   PartialPlan addLookup(Pattern.Quad quad, PartialPlan input) {
+    deadline.checkActive();
     QuadEstimate estimate = getEstimate(quad);
     double fanout = estimateFanout(quad, input);
     double rowCount = input.rowCount() * fanout;

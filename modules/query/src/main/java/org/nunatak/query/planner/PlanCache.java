@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
@@ -28,6 +29,7 @@ import org.nunatak.storage.KeyInterval;
  */
 public final class PlanCache {
   private static final int MAX_PLAN_COUNT = 128;
+  private static final long FIXED_ESTIMATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PLAN_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** A parameter with this share of its predicate's rows, and this many, is planned for itself. */
@@ -40,6 +42,9 @@ public final class PlanCache {
 
   private record Entry(Plan plan, long createdNanos) {}
 
+  /** The estimates of the patterns without parameters; null for the others and for empty ones. */
+  private record FixedEstimates(@Nullable QuadEstimate[] estimates, long createdNanos) {}
+
   private final LogicalQuery query;
   private final Statistics statistics;
   private final long heapByteLimit;
@@ -49,6 +54,7 @@ public final class PlanCache {
   private final int[] parameterMasks;
 
   private final Map<LongArrayList, Entry> entries = new ConcurrentHashMap<>();
+  private volatile @Nullable FixedEstimates fixedEstimates;
 
   public PlanCache(LogicalQuery query, Statistics statistics, long heapByteLimit) {
     this.heapByteLimit = heapByteLimit;
@@ -66,7 +72,8 @@ public final class PlanCache {
   }
 
   public Plan getPlan(Bindings bindings) {
-    QuadEstimate[] estimates = estimateQuads(bindings);
+    long now = System.nanoTime();
+    QuadEstimate[] estimates = estimateQuads(bindings, now);
     LongArrayList key = new LongArrayList(estimates.length + 3);
     key.add(bindings.source().isLocal() ? 1 : 0);
     for (int i = 0; i < estimates.length; i++) {
@@ -76,7 +83,6 @@ public final class PlanCache {
         key.add(sampled.hashCode() | Long.MIN_VALUE);
       }
     }
-    long now = System.nanoTime();
     Entry entry = entries.get(key);
     if (entry == null || now - entry.createdNanos > PLAN_LIFETIME_NANOS) {
       IdentityHashMap<Pattern.Quad, QuadEstimate> estimatesByQuad = new IdentityHashMap<>();
@@ -102,12 +108,17 @@ public final class PlanCache {
     return entry.plan;
   }
 
-  private QuadEstimate[] estimateQuads(Bindings bindings) {
+  private QuadEstimate[] estimateQuads(Bindings bindings, long now) {
+    @Nullable QuadEstimate[] fixed = getFixedEstimates(bindings, now);
     QuadEstimate[] estimates = new QuadEstimate[quads.size()];
     long minRowCount = Long.MAX_VALUE;
     boolean mayPredict = !bindings.source().isLocal() && hasOneParameterValue(bindings);
     for (int i = 0; i < estimates.length; i++) {
-      estimates[i] = estimateQuad(bindings, quads.get(i), parameterMasks[i], mayPredict);
+      QuadEstimate known = fixed[i];
+      estimates[i] =
+          known != null
+              ? known
+              : estimateQuad(bindings, quads.get(i), parameterMasks[i], mayPredict);
       minRowCount = Math.min(minRowCount, estimates[i].rowCount());
     }
     for (int i = 0; i < estimates.length; i++) {
@@ -117,6 +128,24 @@ public final class PlanCache {
         estimates[i] = restrictEstimate(bindings, quad, estimates[i]);
       }
     }
+    return estimates;
+  }
+
+  private @Nullable QuadEstimate[] getFixedEstimates(Bindings bindings, long now) {
+    FixedEstimates current = fixedEstimates;
+    if (current != null && now - current.createdNanos < FIXED_ESTIMATE_LIFETIME_NANOS) {
+      return current.estimates;
+    }
+    @Nullable QuadEstimate[] estimates = new QuadEstimate[quads.size()];
+    for (int i = 0; i < estimates.length; i++) {
+      Pattern.Quad quad = quads.get(i);
+      if (parameterMasks[i] == 0
+          && !query.symbols().isParameter(quad.operands()[Pattern.Quad.GRAPH])) {
+        QuadEstimate estimate = estimateQuad(bindings, quad, 0, false);
+        estimates[i] = estimate.rowCount() == 0 ? null : estimate;
+      }
+    }
+    fixedEstimates = new FixedEstimates(estimates, now);
     return estimates;
   }
 

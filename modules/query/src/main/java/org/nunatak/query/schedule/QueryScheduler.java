@@ -46,6 +46,9 @@ public final class QueryScheduler implements AutoCloseable {
   /** A throttled query runs this long between sleeps, because each wakeup is costly. */
   private static final long MIN_THROTTLED_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** The threads of a query on remote data mostly wait, so on an idle node it gets more. */
+  private static final double MAX_REMOTE_THREADS_PER_CORE = 3;
+
   private final int coreCount;
   private final IntSupplier colocatedNodeCount;
   private final ThreadPoolExecutor helpers;
@@ -57,6 +60,8 @@ public final class QueryScheduler implements AutoCloseable {
 
   /** The cores per active long query. */
   private volatile double coreShare;
+
+  private volatile double remoteThreadsPerCore = MAX_REMOTE_THREADS_PER_CORE;
 
   /** {@code colocatedNodeCount} gives the number of nodes on this machine, including this one. */
   public QueryScheduler(int coreCount, IntSupplier colocatedNodeCount) {
@@ -119,12 +124,12 @@ public final class QueryScheduler implements AutoCloseable {
     }
   }
 
-  int getThreadShare() {
+  int getThreadShare(boolean isRemote) {
     long now = System.nanoTime();
     if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
       rebalanceCores(now);
     }
-    return Math.max(1, (int) Math.round(coreShare));
+    return Math.max(1, (int) Math.round(coreShare * (isRemote ? remoteThreadsPerCore : 1)));
   }
 
   boolean tryStartHelper(Runnable task) {
@@ -168,6 +173,7 @@ public final class QueryScheduler implements AutoCloseable {
             / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
     int sharingNodeCount = Math.clamp(colocatedNodeCount.getAsInt(), 1, MAX_CORE_OVERSUBSCRIPTION);
     double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
+    remoteThreadsPerCore = 1 + (MAX_REMOTE_THREADS_PER_CORE - 1) * Math.max(0, 1 - shortQueryLoad);
     double coreFraction = 1 - (1 - guaranteedFraction) * Math.min(1, shortQueryLoad);
     coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
   }

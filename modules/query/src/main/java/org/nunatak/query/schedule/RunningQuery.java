@@ -17,6 +17,7 @@ public final class RunningQuery implements AutoCloseable {
   private final AtomicLong processedRowCount = new AtomicLong();
   private final AtomicBoolean isLong = new AtomicBoolean();
   private volatile long lastActiveNanos;
+  private volatile boolean isRemote;
 
   RunningQuery(QueryScheduler scheduler, long id, String text, Deadline deadline) {
     this.scheduler = scheduler;
@@ -51,7 +52,12 @@ public final class RunningQuery implements AutoCloseable {
 
   /** Returns the number of threads that the query may use now. */
   public int getThreadShare() {
-    return scheduler.getThreadShare();
+    return scheduler.getThreadShare(isRemote);
+  }
+
+  /** Records that the query reads from other nodes. */
+  public void markRemote() {
+    isRemote = true;
   }
 
   /** Runs {@code task} on a helper thread and returns true, unless none is available. */

@@ -1,0 +1,79 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs queries with far more patterns than an exhaustive planner could order. */
+class QuerySizeTest {
+  private static EngineCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new EngineCluster(directory, 1, 64 << 20, 64 << 20);
+    cluster.insertQuads(SocialGraph.generateQuads());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void runsALongChain() {
+    String chain =
+        repeatText(100, i -> "?a%d :name ?n%d . ?a%d :name ?n%d . ".formatted(i, i, i + 1, i));
+    assertThat(countRows("VALUES ?a0 { :person7 } " + chain)).isEqualTo(1);
+  }
+
+  @Test
+  void runsAWideStar() {
+    assertThat(countRows("?a :type :Mayor . " + repeatText(150, i -> "?a :name ?n" + i + " . ")))
+        .isEqualTo(10);
+  }
+
+  @Test
+  void runsManyOptionals() {
+    assertThat(
+            countRows(
+                "?a :type :Mayor " + repeatText(100, i -> "OPTIONAL { ?a :age ?x" + i + " }")))
+        .isEqualTo(10);
+  }
+
+  @Test
+  void runsDeeplyNestedGroups() {
+    String opening =
+        repeatText(25, i -> "?a :name ?n%d ; :livesIn ?c%d FILTER EXISTS { ".formatted(i, i));
+    assertThat(countRows(opening + "?a :type :Mayor" + " }".repeat(25))).isEqualTo(10);
+  }
+
+  @Test
+  void runsManyUnions() {
+    String branches = repeatText(300, i -> "{ :person" + i + " :name ?n } UNION ");
+    assertThat(countRows(branches + "{ :person300 :name ?n } ?a :name ?n ; :type ?t"))
+        .isGreaterThanOrEqualTo(301);
+  }
+
+  @Test
+  void runsALargeTable() {
+    assertThat(
+            countRows(
+                "VALUES ?a { " + repeatText(20_000, i -> ":person" + i + " ") + "} ?a :name ?n"))
+        .isEqualTo(SocialGraph.PERSON_COUNT);
+  }
+
+  private static String repeatText(int count, IntFunction<String> createPart) {
+    return IntStream.range(0, count).mapToObj(createPart).collect(Collectors.joining());
+  }
+
+  private static int countRows(String pattern) {
+    return cluster.selectRows("SELECT * { " + pattern + " }", QueryDataset.STORED).size();
+  }
+}
