@@ -1,8 +1,13 @@
 package org.nunatak.storage;
 
-/** The versions in a key range of one memtable run. */
+import java.nio.LongBuffer;
+
+/**
+ * The versions in a key range of one memtable run. It never holds the run, which may be spilled.
+ */
 final class ArraySource extends RowSource {
-  private final long[] run;
+  private final MemtableReference memtable;
+  private final int runIndex;
 
   /** The first row of the last range, or -1. */
   private int startRow = -1;
@@ -10,17 +15,19 @@ final class ArraySource extends RowSource {
   private int nextRow;
   private int endRow;
 
-  ArraySource(VersionFilter filter, long[] run) {
+  ArraySource(VersionFilter filter, MemtableReference memtable, int runIndex) {
     super(filter);
-    this.run = run;
+    this.memtable = memtable;
+    this.runIndex = runIndex;
   }
 
   /** Positions the source as {@link SegmentSource#seek} does. */
   boolean seek(KeyRange range, boolean isAhead) {
+    LongBuffer run = getRun();
     startRow =
         isAhead && startRow >= 0
             ? SortedRows.findRowAhead(run, range.start, startRow)
-            : SortedRows.findRow(run, range.start, 0, SortedRows.getRowCount(run));
+            : SortedRows.findRow(run, range.start);
     nextRow = startRow;
     endRow = SortedRows.findRowAhead(run, range.end, startRow);
     resetBuffer();
@@ -30,13 +37,17 @@ final class ArraySource extends RowSource {
   @Override
   boolean fillBuffer() {
     while (nextRow < endRow) {
-      for (int fillEnd = nextRow + prepareBuffer(endRow - nextRow); nextRow < fillEnd; nextRow++) {
-        offerRow(run, nextRow * Rows.WIDTH);
-      }
-      if (limit > 0) {
+      int rowCount = prepareBuffer(endRow - nextRow);
+      getRun().get(nextRow * Rows.WIDTH, rows, 0, rowCount * Rows.WIDTH);
+      nextRow += rowCount;
+      if (filterRows(rowCount)) {
         return true;
       }
     }
     return false;
+  }
+
+  private LongBuffer getRun() {
+    return memtable.getView().runs()[runIndex];
   }
 }

@@ -22,7 +22,7 @@ final class Checkpointer {
   private final EventLoop eventLoop;
   private final int segmentRowCount;
 
-  private @Nullable StoreState durableState;
+  private @Nullable IndexSet durableIndexes;
   private boolean isRunning;
   private long lastChangeCount;
   private long lastStartNanos;
@@ -38,7 +38,7 @@ final class Checkpointer {
     this.directory = directory;
     this.eventLoop = eventLoop;
     this.segmentRowCount = segmentRowCount;
-    durableState = states.retainState();
+    durableIndexes = states.retainState().indexSet();
     lastStartNanos = eventLoop.getNanoTime();
   }
 
@@ -48,7 +48,7 @@ final class Checkpointer {
       return false;
     }
     long watermark = states.getWatermark();
-    for (OrderState order : states.peekState().getOrders()) {
+    for (OrderState order : states.peekState().orders()) {
       if (order.getFlushedTimestamp() < watermark) {
         return true;
       }
@@ -64,33 +64,33 @@ final class Checkpointer {
     lastChangeCount = states.getChangeCount();
     List<Long> loadIds = loads.getPublishedLoadIds();
     List<StateManager.Task> tasks = states.beginFlush();
-    AtomicReference<StoreState> flushedState = new AtomicReference<>();
+    AtomicReference<IndexSet> flushedIndexes = new AtomicReference<>();
     return directory
-        .runTask(() -> flushedState.set(flushMemtables(tasks)))
+        .runTask(() -> flushedIndexes.set(flushMemtables(tasks)))
         .thenCompose(_ -> prerequisite)
         .thenCompose(_ ->
             directory.runTask(() -> {
-              Manifest.describeState(requireNonNull(flushedState.get()), metadata)
+              Manifest.describeIndexes(requireNonNull(flushedIndexes.get()), metadata)
                   .writeFile(directory.getDisk());
-              replaceDurableState(flushedState.getAndSet(null));
+              replaceDurableIndexes(flushedIndexes.getAndSet(null));
               loads.retireLoads(loadIds);
             }))
-        .whenComplete((_, _) -> finishCheckpoint(flushedState.get()));
+        .whenComplete((_, _) -> finishCheckpoint(flushedIndexes.get()));
   }
 
   synchronized void close() {
-    if (durableState != null) {
-      durableState.release();
-      durableState = null;
+    if (durableIndexes != null) {
+      durableIndexes.release();
+      durableIndexes = null;
     }
   }
 
   /** Returns the tasks' base with its frozen memtables replaced by segments. */
-  private StoreState flushMemtables(List<StateManager.Task> tasks) {
+  private IndexSet flushMemtables(List<StateManager.Task> tasks) {
     List<Rewrite> rewrites = new ArrayList<>();
     try {
-      List<OrderState> orders = new ArrayList<>();
-      long collectedTimestamp = tasks.getFirst().base.getCollectedTimestamp();
+      List<SegmentIndex> indexes = new ArrayList<>();
+      long collectedTimestamp = tasks.getFirst().base.indexSet().getCollectedTimestamp();
       for (StateManager.Task task : tasks) {
         OrderState base = task.base.getOrder(task.order);
         SegmentIndex index = task.getIndex();
@@ -103,31 +103,29 @@ final class Checkpointer {
           index = rewrite.applyTo(index, List.of());
           collectedTimestamp = Math.max(collectedTimestamp, rewrite.collectedTimestamp());
         }
-        orders.add(
-            new OrderState(
-                index, new Memtable(MemtableView.EMPTY, 0, Runnable::run), MemtableView.EMPTY));
+        indexes.add(index);
       }
-      return new StoreState(orders, collectedTimestamp);
+      return new IndexSet(indexes, collectedTimestamp);
     } finally {
       rewrites.forEach(Rewrite::releaseFiles);
       tasks.forEach(states::endTask);
     }
   }
 
-  private synchronized void replaceDurableState(StoreState state) {
-    if (durableState == null) {
-      state.release();
+  private synchronized void replaceDurableIndexes(IndexSet indexes) {
+    if (durableIndexes == null) {
+      indexes.release();
     } else {
-      durableState.release();
-      durableState = state;
+      durableIndexes.release();
+      durableIndexes = indexes;
     }
   }
 
-  /** Releases a state that did not become durable, because the prerequisite failed. */
-  private synchronized void finishCheckpoint(@Nullable StoreState unusedState) {
+  /** Releases indexes that did not become durable, because the prerequisite failed. */
+  private synchronized void finishCheckpoint(@Nullable IndexSet unusedIndexes) {
     isRunning = false;
-    if (unusedState != null) {
-      unusedState.release();
+    if (unusedIndexes != null) {
+      unusedIndexes.release();
     }
   }
 }

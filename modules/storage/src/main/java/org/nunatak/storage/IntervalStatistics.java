@@ -2,6 +2,7 @@ package org.nunatak.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,9 +19,9 @@ final class IntervalStatistics {
   private record WeightedKey(Key key, double weight) {}
 
   /** The rows [firstRow, firstRow + rowCount) of a memtable run. */
-  private record RunPart(long[] rows, int firstRow, int rowCount) {
+  private record RunPart(LongBuffer run, int firstRow, int rowCount) {
     Key getKey(int index) {
-      return Key.of(rows, (firstRow + index) * Rows.WIDTH);
+      return SortedRows.getKey(run, firstRow + index);
     }
   }
 
@@ -28,13 +29,14 @@ final class IntervalStatistics {
   private final List<RunPart> runParts = new ArrayList<>();
   private long memtableRowCount;
 
-  IntervalStatistics(SegmentIndex index, List<MemtableView> memtables, KeyInterval interval) {
+  IntervalStatistics(SegmentIndex index, List<MemtableReference> memtables, KeyInterval interval) {
     KeyRange range = KeyRange.of(interval);
     slices = index.clipSlices(range);
-    for (MemtableView memtable : memtables) {
+    for (MemtableReference reference : memtables) {
+      MemtableView memtable = reference.getView();
       if (memtable.mayContainPrefix(range.prefixHash)) {
-        for (long[] run : memtable.runs()) {
-          int firstRow = SortedRows.findRow(run, range.start, 0, SortedRows.getRowCount(run));
+        for (LongBuffer run : memtable.runs()) {
+          int firstRow = SortedRows.findRow(run, range.start);
           int rowCount = SortedRows.findRowAhead(run, range.end, firstRow) - firstRow;
           if (rowCount > 0) {
             runParts.add(new RunPart(run, firstRow, rowCount));

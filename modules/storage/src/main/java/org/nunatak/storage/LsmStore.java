@@ -33,6 +33,7 @@ public final class LsmStore implements StatementStore {
   private final SegmentDirectory directory;
   private final StateManager states;
   private final LoadStager loads;
+  private final MemtableSpiller spiller;
   private final Compactor compactor;
   private final Checkpointer checkpointer;
   private final byte @Nullable [] recoveredMetadata;
@@ -58,6 +59,7 @@ public final class LsmStore implements StatementStore {
     this.memtableByteLimit = memtableByteLimit;
     flushByteCount = Math.clamp(memtableByteLimit / 6, 1, MAX_FLUSH_BYTES);
     directory = new SegmentDirectory(environment, disk);
+    spiller = new MemtableSpiller(directory, memtableByteLimit / 4);
     loads = new LoadStager(directory, segmentRowCount);
     Map<String, SegmentFile> files = new TreeMap<>();
     Function<String, SegmentFile> fileOpener =
@@ -118,14 +120,15 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public StoreView openView() {
-    return new LsmView(states.retainState());
+    return openLsmView();
   }
 
   @Override
   public CompletableFuture<Void> checkpoint(byte[] metadata, CompletableFuture<Void> prerequisite) {
     return checkpointer
         .writeCheckpoint(metadata, prerequisite)
-        .thenRun(compactor::requestCompaction);
+        .thenRun(compactor::requestCompaction)
+        .thenCompose(_ -> directory.runTask(spiller::handleFlush));
   }
 
   @Override
@@ -171,7 +174,7 @@ public final class LsmStore implements StatementStore {
     if (files.isEmpty()) {
       return null;
     }
-    try (LsmView view = new LsmView(states.retainState())) {
+    try (LsmView view = openLsmView()) {
       SourceSelector changes = view.selectChanges(IndexOrder.SPO, afterTimestamp, throughTimestamp);
       for (SegmentFile file : files) {
         VersionCursor cursor = VersionCursor.mergeSegments(List.of(file.getSegment()), interval);
@@ -222,7 +225,7 @@ public final class LsmStore implements StatementStore {
     long historyBytes = 0;
     long rowCount = 0;
     double weightedDepth = 0;
-    try (LsmView view = new LsmView(states.retainState())) {
+    try (LsmView view = openLsmView()) {
       for (IndexOrder order : IndexOrder.values()) {
         for (Partition partition : view.getIndex(order).getPartitions()) {
           currentBytes += partition.slices().stream().mapToLong(Slice::getByteCount).sum();
@@ -253,6 +256,10 @@ public final class LsmStore implements StatementStore {
     return states.peekState();
   }
 
+  private LsmView openLsmView() {
+    return new LsmView(states.retainState(), spiller);
+  }
+
   private void importChunk(StateManager.Task task, byte[] chunk) {
     Segment segment = Segment.verifyReceivedBytes(chunk);
     List<SegmentFile> files =
@@ -267,7 +274,7 @@ public final class LsmStore implements StatementStore {
 
   private long countMemtableBytes(boolean includesFrozen) {
     long byteCount = 0;
-    for (OrderState order : states.peekState().getOrders()) {
+    for (OrderState order : states.peekState().orders()) {
       byteCount += order.active().getView().getByteCount();
       if (includesFrozen) {
         byteCount += order.frozen().getByteCount();

@@ -7,19 +7,25 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.nunatak.runtime.StoreException;
 
-/** A retained store state, with its memtables as they were when the view was opened. */
+/** A retained index set, and the memtables as they were when the view was opened. */
 final class LsmView implements StoreView {
-  private final StoreState state;
-  private final List<List<MemtableView>> memtablesByOrder;
+  private final IndexSet indexes;
+  private final MemtableSpiller spiller;
+  private final MemtableSpiller.Registration registration;
+  private final List<List<MemtableReference>> memtablesByOrder;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  /** Takes over one reference to {@code state}. */
-  LsmView(StoreState state) {
-    this.state = state;
-    memtablesByOrder = new ArrayList<>(state.getOrders().size());
-    for (OrderState order : state.getOrders()) {
+  /** Takes over one reference to the index set of {@code state}. */
+  LsmView(StoreState state, MemtableSpiller spiller) {
+    this.spiller = spiller;
+    indexes = state.indexSet();
+    memtablesByOrder = new ArrayList<>(state.orders().size());
+    List<MemtableReference> memtables = new ArrayList<>();
+    for (OrderState order : state.orders()) {
       memtablesByOrder.add(order.captureMemtables());
+      memtables.addAll(memtablesByOrder.getLast());
     }
+    registration = spiller.registerView(memtables);
   }
 
   @Override
@@ -57,7 +63,7 @@ final class LsmView implements StoreView {
       }
       encoder.addVersion(cursor.row, cursor.getVersion());
     }
-    return new VersionChunk(encoder.finish(state.getCollectedTimestamp()), end);
+    return new VersionChunk(encoder.finish(indexes.getCollectedTimestamp()), end);
   }
 
   /** Selects the versions in (afterTimestamp, throughTimestamp], if all of them still exist. */
@@ -89,7 +95,8 @@ final class LsmView implements StoreView {
   @Override
   public void close() {
     if (isClosed.compareAndSet(false, true)) {
-      state.release();
+      spiller.unregisterView(registration);
+      indexes.release();
     }
   }
 
@@ -103,15 +110,15 @@ final class LsmView implements StoreView {
 
   SegmentIndex getIndex(IndexOrder order) {
     checkState(!isClosed.get(), "the view is closed");
-    return state.getOrder(order).index();
+    return indexes.getIndex(order);
   }
 
   private void checkNotCollected(long snapshot) {
-    if (snapshot < state.getCollectedTimestamp()) {
+    if (snapshot < indexes.getCollectedTimestamp()) {
       throw new StoreException(
           StoreException.Code.SNAPSHOT_COLLECTED,
           "snapshot %d has been garbage collected; the oldest readable snapshot is %d"
-              .formatted(snapshot, state.getCollectedTimestamp()));
+              .formatted(snapshot, indexes.getCollectedTimestamp()));
     }
   }
 }

@@ -35,11 +35,11 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
     }
   }
 
-  static Manifest describeState(StoreState state, byte[] metadata) {
+  static Manifest describeIndexes(IndexSet indexes, byte[] metadata) {
     return new Manifest(
         metadata,
-        state.getCollectedTimestamp(),
-        state.getOrders().stream().map(order -> describeIndex(order.index())).toList());
+        indexes.getCollectedTimestamp(),
+        indexes.getIndexes().stream().map(Manifest::describeIndex).toList());
   }
 
   static @Nullable Manifest readFile(Disk disk) {

@@ -1,5 +1,6 @@
 package org.nunatak.storage;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,15 +38,15 @@ final class Memtable {
       PrefixFilter.addPrefix(filter, PrefixFilter.hashPrefix(rows[offset]));
       PrefixFilter.addPrefix(filter, PrefixFilter.hashPrefix(rows[offset], rows[offset + 1]));
     }
-    long[][] runs = current.runs().clone();
-    long[] carry = rows;
-    for (int level = 0; level < MemtableView.FOREGROUND_RUN_COUNT && carry.length > 0; level++) {
-      long[] merged = SortedRows.mergeRows(runs[level], carry);
+    LongBuffer[] runs = current.runs().clone();
+    LongBuffer carry = LongBuffer.wrap(rows);
+    for (int level = 0; level < MemtableView.FOREGROUND_RUN_COUNT && carry.limit() > 0; level++) {
+      LongBuffer merged = SortedRows.mergeRuns(runs[level], carry);
       boolean isOverLimit = SortedRows.getRowCount(merged) > RUN_ROW_LIMITS[level];
-      runs[level] = isOverLimit ? SortedRows.NO_ROWS : merged;
-      carry = isOverLimit ? merged : SortedRows.NO_ROWS;
+      runs[level] = isOverLimit ? SortedRows.EMPTY : merged;
+      carry = isOverLimit ? merged : SortedRows.EMPTY;
     }
-    if (carry.length > 0) {
+    if (carry.limit() > 0) {
       runs = Arrays.copyOf(runs, runs.length + 1);
       runs[runs.length - 1] = carry;
     }
@@ -56,7 +57,7 @@ final class Memtable {
 
   /** Merges the background runs once there are three of them. */
   private void startMerge() {
-    long[][] runs = view.runs();
+    LongBuffer[] runs = view.runs();
     if (!isMerging && runs.length >= MemtableView.FOREGROUND_RUN_COUNT + 3) {
       isMerging = true;
       mergeExecutor.execute(this::mergeBackgroundRuns);
@@ -64,20 +65,20 @@ final class Memtable {
   }
 
   private void mergeBackgroundRuns() {
-    long[][] runs = view.runs();
-    long[] merged = SortedRows.NO_ROWS;
+    LongBuffer[] runs = view.runs();
+    LongBuffer merged = SortedRows.EMPTY;
     for (int i = runs.length - 1; i >= MemtableView.FOREGROUND_RUN_COUNT; i--) {
-      merged = SortedRows.mergeRows(runs[i], merged);
+      merged = SortedRows.mergeRuns(runs[i], merged);
     }
     replaceBackgroundRuns(runs.length - MemtableView.FOREGROUND_RUN_COUNT, merged);
   }
 
-  private synchronized void replaceBackgroundRuns(int runCount, long[] merged) {
-    List<long[]> runs = new ArrayList<>(Arrays.asList(view.runs()));
+  private synchronized void replaceBackgroundRuns(int runCount, LongBuffer merged) {
+    List<LongBuffer> runs = new ArrayList<>(Arrays.asList(view.runs()));
     int first = MemtableView.FOREGROUND_RUN_COUNT;
     runs.subList(first + 1, first + runCount).clear();
     runs.set(first, merged);
-    view = view.withRuns(runs.toArray(long[][]::new));
+    view = view.withRuns(runs.toArray(LongBuffer[]::new));
     isMerging = false;
     startMerge();
   }

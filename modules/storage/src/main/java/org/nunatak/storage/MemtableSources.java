@@ -4,22 +4,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The sources of the runs of one memtable view, created when its filter first admits a range. */
 final class MemtableSources {
-  private final MemtableView view;
+  private final MemtableReference memtable;
   private final VersionFilter filter;
   private ArraySource @Nullable [] sources;
 
   /** Whether no seek has gone backward since the sources were last positioned. */
   private boolean isAheadOfSources;
 
-  MemtableSources(MemtableView view, VersionFilter filter) {
-    this.view = view;
+  MemtableSources(MemtableReference memtable, VersionFilter filter) {
+    this.memtable = memtable;
     this.filter = filter;
   }
 
   /** Adds the sources that have rows in {@code range}; see {@link SegmentSource#seek}. */
   void addSources(KeyRange range, boolean isAhead, SourceHeap heap) {
     isAheadOfSources &= isAhead;
-    if (view.mayContainPrefix(range.prefixHash)) {
+    if (memtable.getView().mayContainPrefix(range.prefixHash)) {
       for (ArraySource source : getSources()) {
         if (source.seek(range, isAheadOfSources)) {
           heap.addSource(source);
@@ -31,9 +31,9 @@ final class MemtableSources {
 
   private ArraySource[] getSources() {
     if (sources == null) {
-      sources = new ArraySource[view.runs().length];
+      sources = new ArraySource[memtable.getView().runs().length];
       for (int i = 0; i < sources.length; i++) {
-        sources[i] = new ArraySource(filter, view.runs()[i]);
+        sources[i] = new ArraySource(filter, memtable, i);
       }
     }
     return sources;

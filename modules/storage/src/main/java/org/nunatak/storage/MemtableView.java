@@ -1,25 +1,31 @@
 package org.nunatak.storage;
 
+import java.nio.LongBuffer;
+import java.util.Collections;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * The contents of a memtable at one time. Immutable, except that later additions set filter bits.
  *
- * @param runs sorted arrays of {@link Rows}, possibly empty
+ * @param runs sorted {@link Rows}, possibly none
  * @param filter the {@link PrefixFilter} words of all runs
  * @param minTimestamp a lower bound of the timestamps
  */
-record MemtableView(long[][] runs, long[] filter, long minTimestamp) {
+record MemtableView(LongBuffer[] runs, long[] filter, long minTimestamp) {
   /** The runs that are merged on insertion. Any further ones are merged in the background. */
   static final int FOREGROUND_RUN_COUNT = 3;
 
   static final MemtableView EMPTY =
-      new MemtableView(new long[FOREGROUND_RUN_COUNT][0], new long[1], Long.MAX_VALUE);
+      new MemtableView(
+          Collections.nCopies(FOREGROUND_RUN_COUNT, SortedRows.EMPTY).toArray(LongBuffer[]::new),
+          new long[1],
+          Long.MAX_VALUE);
 
   long getByteCount() {
     long byteCount = 0;
-    for (long[] run : runs) {
-      byteCount += (long) run.length * Long.BYTES;
+    for (LongBuffer run : runs) {
+      byteCount += (long) run.limit() * Long.BYTES;
     }
     return byteCount;
   }
@@ -35,13 +41,21 @@ record MemtableView(long[][] runs, long[] filter, long minTimestamp) {
             == 0;
   }
 
-  MemtableView withRuns(long[][] newRuns) {
+  MemtableView withRuns(LongBuffer[] newRuns) {
     return new MemtableView(newRuns, filter, minTimestamp);
+  }
+
+  /** Returns a view of the mapped runs whose filter admits every prefix. */
+  MemtableView mapRunsWithoutFilter(UnaryOperator<LongBuffer> mapRun) {
+    return new MemtableView(mapRuns(mapRun), new long[] {-1}, minTimestamp);
   }
 
   MemtableView dropInterval(KeyInterval interval) {
     KeyRange range = KeyRange.of(interval);
-    return withRuns(
-        Stream.of(runs).map(run -> SortedRows.removeRange(run, range)).toArray(long[][]::new));
+    return withRuns(mapRuns(run -> SortedRows.removeRange(run, range)));
+  }
+
+  private LongBuffer[] mapRuns(UnaryOperator<LongBuffer> mapRun) {
+    return Stream.of(runs).map(mapRun).toArray(LongBuffer[]::new);
   }
 }

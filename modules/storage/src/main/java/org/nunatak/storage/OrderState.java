@@ -12,13 +12,15 @@ record OrderState(SegmentIndex index, Memtable active, MemtableView frozen) {
     return new OrderState(newIndex, active, frozen);
   }
 
-  /** Returns views of the non-empty memtables. */
-  List<MemtableView> captureMemtables() {
+  /** Returns views of the non-empty memtables, which a {@link MemtableSpiller} may replace. */
+  List<MemtableReference> captureMemtables() {
     MemtableView current = active.getView();
-    if (frozen.isEmpty()) {
-      return current.isEmpty() ? List.of() : List.of(current);
+    if (current.isEmpty()) {
+      return frozen.isEmpty() ? List.of() : List.of(new MemtableReference(frozen));
     }
-    return current.isEmpty() ? List.of(frozen) : List.of(current, frozen);
+    return frozen.isEmpty()
+        ? List.of(new MemtableReference(current))
+        : List.of(new MemtableReference(current), new MemtableReference(frozen));
   }
 
   /** Returns the timestamp up to which all versions are in segments. */

@@ -11,7 +11,7 @@ abstract class RowSource {
   final VersionFilter filter;
 
   /** The buffer, whose unread rows are at the offsets from {@link #offset} to {@link #limit}. */
-  long[] rows = SortedRows.NO_ROWS;
+  long[] rows = Rows.NONE;
 
   int offset;
   int limit;
@@ -71,22 +71,28 @@ abstract class RowSource {
     return rowCount;
   }
 
-  /** Appends the row at {@code source[sourceOffset]} to the buffer if it passes the filter. */
-  final void offerRow(long[] source, int sourceOffset) {
-    long version = source[sourceOffset + Rows.VERSION_COLUMN];
-    if (!filter.includesTimestamp(Rows.getTimestamp(version))) {
-      return;
-    }
-    if (filter.isNewestOnly()) {
-      if (lastKey == null) {
-        lastKey = new long[Rows.KEY_WIDTH];
-      } else if (Rows.compareKeys(lastKey, 0, source, sourceOffset) == 0) {
-        return;
+  /** Keeps those of the buffer's first rows that pass the filter, and returns whether any did. */
+  final boolean filterRows(int rowCount) {
+    for (int rowOffset = 0; rowOffset < rowCount * Rows.WIDTH; rowOffset += Rows.WIDTH) {
+      long version = rows[rowOffset + Rows.VERSION_COLUMN];
+      if (filter.includesTimestamp(Rows.getTimestamp(version))
+          && (!filter.isNewestOnly() || advanceKey(rowOffset))) {
+        Rows.copyKey(rows, rowOffset, rows, limit);
+        rows[limit + Rows.VERSION_COLUMN] = version;
+        limit += Rows.WIDTH;
       }
-      Rows.copyKey(source, sourceOffset, lastKey, 0);
     }
-    Rows.copyKey(source, sourceOffset, rows, limit);
-    rows[limit + Rows.VERSION_COLUMN] = version;
-    limit += Rows.WIDTH;
+    return limit > 0;
+  }
+
+  /** Remembers the key at {@code rowOffset}, and returns whether it differs from the last one. */
+  private boolean advanceKey(int rowOffset) {
+    if (lastKey == null) {
+      lastKey = new long[Rows.KEY_WIDTH];
+    } else if (Rows.compareKeys(lastKey, 0, rows, rowOffset) == 0) {
+      return false;
+    }
+    Rows.copyKey(rows, rowOffset, lastKey, 0);
+    return true;
   }
 }

@@ -11,6 +11,8 @@ final class Rows {
   static final int VERSION_COLUMN = KEY_WIDTH;
   static final int WIDTH = KEY_WIDTH + 1;
 
+  static final long[] NONE = {};
+
   private Rows() {}
 
   static long encodeVersion(long timestamp, boolean isRetraction) {

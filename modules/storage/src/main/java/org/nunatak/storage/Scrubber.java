@@ -35,7 +35,7 @@ final class Scrubber {
     StoreState state = states.retainState();
     try {
       Set<Segment> distinctSegments = new LinkedHashSet<>();
-      state.forEachFile(file -> distinctSegments.add(file.getSegment()));
+      state.indexSet().forEachFile(file -> distinctSegments.add(file.getSegment()));
       List<Segment> segments = List.copyOf(distinctSegments);
       segments.forEach(Segment::forgetVerifications);
       for (int i = 0; i < Math.min(segments.size(), INDEXES_PER_INTERVAL); i++) {
@@ -43,7 +43,7 @@ final class Scrubber {
         segments.get(nextSegmentIndex).verifyIndex();
       }
     } finally {
-      state.release();
+      state.indexSet().release();
     }
   }
 }

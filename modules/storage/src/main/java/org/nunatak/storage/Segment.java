@@ -7,9 +7,7 @@ import static org.nunatak.storage.SegmentFormat.FOOTER_BYTES;
 import static org.nunatak.storage.SegmentFormat.PREFIX_BYTES;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.nunatak.runtime.Checksums;
@@ -50,15 +48,7 @@ final class Segment {
 
   /** Opens a segment that passes the failure of a block to the handler before it throws it. */
   Segment(MemorySegment memory, String name, Consumer<CorruptDataException> corruptionHandler) {
-    // Buffer reads are profiled per call site, whereas all users of memory segments share a
-    // profile.
-    boolean isBufferCompatible =
-        memory.heapBase().map(base -> base instanceof byte[]).orElse(memory.isNative());
-    data =
-        (isBufferCompatible
-                ? memory.asByteBuffer()
-                : ByteBuffer.wrap(memory.toArray(ValueLayout.JAVA_BYTE)))
-            .order(ByteOrder.LITTLE_ENDIAN);
+    data = ByteBuffers.wrapMemory(memory);
     this.name = name;
     this.corruptionHandler = corruptionHandler;
     int footerOffset = data.limit() - FOOTER_BYTES;

@@ -62,6 +62,11 @@ final class SegmentDirectory {
     return openSegment(name);
   }
 
+  /** Returns an unused name, whose file the next start deletes. */
+  String createTemporaryName() {
+    return lastFileNumber.incrementAndGet() + TEMPORARY_SUFFIX;
+  }
+
   /** Maps an existing file. The caller owns one reference. */
   SegmentFile openSegment(String name) {
     if (!getDisk().exists(name)) {

@@ -13,7 +13,7 @@ final class SegmentSource extends RowSource {
 
   private final SegmentSearch search = new SegmentSearch();
   private Segment segment;
-  private long[] values = SortedRows.NO_ROWS;
+  private long[] values = Rows.NONE;
   private long @Nullable [] boundKey;
   private int firstRow;
   private int rowLimit;
@@ -98,12 +98,9 @@ final class SegmentSource extends RowSource {
       }
       if (isUnfiltered) {
         limit = decodedLimit;
-      } else {
-        for (int i = 0; i < decodedLimit; i += Rows.WIDTH) {
-          offerRow(rows, i);
-        }
+        return true;
       }
-      if (limit > 0) {
+      if (filterRows(rowCount)) {
         return true;
       }
     }
@@ -144,7 +141,7 @@ final class SegmentSource extends RowSource {
 
   private void decodeRows(int blockOffset, int rowCount) {
     if (rowCount > 1 && values.length < rowCount) {
-      values = new long[SortedRows.getRowCount(rows)];
+      values = new long[rows.length / Rows.WIDTH];
     }
     for (int column = 0; column < Rows.WIDTH; column++) {
       if (rowCount == 1) {

@@ -1,16 +1,22 @@
 package org.nunatak.storage;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
-/** Searches, sorts and merges arrays of {@link Rows}. Positions are row indexes. */
+/** Searches, sorts and merges runs of {@link Rows}. Positions are row indexes. */
 final class SortedRows {
-  static final long[] NO_ROWS = {};
+  static final LongBuffer EMPTY = LongBuffer.allocate(0);
 
   private SortedRows() {}
 
-  static int getRowCount(long[] rows) {
-    return rows.length / Rows.WIDTH;
+  static int getRowCount(LongBuffer run) {
+    return run.limit() / Rows.WIDTH;
+  }
+
+  static Key getKey(LongBuffer run, int row) {
+    int offset = row * Rows.WIDTH;
+    return new Key(run.get(offset), run.get(offset + 1), run.get(offset + 2), run.get(offset + 3));
   }
 
   /** Returns the sorted rows that give each of {@code keys} the same version. */
@@ -27,12 +33,50 @@ final class SortedRows {
     return rows;
   }
 
-  /** Returns the first row in [from, to) whose key is at least {@code key}, or {@code to}. */
-  static int findRow(long[] rows, long[] key, int from, int to) {
+  /** Returns the first row whose key is at least {@code key}, or the row count. */
+  static int findRow(LongBuffer run, long[] key) {
+    return findRow(run, key, 0, getRowCount(run));
+  }
+
+  /** Like {@link #findRow}, for a result at or probably shortly after {@code from}. */
+  static int findRowAhead(LongBuffer run, long[] key, int from) {
+    int rowCount = getRowCount(run);
+    int low = from;
+    int high = from;
+    for (int step = 1; high < rowCount && isRowBelow(run, high, key); step *= 4) {
+      low = high + 1;
+      high += step;
+    }
+    return findRow(run, key, low, Math.min(high, rowCount));
+  }
+
+  /** Merges two runs on the heap, of which the second should have far fewer rows. */
+  @SuppressWarnings("ByteBufferBackingArray") // Runs on the heap wrap whole arrays.
+  static LongBuffer mergeRuns(LongBuffer longer, LongBuffer shorter) {
+    if (longer.limit() == 0 || shorter.limit() == 0) {
+      return longer.limit() == 0 ? shorter : longer;
+    }
+    return LongBuffer.wrap(mergeRows(longer.array(), shorter.array()));
+  }
+
+  /** Returns the rows outside {@code range}. */
+  static LongBuffer removeRange(LongBuffer run, KeyRange range) {
+    int startRow = findRow(run, range.start);
+    int start = startRow * Rows.WIDTH;
+    int end = findRowAhead(run, range.end, startRow) * Rows.WIDTH;
+    if (start == end) {
+      return run;
+    }
+    return LongBuffer.allocate(run.limit() - (end - start))
+        .put(0, run, 0, start)
+        .put(start, run, end, run.limit() - end);
+  }
+
+  private static int findRow(LongBuffer run, long[] key, int from, int to) {
     int low = from;
     for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Rows.compareKeys(rows, middle * Rows.WIDTH, key, 0) < 0) {
+      if (isRowBelow(run, middle, key)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -41,25 +85,17 @@ final class SortedRows {
     return low;
   }
 
-  /** Like {@link #findRow} up to the last row, for a result that is probably near {@code from}. */
-  static int findRowAhead(long[] rows, long[] key, int from) {
-    int rowCount = getRowCount(rows);
-    int low = from;
-    int high = from;
-    for (int step = 1;
-        high < rowCount && Rows.compareKeys(rows, high * Rows.WIDTH, key, 0) < 0;
-        step *= 4) {
-      low = high + 1;
-      high += step;
+  private static boolean isRowBelow(LongBuffer run, int row, long[] key) {
+    for (int column = 0; column < Rows.KEY_WIDTH; column++) {
+      long value = run.get(row * Rows.WIDTH + column);
+      if (value != key[column]) {
+        return value < key[column];
+      }
     }
-    return findRow(rows, key, low, Math.min(high, rowCount));
+    return false;
   }
 
-  /** Merges two sorted arrays, of which {@code shorter} should have far fewer rows. */
-  static long[] mergeRows(long[] longer, long[] shorter) {
-    if (longer.length == 0) {
-      return shorter;
-    }
+  private static long[] mergeRows(long[] longer, long[] shorter) {
     long[] merged = new long[Math.addExact(longer.length, shorter.length)];
     int longerOffset = 0;
     for (int offset = 0; offset < shorter.length; offset += Rows.WIDTH) {
@@ -78,18 +114,5 @@ final class SortedRows {
     System.arraycopy(
         longer, longerOffset, merged, longerOffset + shorter.length, longer.length - longerOffset);
     return merged;
-  }
-
-  /** Returns the rows outside {@code range}. */
-  static long[] removeRange(long[] rows, KeyRange range) {
-    int startRow = findRow(rows, range.start, 0, getRowCount(rows));
-    int start = startRow * Rows.WIDTH;
-    int end = findRowAhead(rows, range.end, startRow) * Rows.WIDTH;
-    if (start == end) {
-      return rows;
-    }
-    long[] remainder = Arrays.copyOf(rows, rows.length - (end - start));
-    System.arraycopy(rows, end, remainder, start, rows.length - end);
-    return remainder;
   }
 }

@@ -27,7 +27,7 @@ final class SourceSelector {
   private boolean hasNextPartition;
 
   /** Creates a selector over {@code index} and non-empty {@code memtables}. */
-  SourceSelector(SegmentIndex index, List<MemtableView> memtables, VersionFilter filter) {
+  SourceSelector(SegmentIndex index, List<MemtableReference> memtables, VersionFilter filter) {
     this.index = index;
     this.filter = filter;
     boundaries = index.getBoundaries();

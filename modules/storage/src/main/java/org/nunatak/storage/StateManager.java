@@ -61,7 +61,7 @@ final class StateManager {
       Function<MemtableView, Memtable> memtableFactory) {
     this.memtableFactory = memtableFactory;
     state =
-        new StoreState(
+        StoreState.create(
             indexes.stream()
                 .map(index -> new OrderState(index, createMemtable(), MemtableView.EMPTY))
                 .toList(),
@@ -84,7 +84,7 @@ final class StateManager {
     while (true) {
       checkOpen();
       StoreState current = state;
-      if (current.tryRetain()) {
+      if (current.indexSet().tryRetain()) {
         return current;
       }
     }
@@ -160,7 +160,7 @@ final class StateManager {
   /** Freezes the non-empty memtables and begins one task per order, all with the same base. */
   synchronized List<Task> beginFlush() {
     List<OrderState> orders = new ArrayList<>();
-    for (OrderState current : state.getOrders()) {
+    for (OrderState current : state.orders()) {
       checkState(current.frozen().isEmpty(), "a flush is already running");
 
       orders.add(new OrderState(current.index(), createMemtable(), current.active().getView()));
@@ -199,14 +199,14 @@ final class StateManager {
 
   synchronized void endTask(Task task) {
     if (tasks.remove(task)) {
-      task.base.release();
+      task.base.indexSet().release();
     }
   }
 
   synchronized void close() {
     if (!isClosed) {
       isClosed = true;
-      state.release();
+      state.indexSet().release();
     }
   }
 
@@ -253,7 +253,7 @@ final class StateManager {
   }
 
   private void replaceOrder(IndexOrder order, OrderState orderState, long collectedTimestamp) {
-    List<OrderState> orders = new ArrayList<>(state.getOrders());
+    List<OrderState> orders = new ArrayList<>(state.orders());
     orders.set(order.ordinal(), orderState);
     replaceState(orders, collectedTimestamp);
     changeCount.incrementAndGet();
@@ -262,8 +262,10 @@ final class StateManager {
   private void replaceState(List<OrderState> orders, long collectedTimestamp) {
     checkOpen();
     StoreState previous = state;
-    state = new StoreState(orders, Math.max(collectedTimestamp, previous.getCollectedTimestamp()));
-    previous.release();
+    state =
+        StoreState.create(
+            orders, Math.max(collectedTimestamp, previous.indexSet().getCollectedTimestamp()));
+    previous.indexSet().release();
   }
 
   private Memtable createMemtable() {

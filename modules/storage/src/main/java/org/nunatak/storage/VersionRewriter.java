@@ -15,7 +15,8 @@ record VersionRewriter(
 
   Rewrite flushMemtable(MemtableView memtable, SegmentIndex index) {
     VersionCursor input =
-        new SourceSelector(SegmentIndex.EMPTY, List.of(memtable), VersionFilter.ALL)
+        new SourceSelector(
+                SegmentIndex.EMPTY, List.of(new MemtableReference(memtable)), VersionFilter.ALL)
             .openVersionCursor(KeyInterval.ALL);
     return rewriteVersions(input, List.of(), index, false, segmentRowCount);
   }

@@ -100,6 +100,36 @@ class LsmStoreTest {
   }
 
   @Test
+  void oldViewsMoveTheirMemtablesToDiskWithoutDisturbingTheirCursors() {
+    List<StoreView> views = new ArrayList<>();
+    List<StatementCursor> cursors = new ArrayList<>();
+    long[][] columns = new long[4][3000];
+    for (int i = 0; i < 20; i++) {
+      store.addVersions(
+          ORDER, StoreReads.flattenKeys(createKeys(3000 * i, 3000 * (i + 1))), i + 1, false);
+      views.add(store.openView());
+      cursors.add(views.getLast().openCursor(ORDER, i + 1));
+      cursors.getLast().seek(new long[] {3000L * i, 0, 0, 0}, Key.MAX.toArray());
+      cursors.getLast().read(columns, 0, 100);
+      simulation.await(store.checkpoint(new byte[0], DONE));
+    }
+    assertThat(node.getDisk().listNames())
+        .filteredOn(name -> name.endsWith(".tmp"))
+        .hasSizeGreaterThan(3);
+    for (int i = 0; i < 20; i++) {
+      int rowCount = cursors.get(i).read(columns, 0, 3000);
+      assertThat(
+              IntStream.range(0, rowCount)
+                  .mapToObj(row -> StoreReads.getKey(columns, row))
+                  .toList())
+          .isEqualTo(createKeys(3000 * i + 100, 3000 * (i + 1)));
+      views.get(i).close();
+    }
+    runMaintenance(Duration.ofSeconds(1));
+    assertThat(node.getDisk().listNames()).noneMatch(name -> name.endsWith(".tmp"));
+  }
+
+  @Test
   void aDamagedBlockHaltsTheNode() {
     loadKeys(1, createKeys(0, 1000));
     simulation.await(store.checkpoint(new byte[0], DONE));

@@ -75,7 +75,7 @@ final class StoreScenario {
         recoverStore();
       } else if (choice < 86) {
         crashInBackgroundTask();
-      } else if (choice < 88) {
+      } else if (choice < 90) {
         openViews.add(new OpenView(store.openView(), model.copy(), watermark, timestamp));
       } else {
         verifyCurrentView();
@@ -292,6 +292,7 @@ final class StoreScenario {
     Map<String, Integer> rowCounts = new TreeMap<>();
     store
         .peekState()
+        .indexSet()
         .forEachFile(file -> rowCounts.put(file.getName(), file.getSegment().getRowCount()));
     assertThat(node.getDisk().listNames())
         .filteredOn(name -> !name.equals("manifest"))
