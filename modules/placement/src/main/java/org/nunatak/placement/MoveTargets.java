@@ -40,10 +40,12 @@ record MoveTargets(List<NodePlan> nodes, List<List<NodePlan>> groups) {
     return new MoveTargets(List.copyOf(nodes), groups.stream().map(List::copyOf).toList());
   }
 
-  /** Returns up to a group's worth of nodes that store nothing, from as many zones as possible. */
+  /**
+   * Returns up to a group's worth of nodes that vote on nothing, from as many zones as possible.
+   */
   private static Set<NodePlan> formNewGroup(ClusterPlan plan) {
     List<NodePlan> unused = new ArrayList<>(plan.eligibleNodes);
-    unused.removeIf(node -> !node.ranges.isEmpty());
+    unused.removeIf(node -> node.ranges.stream().anyMatch(range -> range.voters.contains(node)));
     Set<NodePlan> group = new LinkedHashSet<>();
     while (group.size() < plan.replicationFactor && !unused.isEmpty()) {
       NodePlan chosen =

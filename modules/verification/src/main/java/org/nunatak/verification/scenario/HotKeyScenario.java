@@ -96,6 +96,7 @@ final class HotKeyScenario {
     return status
         .get("ranges")
         .valueStream()
+        .filter(range -> !range.get("keyspace").asText().equals("LEXICON"))
         .mapToInt(range -> range.get("readReplicas").size())
         .sum();
   }
