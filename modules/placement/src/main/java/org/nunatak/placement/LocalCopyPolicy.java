@@ -14,10 +14,9 @@ import java.util.Set;
 import org.nunatak.cluster.Keyspace;
 
 /**
- * Gives every node read replicas of what queries are using, because a remote read costs far more
- * than a local one (journal/balancing.md). In a cluster so small that each node already stores most
- * of the data, these are the orders in use and the lexicon. In a larger one it is only the lexicon,
- * whose hash partitioning makes most results need every replica group.
+ * In a cluster so small that each node already stores most of the data, gives every node read
+ * replicas of the index orders that queries are using, and of the lexicon. A query then needs no
+ * remote read, which costs far more than a local one (journal/balancing.md).
  */
 final class LocalCopyPolicy {
   /** An order is in use if its read work reaches both this rate and this fraction of all work. */
@@ -27,9 +26,6 @@ final class LocalCopyPolicy {
 
   private static final long BUSY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long IDLE_DELAY_NANOS = Duration.ofMinutes(2).toNanos();
-
-  /** Beyond this, sending each new term to every node would keep loads from scaling. */
-  private static final int MAX_CLUSTER_SIZE = 16;
 
   /** Copies are added below this fraction of the limit, so that growth does not soon drop them. */
   private static final double ADMISSION_FRACTION = 0.8;
@@ -65,15 +61,12 @@ final class LocalCopyPolicy {
   /** Plans the missing copies and returns the key spaces that are copied. */
   Set<Keyspace> planCopies(ClusterPlan plan) {
     int nodeCount = plan.getStayingNodeCount();
-    if (nodeCount <= plan.replicationFactor || nodeCount > MAX_CLUSTER_SIZE) {
+    if (nodeCount <= plan.replicationFactor || nodeCount >= 2 * plan.replicationFactor) {
       usages.clear();
       return Set.of();
     }
     observeUsages(plan);
-    Set<Keyspace> copied =
-        nodeCount < 2 * plan.replicationFactor
-            ? selectKeyspaces(plan.nowNanos)
-            : selectLexicon(plan.nowNanos, nodeCount - plan.replicationFactor);
+    Set<Keyspace> copied = selectKeyspaces(plan.nowNanos);
     for (RangePlan range : plan.ranges) {
       if (copied.contains(range.getSpan().keyspace()) && range.isMovable()) {
         List<NodePlan> added =
@@ -93,31 +86,13 @@ final class LocalCopyPolicy {
       Usage usage = usages.computeIfAbsent(keyspace, _ -> new Usage(keyspace, plan));
       List<RangePlan> ranges = plan.getRanges(keyspace);
       usage.byteCount = ranges.stream().mapToLong(RangePlan::getExpectedBytes).sum();
-      // Reads of the lexicon are not sampled; every query makes some.
-      usage.readWork =
-          keyspace == Keyspace.LEXICON
-              ? totalWork
-              : ranges.stream().mapToDouble(range -> range.estimate.latestReadWork).sum();
+      usage.readWork = ranges.stream().mapToDouble(range -> range.estimate.latestReadWork).sum();
       if (usage.readWork >= Math.max(MIN_WORK_PER_SECOND, MIN_WORK_FRACTION * totalWork)) {
         usage.lastBusyNanos = plan.nowNanos;
       } else {
         usage.lastIdleNanos = plan.nowNanos;
       }
     }
-  }
-
-  /** The limit applies to the sum of all copies, which also bounds the added cost of new terms. */
-  private Set<Keyspace> selectLexicon(long nowNanos, int copyCount) {
-    Usage usage = requireNonNull(usages.get(Keyspace.LEXICON));
-    usage.isCopied = isJustified(usage, nowNanos, usage.byteCount * copyCount);
-    return usage.isCopied ? Set.of(Keyspace.LEXICON) : Set.of();
-  }
-
-  private boolean isJustified(Usage usage, long nowNanos, long byteCount) {
-    return usage.isCopied
-        ? nowNanos - usage.lastBusyNanos < IDLE_DELAY_NANOS && byteCount < byteLimit
-        : nowNanos - usage.lastIdleNanos >= BUSY_DELAY_NANOS
-            && byteCount < byteLimit * ADMISSION_FRACTION;
   }
 
   /** Keeps the orders that are copied and still used, and then adds the busiest ones that fit. */
@@ -130,11 +105,17 @@ final class LocalCopyPolicy {
     Set<Keyspace> selected = EnumSet.noneOf(Keyspace.class);
     long byteCount = requireNonNull(usages.get(Keyspace.LEXICON)).byteCount;
     for (Usage usage : orders) {
-
+      boolean isUsed =
+          usage.isCopied
+              ? nowNanos - usage.lastBusyNanos < IDLE_DELAY_NANOS
+              : nowNanos - usage.lastIdleNanos >= BUSY_DELAY_NANOS;
+      boolean fits =
+          byteCount + usage.byteCount
+              < (usage.isCopied ? byteLimit : byteLimit * ADMISSION_FRACTION);
       boolean leavesAnOrder =
           FULL_ORDERS.stream()
               .anyMatch(order -> order != usage.keyspace && !selected.contains(order));
-      usage.isCopied = leavesAnOrder && isJustified(usage, nowNanos, byteCount + usage.byteCount);
+      usage.isCopied = isUsed && fits && leavesAnOrder;
       if (usage.isCopied) {
         selected.addAll(List.of(usage.keyspace, Keyspace.LEXICON));
         byteCount += usage.byteCount;

@@ -96,7 +96,6 @@ final class HotKeyScenario {
     return status
         .get("ranges")
         .valueStream()
-        .filter(range -> !range.get("keyspace").asText().equals("LEXICON"))
         .mapToInt(range -> range.get("readReplicas").size())
         .sum();
   }
