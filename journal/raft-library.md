@@ -75,3 +75,22 @@ The first version confirmed a leadership with a heartbeat round (0.36 ms for one
 confirmations/s for 400, on the busy development machine). Gateways now probe the terms of a majority
 in parallel with the leader, which saves that round trip, so the code was removed. Commit ca499ff has
 it.
+
+## Measurements
+
+`RaftLogBenchmark` gives the figures in docs/performance.md: with 3 voters, 0.64-0.73 ms for one client
+and 156,000-219,000 entries/s for 4,096. That is below the 593,000/s measured earlier for MicroRaft,
+but on another machine and set-up, so the two are not comparable; it is about eight times the aim of
+20,000 commits/s, and was not tuned further.
+
+Pacing by itself, on one 8-core virtual machine whose disk latency drifted fourfold during the series
+(three alternating runs, 3 voters, 200 B entries per second):
+
+| Clients | One round in flight | Every append sent at once |
+|---|---|---|
+| 1 | 1,496, 1,548, 363 | 1,571, 793, 686 |
+| 32 | 34,464, 40,533, 14,890 | 44,458, 21,248, 16,800 |
+| 4,096 | 343,145, 333,556, 172,031 | 288,998, 181,663, 138,167 |
+
+The noise exceeds any difference, except perhaps at 4,096 clients. Pacing stays because it sends fewer
+messages at moderate rates, which this closed loop does not measure.

@@ -146,11 +146,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public @Nullable Peer getLeader() {
-    return member.getLeader();
-  }
-
-  @Override
   public List<Peer> getVoters() {
     return store.getOutline().getVotersAt(store.getCommitPosition()).peers();
   }
@@ -194,7 +189,7 @@ public final class RaftLog implements ReplicatedLog {
     return "RaftLog{self=%s, leader=%s, %s, last=%s, commit=%d, voters=%s}"
         .formatted(
             messenger.getSelf(),
-            getLeader(),
+            member.getLeader(),
             store.getState(),
             outline.getLastId(),
             store.getCommitPosition(),

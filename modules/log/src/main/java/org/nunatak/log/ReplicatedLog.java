@@ -2,7 +2,6 @@ package org.nunatak.log;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 
 /**
@@ -31,7 +30,7 @@ public interface ReplicatedLog extends AutoCloseable {
     void onLeadershipLost();
 
     /** {@link #getSyncedPosition} may have advanced without a delivery. */
-    default void onSynced() {}
+    void onSynced();
   }
 
   /**
@@ -76,9 +75,6 @@ public interface ReplicatedLog extends AutoCloseable {
    * member calls this.
    */
   void truncateBefore(long position);
-
-  /** Returns the leader as far as this member knows. */
-  @Nullable Peer getLeader();
 
   /** Returns the committed voters as far as this member knows. */
   List<Peer> getVoters();

@@ -86,6 +86,11 @@ final class LogNode implements ReplicatedLog.Listener {
   }
 
   @Override
+  public void onSynced() {
+    assertThat(log.getSyncedPosition()).isLessThanOrEqualTo(deliveredPosition);
+  }
+
+  @Override
   public void onLeadershipGained() {
     assertThat(isLeader).isFalse();
     isLeader = true;

@@ -143,6 +143,9 @@ final class RaftLogBenchmark {
     }
 
     @Override
+    public void onSynced() {}
+
+    @Override
     public void onLeadershipGained() {
       leadership.complete(null);
     }
