@@ -34,6 +34,7 @@ import org.nunatak.query.planner.Plan;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.replica.LocalRead;
@@ -51,6 +52,7 @@ public final class QueryEngine implements AutoCloseable {
 
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
+  private final ArrayPool arrayPool;
   private final QueryScheduler scheduler;
 
   private final ExecutorService bulkReadExecutor;
@@ -68,6 +70,7 @@ public final class QueryEngine implements AutoCloseable {
     int coreCount = Runtime.getRuntime().availableProcessors();
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
+    this.arrayPool = new ArrayPool(memoryLimits.pool().getLimitBytes() / 4);
     this.scheduler = new QueryScheduler(coreCount, this::countColocatedNodes);
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
@@ -90,10 +93,10 @@ public final class QueryEngine implements AutoCloseable {
   /** Runs a query on the calling thread and, if it is long, on helper threads. */
   public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
-        QueryMemory memory = new QueryMemory(memoryLimits)) {
+        QueryMemory memory = new QueryMemory(memoryLimits, arrayPool)) {
       Bindings bindings = bindRequest(query, request);
       Plan plan = query.getPlans().getPlan(bindings);
-      runPlan(query, plan, createExecution(query, request, bindings, running, memory, null), sink);
+      runPlan(query, plan, bindings, new Resources(request, running, memory, null), sink);
     }
   }
 
@@ -107,7 +110,7 @@ public final class QueryEngine implements AutoCloseable {
   /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
   public String analyze(PreparedQuery query, QueryRequest request) {
     try (RunningQuery running = admitQuery(request);
-        QueryMemory memory = new QueryMemory(memoryLimits)) {
+        QueryMemory memory = new QueryMemory(memoryLimits, arrayPool)) {
       Bindings bindings = bindRequest(query, request);
       Plan plan = query.getPlans().getPlan(bindings);
       long planningNanos = running.getElapsedNanos();
@@ -116,7 +119,8 @@ public final class QueryEngine implements AutoCloseable {
       runPlan(
           query,
           plan,
-          createExecution(query, request, bindings, running, memory, profile),
+          bindings,
+          new Resources(request, running, memory, profile),
           (_, count) -> {
             rowCount[0] += count;
             return true;
@@ -202,23 +206,23 @@ public final class QueryEngine implements AutoCloseable {
         GraphSet.of(request.dataset().namedGraphs(), false));
   }
 
-  private static Execution createExecution(
-      PreparedQuery query,
-      QueryRequest request,
-      Bindings bindings,
-      RunningQuery running,
-      QueryMemory memory,
-      @Nullable Profile profile) {
-    int slotCount = query.getQuery().symbols().getSlotCount();
-    return new Execution(
-        bindings, slotCount, running, memory, request.serviceHandler()::callService, profile);
-  }
+  private record Resources(
+      QueryRequest request, RunningQuery running, QueryMemory memory, @Nullable Profile profile) {}
 
   private static void runPlan(
-      PreparedQuery query, Plan plan, Execution execution, ResultSink sink) {
+      PreparedQuery query, Plan plan, Bindings bindings, Resources resources, ResultSink sink) {
     if (plan.limit() == 0) {
       return;
     }
+    Execution execution =
+        new Execution(
+            bindings,
+            query.getQuery().symbols().getSlotCount(),
+            plan.batchRowLimit(),
+            resources.running,
+            resources.memory,
+            resources.request.serviceHandler()::callService,
+            resources.profile);
     if (plan.cost() >= PARALLEL_PLAN_COST) {
       execution.enableParallelism();
     }

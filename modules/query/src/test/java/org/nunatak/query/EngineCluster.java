@@ -58,7 +58,8 @@ final class EngineCluster implements AutoCloseable {
         defaults.repairDelay(),
         defaults.loadTimeout(),
         nodeCount > 1 ? 32 * 1024 : defaults.rangeByteLimit(),
-        true);
+        true,
+        0);
   }
 
   static Query parseQuery(String text) {

@@ -40,6 +40,12 @@ class QuerySizeTest {
   }
 
   @Test
+  void runsAWideStarOverManyRows() {
+    String star = repeatText(60, i -> "?a :livesIn ?c" + i + " . ");
+    assertThat(countRows(star)).isEqualTo(SocialGraph.PERSON_COUNT);
+  }
+
+  @Test
   void runsManyOptionals() {
     assertThat(
             countRows(

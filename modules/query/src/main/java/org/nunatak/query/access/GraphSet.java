@@ -29,4 +29,8 @@ public record GraphSet(long @Nullable [] graphIds, boolean includesDefaultGraph)
   public long getOnlyGraph() {
     return graphIds != null && graphIds.length == 1 ? graphIds[0] : -1;
   }
+
+  public boolean isEmpty() {
+    return graphIds != null && graphIds.length == 0;
+  }
 }

@@ -11,6 +11,7 @@ public final class BatchWriter {
   private final Operator next;
   private final Batch output;
   private final long[] @Nullable [] buffers;
+  private final int rowLimit;
   private int rowCount;
   private int flushRowCount;
 
@@ -20,7 +21,8 @@ public final class BatchWriter {
     this.next = next;
     this.output = lane.getExecution().createBatch();
     this.buffers = new long[slots.length][];
-    this.flushRowCount = lane.getFirstBatchRowCount();
+    this.rowLimit = lane.getExecution().getBatchRowLimit();
+    this.flushRowCount = Math.min(rowLimit, lane.getFirstBatchRowCount());
   }
 
   /** Returns the number of rows at which the next batch is pushed, which grows with each batch. */
@@ -57,7 +59,7 @@ public final class BatchWriter {
     }
     output.setRowCount(rowCount);
     if (rowCount >= flushRowCount) {
-      flushRowCount = Math.min(Batch.MAX_ROW_COUNT, 4 * flushRowCount);
+      flushRowCount = Math.min(rowLimit, 4 * flushRowCount);
     }
     rowCount = 0;
     boolean needsMoreRows = next.pushBatch(output);
@@ -78,7 +80,10 @@ public final class BatchWriter {
       int[] rightRows,
       int count,
       boolean mustFlush) {
-    if (rowCount + count > Batch.MAX_ROW_COUNT && !flushRows()) {
+    if (count > rowLimit) {
+      return writeSlices(left, leftRows, right, rightRows, count);
+    }
+    if (rowCount + count > rowLimit && !flushRows()) {
       return false;
     }
     boolean flushes = mustFlush || rowCount + count >= flushRowCount;
@@ -102,6 +107,19 @@ public final class BatchWriter {
     }
     rowCount += count;
     return !flushes || flushRows();
+  }
+
+  private boolean writeSlices(
+      Batch left, int[] leftRows, @Nullable Batch right, int[] rightRows, int count) {
+    for (int start = 0; start < count; start += rowLimit) {
+      int end = Math.min(count, start + rowLimit);
+      int[] leftSlice = Arrays.copyOfRange(leftRows, start, end);
+      int[] rightSlice = Arrays.copyOfRange(rightRows, start, end);
+      if (!writeRows(left, leftSlice, right, rightSlice, end - start, true)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void writeColumn(int index, long[] source, int[] rows, int count, boolean mayShare) {

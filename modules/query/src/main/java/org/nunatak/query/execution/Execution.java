@@ -16,6 +16,7 @@ public final class Execution {
 
   private final Bindings bindings;
   private final int slotCount;
+  private final int batchRowLimit;
   private final RunningQuery query;
   private final QueryMemory memory;
   private final ServiceCaller serviceCaller;
@@ -28,12 +29,14 @@ public final class Execution {
   public Execution(
       Bindings bindings,
       int slotCount,
+      int batchRowLimit,
       RunningQuery query,
       QueryMemory memory,
       ServiceCaller serviceCaller,
       @Nullable Profile profile) {
     this.bindings = bindings;
     this.slotCount = slotCount;
+    this.batchRowLimit = batchRowLimit;
     this.query = query;
     this.memory = memory;
     this.serviceCaller = serviceCaller;
@@ -84,6 +87,10 @@ public final class Execution {
   /** Lets the query use several threads from the start, because it is expected to be long. */
   public void enableParallelism() {
     isParallel = true;
+  }
+
+  int getBatchRowLimit() {
+    return batchRowLimit;
   }
 
   boolean isParallel() {

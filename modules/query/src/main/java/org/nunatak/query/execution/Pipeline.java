@@ -25,4 +25,14 @@ public record Pipeline(List<Step> steps) {
     }
     return Demand.of(slots, ignoresDuplicates);
   }
+
+  /** Returns the number of output columns of all steps, which one thread buffers at once. */
+  public long countColumns() {
+    long columnCount = 0;
+    for (Step step : steps) {
+      columnCount += step.getLiveSlots().length;
+      columnCount += step.getChildren().stream().mapToLong(Pipeline::countColumns).sum();
+    }
+    return columnCount;
+  }
 }

@@ -73,7 +73,8 @@ final class BoundQuad {
         return true;
       }
     }
-    return isConstant(Quad.GRAPH) && !graphs.containsGraph(values[Quad.GRAPH]);
+    return graphs.isEmpty()
+        || (isConstant(Quad.GRAPH) && !graphs.containsGraph(values[Quad.GRAPH]));
   }
 
   /**

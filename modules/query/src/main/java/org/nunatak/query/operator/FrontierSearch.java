@@ -29,6 +29,7 @@ final class FrontierSearch {
   private RowTable visited;
   private long[] sourceGraphs = Buffers.NO_LONGS;
   private long[] hashes = Buffers.NO_LONGS;
+  private int[] pairIndexes = Buffers.NO_INTS;
 
   /** The source nodes, until their edges have been followed. */
   private long @Nullable [] pendingSources;
@@ -130,9 +131,7 @@ final class FrontierSearch {
     pairColumns[0] = sourceNumbers;
     pairColumns[1] = nodes;
     hashes = RowTable.hashRows(pairColumns, count, hashes);
-    visited.reserveRows(count);
-    for (int row = 0; row < count; row++) {
-      visited.insertRow(pairColumns, row, hashes[row]);
-    }
+    pairIndexes = Buffers.ensureLength(pairIndexes, count);
+    visited.insertRows(pairColumns, hashes, Batch.ALL_ROWS, 0, count, pairIndexes);
   }
 }

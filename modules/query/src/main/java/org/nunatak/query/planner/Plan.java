@@ -6,5 +6,6 @@ import org.nunatak.query.execution.Pipeline;
  * An executable plan. OFFSET and LIMIT of an unsorted query apply to the output of the pipeline.
  *
  * @param cost the estimated work, in scanned rows
+ * @param batchRowLimit the size of a batch, which is small in a plan with very many columns
  */
-public record Plan(Pipeline pipeline, long offset, long limit, double cost) {}
+public record Plan(Pipeline pipeline, long offset, long limit, double cost, int batchRowLimit) {}

@@ -28,6 +28,7 @@ import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.ValuesStep;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
+import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
 
 /**
@@ -42,6 +43,8 @@ final class Planner {
   private static final double SERVICE_ROW_COST = 1000;
   private static final double ASSUMED_TABLE_ROW_COUNT = 1000;
   private static final long SMALL_LIMIT = 10_000;
+  private static final int THREAD_BUFFER_BYTES = 4 << 20;
+  private static final int MIN_BATCH_ROW_LIMIT = 8;
 
   /** The properties of an input on which the plan of a pattern depends. */
   private record InputKey(
@@ -77,8 +80,13 @@ final class Planner {
     Pipeline pipeline = plan.buildPipeline();
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignPredicates(pipeline);
+    int batchRowLimit =
+        Math.clamp(
+            THREAD_BUFFER_BYTES / Long.BYTES / (pipeline.countColumns() + 1),
+            MIN_BATCH_ROW_LIMIT,
+            Batch.MAX_ROW_COUNT);
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
-    return new Plan(pipeline, offset, limit, plan.cost() * share);
+    return new Plan(pipeline, offset, limit, plan.cost() * share, batchRowLimit);
   }
 
   CostModel getCosts() {

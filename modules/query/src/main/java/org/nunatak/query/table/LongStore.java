@@ -45,16 +45,18 @@ public final class LongStore implements AutoCloseable {
 
   public void ensureCapacity(long requiredCapacity) {
     if (requiredCapacity > capacity) {
-      growCapacity(Math.max(requiredCapacity, 2 * capacity));
+      growCapacity(ArrayPool.roundLength(Math.max(requiredCapacity, 2 * capacity)));
     }
   }
 
   private void growCapacity(long newCapacity) {
-    if (file == null
-        && (newCapacity <= MAX_UNACCOUNTED_LENGTH
-            || (newCapacity <= MAX_HEAP_LENGTH
-                && memory.tryReserveBytes(newCapacity * Long.BYTES)))) {
-      long[] newArray = Arrays.copyOf(array, (int) newCapacity);
+    long[] newArray = null;
+    if (newCapacity <= MAX_UNACCOUNTED_LENGTH) {
+      newArray = Arrays.copyOf(array, (int) newCapacity);
+    } else if (file == null && newCapacity <= MAX_HEAP_LENGTH) {
+      newArray = memory.tryCopyArray(array, (int) newCapacity);
+    }
+    if (newArray != null) {
       close();
       array = newArray;
     } else {
@@ -72,7 +74,7 @@ public final class LongStore implements AutoCloseable {
     if (file != null) {
       memory.deleteSpillFile(file);
     } else if (array.length > MAX_UNACCOUNTED_LENGTH) {
-      memory.releaseBytes((long) array.length * Long.BYTES);
+      memory.releaseArray(array);
     }
     file = null;
     array = Buffers.NO_LONGS;

@@ -1,7 +1,12 @@
 package org.nunatak.query.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 
@@ -10,11 +15,14 @@ public final class QueryMemory implements AutoCloseable {
   private final MemoryLimits limits;
   private final MemoryPool pool;
   private final List<SpillFile> spillFiles = new ArrayList<>();
+  private final ArrayPool arrayPool;
+  private @Nullable Set<long[]> arrays;
   private long heapByteCount;
   private long spillByteCount;
   private long peakSpillByteCount;
 
-  public QueryMemory(MemoryLimits limits) {
+  public QueryMemory(MemoryLimits limits, ArrayPool arrayPool) {
+    this.arrayPool = arrayPool;
     this.limits = limits;
     this.pool = limits.pool();
   }
@@ -51,6 +59,25 @@ public final class QueryMemory implements AutoCloseable {
     return true;
   }
 
+  /** Returns {@code prefix} extended with zeros to {@code length}, or null if it must spill. */
+  long @Nullable [] tryCopyArray(long[] prefix, int length) {
+    if (!tryReserveBytes((long) length * Long.BYTES)) {
+      return null;
+    }
+    long[] array = arrayPool.copyArray(prefix, length);
+    synchronized (this) {
+      arrays = arrays == null ? Sets.newIdentityHashSet() : arrays;
+      arrays.add(array);
+    }
+    return array;
+  }
+
+  synchronized void releaseArray(long[] array) {
+    checkState(arrays != null && arrays.remove(array), "the array is not in use");
+    releaseBytes((long) array.length * Long.BYTES);
+    arrayPool.returnArray(array);
+  }
+
   synchronized SpillFile createSpillFile(long byteCount) {
     if (spillByteCount + byteCount > limits.spillByteLimit()) {
       throw new StoreException(
@@ -75,6 +102,10 @@ public final class QueryMemory implements AutoCloseable {
   public synchronized void close() {
     while (!spillFiles.isEmpty()) {
       deleteSpillFile(spillFiles.getLast());
+    }
+    if (arrays != null) {
+      arrays.forEach(arrayPool::returnArray);
+      arrays = null;
     }
     if (heapByteCount != 0) {
       releaseBytes(heapByteCount);

@@ -1,0 +1,61 @@
+package org.nunatak.query.table;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the large arrays of finished queries for later ones. A new array would be copied by each
+ * collection while its query runs, which lengthens the pauses of all other requests. Thread-safe.
+ */
+public final class ArrayPool {
+  private final long byteLimit;
+  private final Map<Integer, ArrayDeque<long[]>> arraysByLength = new HashMap<>();
+  private long byteCount;
+
+  /** Creates a pool that keeps at most {@code byteLimit} bytes of unused arrays. */
+  public ArrayPool(long byteLimit) {
+    this.byteLimit = byteLimit;
+  }
+
+  /** Rounds {@code length} up to one of two lengths per power of 2. */
+  static long roundLength(long length) {
+    long step = Math.max(1, Long.highestOneBit(length) / 2);
+    return Math.ceilDiv(length, step) * step;
+  }
+
+  /** Returns {@code prefix} followed by zeros, in an array of a rounded {@code length}. */
+  long[] copyArray(long[] prefix, int length) {
+    long[] array = pollArray(length);
+    if (array == null) {
+      return Arrays.copyOf(prefix, length);
+    }
+    System.arraycopy(prefix, 0, array, 0, prefix.length);
+    Arrays.fill(array, prefix.length, length, 0);
+    return array;
+  }
+
+  /** Takes an array that its user no longer reads. If the pool is full it drops the longest. */
+  synchronized void returnArray(long[] array) {
+    arraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>()).push(array);
+    byteCount += (long) array.length * Long.BYTES;
+    while (byteCount > byteLimit) {
+      pollArray(Collections.max(arraysByLength.keySet()));
+    }
+  }
+
+  private synchronized long @Nullable [] pollArray(int length) {
+    ArrayDeque<long[]> arrays = arraysByLength.get(length);
+    if (arrays == null) {
+      return null;
+    }
+    if (arrays.size() == 1) {
+      arraysByLength.remove(length);
+    }
+    byteCount -= (long) length * Long.BYTES;
+    return arrays.pop();
+  }
+}
