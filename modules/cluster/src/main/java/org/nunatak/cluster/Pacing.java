@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 public final class Pacing {
   private static final int SMALL_CLUSTER_NODE_COUNT = 12;
-  private static final Duration INTERVAL_PER_NODE = Duration.ofNanos(30_000);
+  private static final Duration INTERVAL_PER_NODE = Duration.ofNanos(60_000);
 
   private Pacing() {}
 
