@@ -39,18 +39,22 @@ public final class TestCluster implements AutoCloseable {
   private final List<BulkWriters> writers = new ArrayList<>();
   private final List<LoadService> services = new ArrayList<>();
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> cutOffNodes = ConcurrentHashMap.newKeySet();
   private volatile BiConsumer<Integer, String> requestListener = (_, _) -> {};
 
   public TestCluster(Path directory, int nodeCount) {
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount);
     cluster.waitUntilSettled();
     for (int index = 0; index < nodeCount; index++) {
+      int nodeIndex = index;
       writers.add(
           new BulkWriters(
               cluster.getGateway(index),
               new FileDisk(directory.resolve("scratch-" + index)),
               new MemoryPool("loads", LOAD_MEMORY_BYTES)));
-      services.add(new LoadService(writers.getLast(), Duration.ofSeconds(60)));
+      services.add(
+          new LoadService(
+              writers.getLast(), Duration.ofSeconds(30), () -> !cutOffNodes.contains(nodeIndex)));
     }
   }
 
@@ -69,6 +73,13 @@ public final class TestCluster implements AutoCloseable {
 
   public void stopNode(int index) {
     if (stoppedNodes.add(index)) {
+      cluster.stopNode(index);
+    }
+  }
+
+  /** Stops the protocols of a node, which keeps answering loaders. */
+  public void cutOffNode(int index) {
+    if (cutOffNodes.add(index)) {
       cluster.stopNode(index);
     }
   }
@@ -135,7 +146,8 @@ public final class TestCluster implements AutoCloseable {
               .encode(
                   new LoadMethods.NodeList(
                       IntStream.range(0, services.size()).mapToObj(String::valueOf).toList(),
-                      index));
+                      index,
+                      !cutOffNodes.contains(index)));
         }
         ByteArrayOutputStream request = new ByteArrayOutputStream();
         body.writeBody(request);

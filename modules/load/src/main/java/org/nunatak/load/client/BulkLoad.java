@@ -116,6 +116,7 @@ public final class BulkLoad implements AutoCloseable {
   /** Aborts the load from another thread, unless its commit has begun. */
   public void abort(String reason) {
     group.abort(reason);
+    sessions.close();
   }
 
   private StagedData stageInput() throws InterruptedException {

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
@@ -26,16 +27,26 @@ final class RemoteSession {
 
   private final LoadConnection connection;
   private final OpenedSession session;
+  private final BooleanSupplier hasConnectedNode;
   private final BiConsumer<RemoteSession, StoreException> lossListener;
   private final Set<Thread> requestThreads = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
-  private volatile SessionProgress progress = new SessionProgress(0, 0);
+  private volatile SessionProgress progress = new SessionProgress(0, 0, false);
   private volatile @Nullable StagedData stagedData;
 
-  /** Opens a session. {@code lossListener} is called at most once. */
-  RemoteSession(LoadConnection connection, BiConsumer<RemoteSession, StoreException> lossListener) {
+  /**
+   * Opens a session. {@code lossListener} is called at most once.
+   *
+   * @param hasConnectedNode whether some node has contact to the cluster, so that one without is
+   *     given up
+   */
+  RemoteSession(
+      LoadConnection connection,
+      BooleanSupplier hasConnectedNode,
+      BiConsumer<RemoteSession, StoreException> lossListener) {
     this.connection = connection;
+    this.hasConnectedNode = hasConnectedNode;
     this.lossListener = lossListener;
     session = connection.call(LoadMethods.OPEN_SESSION, Empty.INSTANCE, CONTROL_TIMEOUT);
     pollThread = Thread.ofPlatform().name("load-poll").daemon().unstarted(this::pollUntilClosed);
@@ -107,6 +118,11 @@ final class RemoteSession {
       while (!isLost.get()) {
         Thread.sleep(POLL_INTERVAL);
         progress = connection.call(LoadMethods.POLL_SESSION, getSessionId(), CONTROL_TIMEOUT);
+        if (progress.isCutOff() && hasConnectedNode.getAsBoolean()) {
+          markLost(
+              new StoreException(
+                  StoreException.Code.UNAVAILABLE, "it has no contact to the cluster"));
+        }
       }
     } catch (StoreException failure) {
       markLost(failure);

@@ -14,6 +14,8 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -111,6 +113,7 @@ final class SessionPool implements AutoCloseable {
     return partCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
+  /** A node that has failed is tried again only if there is no session at all. */
   private void startOpening(List<RemoteSession> sessions) {
     if (isOpeningSession || sessions.size() >= MAX_SESSION_COUNT) {
       return;
@@ -123,6 +126,7 @@ final class SessionPool implements AutoCloseable {
     nodes.stream()
         .filter(node ->
             !usedNodes.contains(node)
+                && (sessions.isEmpty() || !failureNanos.containsKey(node))
                 && getNanosSinceFailure.applyAsLong(node) > NODE_RETRY_DELAY.toNanos())
         .min(Comparator.comparingLong(getNanosSinceFailure).reversed())
         .ifPresent(node -> {
@@ -133,7 +137,7 @@ final class SessionPool implements AutoCloseable {
 
   private void openSession(LoadConnection node) {
     try {
-      RemoteSession session = new RemoteSession(node, this::recordLoss);
+      RemoteSession session = new RemoteSession(node, this::hasConnectedNode, this::recordLoss);
       if (!addSession(session)) {
         session.close();
       }
@@ -145,6 +149,21 @@ final class SessionPool implements AutoCloseable {
         notifyAll();
       }
     }
+  }
+
+  /** While the whole cluster is unavailable, the sessions keep their parts and wait. */
+  private boolean hasConnectedNode() {
+    for (LoadConnection node : nodes) {
+      try {
+        if (node.call(LoadMethods.LIST_NODES, Empty.INSTANCE, RemoteSession.CONTROL_TIMEOUT)
+            .isReady()) {
+          return true;
+        }
+      } catch (StoreException _) {
+        // The next node may answer.
+      }
+    }
+    return false;
   }
 
   private synchronized boolean addSession(RemoteSession session) {

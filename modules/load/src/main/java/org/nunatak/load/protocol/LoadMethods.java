@@ -46,14 +46,19 @@ public final class LoadMethods {
   public static final RpcMethod<MemberState, GroupState> SYNCHRONIZE =
       RpcMethod.of("synchronize", MemberState.class, GroupState.class);
 
-  /** The base URLs of the nodes in joining order, and the index of the one that answered, or -1. */
-  public record NodeList(List<String> urls, int localIndex) {}
+  /**
+   * The base URLs of the nodes in joining order.
+   *
+   * @param localIndex the index of the node that answered, or -1
+   * @param isReady whether that node is in contact with the cluster
+   */
+  public record NodeList(List<String> urls, int localIndex, boolean isReady) {}
 
   /** A new session and the number of parts that its node processes at a time. */
   public record OpenedSession(long sessionId, int workerCount) {}
 
-  /** Row counts over all index orders. */
-  public record SessionProgress(long sortedRowCount, long stagedRowCount) {}
+  /** Row counts over all index orders, and whether the node has lost contact to the cluster. */
+  public record SessionProgress(long sortedRowCount, long stagedRowCount, boolean isCutOff) {}
 
   public record Part(long sessionId, RdfSource source, boolean skipsInvalidLines) {}
 

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.protocol.LoadMethods;
@@ -38,6 +39,9 @@ public final class LoadService implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 1024;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
 
+  /** A node counts as cut off after this fraction of the timeout without contact to the cluster. */
+  private static final int CUT_OFF_TIMEOUT_DIVISOR = 6;
+
   @FunctionalInterface
   private interface Handler<Q, R> {
     R handle(Q request, InputStream body) throws IOException, InterruptedException;
@@ -54,6 +58,7 @@ public final class LoadService implements AutoCloseable {
   private final BulkWriters writers;
   private final Gateway gateway;
   private final Duration timeout;
+  private final BooleanSupplier isNodeReady;
 
   private final GraphScanner graphScanner;
 
@@ -65,13 +70,16 @@ public final class LoadService implements AutoCloseable {
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
   private final Map<Long, LoadSession> sessions = new ConcurrentHashMap<>();
   private final Map<String, LoadGroup> groups = new ConcurrentHashMap<>();
+  private volatile long lastReadyNanos = System.nanoTime();
 
   /**
    * Starts the service; every node must have exactly one.
    *
    * @param timeout how long a loader may be silent before its load is aborted
+   * @param isNodeReady whether the node is in contact with the cluster
    */
-  public LoadService(BulkWriters writers, Duration timeout) {
+  public LoadService(BulkWriters writers, Duration timeout, BooleanSupplier isNodeReady) {
+    this.isNodeReady = isNodeReady;
     this.writers = writers;
     this.timeout = timeout;
     gateway = writers.getGateway();
@@ -84,7 +92,7 @@ public final class LoadService implements AutoCloseable {
   private void bindMethods() {
     bind(LoadMethods.LIST_NODES, (_, _) -> listNodes());
     bind(LoadMethods.OPEN_SESSION, (_, _) -> openSession());
-    bind(LoadMethods.POLL_SESSION, (sessionId, _) -> getSession(sessionId).getProgress());
+    bind(LoadMethods.POLL_SESSION, (sessionId, _) -> getSession(sessionId).getProgress(isCutOff()));
     bind(LoadMethods.SEND_PART, (part, body) -> getSession(part.sessionId()).addPart(part, body));
     bind(LoadMethods.RETRACT_GRAPH, (request, _) -> retractGraph(request));
     bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
@@ -128,10 +136,24 @@ public final class LoadService implements AutoCloseable {
             .toList();
     return new NodeList(
         Lists.transform(nodes, NodeInfo::httpUrl),
-        Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()));
+        Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
+        isNodeReady.getAsBoolean());
+  }
+
+  private boolean isCutOff() {
+    return !isNodeReady.getAsBoolean()
+        && System.nanoTime() - lastReadyNanos > timeout.toNanos() / CUT_OFF_TIMEOUT_DIVISOR;
+  }
+
+  private void checkNotCutOff() {
+    if (isCutOff()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "the node has no contact to the cluster");
+    }
   }
 
   private OpenedSession openSession() {
+    checkNotCutOff();
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
     sessions.put(sessionId, new LoadSession(writers));
@@ -171,6 +193,7 @@ public final class LoadService implements AutoCloseable {
   }
 
   private LoadGroup getGroup(Membership membership) {
+    checkNotCutOff();
     dropIdleGroups();
     return groups.computeIfAbsent(
         membership.groupName(),
@@ -186,6 +209,9 @@ public final class LoadService implements AutoCloseable {
   }
 
   private void maintainState() {
+    if (isNodeReady.getAsBoolean()) {
+      lastReadyNanos = System.nanoTime();
+    }
     dropIdleGroups();
     groups.values().forEach(LoadGroup::keepAlive);
     sessions.forEach((sessionId, session) -> {

@@ -127,8 +127,8 @@ final class LoadSession implements AutoCloseable {
     return retractionSnapshot == null ? 0 : retractionSnapshot.getTimestamp();
   }
 
-  SessionProgress getProgress() {
-    return new SessionProgress(writer.getSortedRowCount(), writer.getStagedRowCount());
+  SessionProgress getProgress(boolean isCutOff) {
+    return new SessionProgress(writer.getSortedRowCount(), writer.getStagedRowCount(), isCutOff);
   }
 
   LoadStatus getStatus() {

@@ -237,6 +237,18 @@ class BulkLoadTest {
   }
 
   @Test
+  void leavesAnEndpointThatIsCutOff() {
+    cluster.setRequestListener((_, methodName) -> {
+      if (methodName.equals("part")) {
+        cluster.cutOffNode(0);
+      }
+    });
+    loadText(createOptions(false, null, null), toDocument(createStatements(0, 10_000)));
+    assertGraphEquals(1, createStatements(0, 10_000));
+    assertThat(warnings).anyMatch(warning -> warning.contains("no contact"));
+  }
+
+  @Test
   void aGroupSurvivesTheDeathOfItsCoordinator() {
     cluster.setRequestListener((_, methodName) -> {
       if (methodName.equals("stage")) {
