@@ -59,3 +59,11 @@ may persist the later sectors of an unsynced batch and not the earlier ones. Eac
 how far the file was durable when it was written, so a later frame can prove that a bad one had been
 synced. Damage within the last synced batch remains indistinguishable from a torn write, and is handled
 like a rolled-back disk.
+
+## Derived codecs
+
+Messages are records, and their codecs are derived by reflection, so that a protocol change needs no
+encoder. The first version looped over accessor handles and boxed each component, and took 16% of the
+Java time of a 12-node cluster under queries. Composing one method handle per record lets the JIT inline
+it. Encoding and decoding a read request with 8 spans and a progress report took 5.6, 5.4 and 4.9 us
+before, and 2.1 us in each of three runs after.

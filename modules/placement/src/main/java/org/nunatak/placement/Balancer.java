@@ -1,5 +1,7 @@
 package org.nunatak.placement;
 
+import com.google.common.collect.ImmutableSortedMultiset;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +10,8 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.OpenLoad;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The placement policies in their order of priority: repair, the initial layout, the lexicon,
@@ -15,6 +19,7 @@ import org.nunatak.cluster.OpenLoad;
  * that a new leader could not rebuild.
  */
 public final class Balancer implements Placement {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
   private static final long IDLE_ROUND_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** How long balancing waits after a node joins, so that nodes added together form groups. */
@@ -73,6 +78,12 @@ public final class Balancer implements Placement {
     }
     List<PlacementAction> actions = plan.collectActions();
     actions.addAll(planRemovals(plan, state));
+    if (!actions.isEmpty()) {
+      LOGGER.info(
+          "planned {}",
+          ImmutableSortedMultiset.copyOf(
+              Lists.transform(actions, action -> action.getClass().getSimpleName())));
+    }
     return actions;
   }
 

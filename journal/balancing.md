@@ -1,0 +1,72 @@
+# Balancing
+
+## Problem
+
+Bytes must be even within 20% and the busiest node must do at most 1.5 times the mean read work,
+without oscillation, while a query touches few nodes. These goals conflict: even work wants every hot
+key interval on all nodes, and low latency wants it on one.
+
+## One potential function
+
+Separate balancers for bytes and for load would undo each other's moves. A move is therefore accepted
+only if it lowers one sum, of squared relative sizes plus a quarter of squared relative work, by a
+margin. The sum falls with every move, so no layout repeats. The tests run the policies against a model
+cluster whose reports have 30% noise, and require two minutes without an action.
+
+That test later caught one move, minutes into a steady workload, that a noise peak had made barely
+profitable. Work now counts as a gain only on a node above 1.25 times the mean.
+
+Ranges split at a tenth of a node's data rather than at a fixed 256 MiB. With the fixed limit, a store of
+20 million triples (450 MB) has too few ranges to balance 12 nodes.
+
+## First layout: single replicas, one range at a time (commit 5a76aa8)
+
+It met the balance targets on 6 and 12 nodes, and failed in three ways on 48 machines with 200 million
+triples:
+
+- **Fan-out.** An interactive query made about 40 remote calls. Moves preferred neighbouring ranges, and
+  we had assumed that this kept runs together. It does not when one node feeds many: the receivers take
+  turns at the end of its run, so adjacent ranges go to different nodes.
+- **Lexicon churn.** While a load was parsed, the lexicon was nearly all of the data. It split into 256
+  ranges, and 20-30 of them and most empty statement ranges were being copied at any time, because
+  reports of a growing size differ by their age.
+- **Planning time.** In the model a round took 1-3 ms with 48 nodes, 13 ms with 500, and 55 ms while
+  scattering a load, on the loop that also issues snapshots.
+
+## Second layout: groups and runs (commit 10cbc3d)
+
+A move now takes all voters of a range to an existing replica group and continues along the run until
+the group is full. The lexicon is balanced by shard count, which needs no reports. Planning has its own
+thread. In the model, a load scattered over 48 nodes gives 16 groups, 20 runs per order, and sizes from
+0.94 to 1.01 of the mean.
+
+Options that we reasoned about and did not build:
+
+- *One contiguous interval per node, always.* It is the best layout, and an empty store starts with it.
+  But adding one node shifts every boundary, which moves about a quarter of all data at any cluster size.
+- *Concatenating the orders,* so that SPO is on a fifth of the nodes. SPO takes about three quarters of
+  the reads, so the work balancer would spread it again at once. Each order is spread by itself instead.
+
+Replacing a single failed node mixes groups, and nothing regroups them afterwards.
+
+## Local copies
+
+Five node processes on one 8-core machine, 5 million triples, interactive queries. Replication factor 5
+shows what it is worth to read everything locally; two alternating runs each:
+
+| | Factor 3 | Factor 5 |
+|---|---|---|
+| Queries/s, 16 clients | 3,233; 2,793 | 7,693; 9,809 |
+| p50 at 600 queries/s, ms | 3.0; 2.9 | 1.1; 1.2 |
+| p99 at 600 queries/s, ms | 9.3; 8.2 | 3.6; 2.8 |
+
+Nodes that hold 60% of the data thus spend most of their time on the other 40%, nearly all of it in
+thread wakeups. Busy clusters of 4 or 5 nodes now copy the orders in use to every node. Later, with that
+machine slower throughout, single runs gave 4,489 queries/s and a p50 of 2.3 ms with copies, against 5,435
+and 2.2 ms with factor 5. The copies raised each node's data from 67 MB to 107 MB. They also apply each
+commit and stage each load five times instead of three; we did not measure that cost by itself.
+
+Copying only the lexicon in larger clusters (commit 29ed7ef) looked as promising, since lexicon reads were
+half of all messages on 12 nodes. It gave 2,299 and 2,141 queries/s against 2,111 and 1,953, and no
+consistent gain at 600 queries/s (p50 4.3 and 2.4 ms against 2.8 and 3.4 ms), for 70 MB per node instead of
+29 MB. Each query still waits for its statement reads. We removed it.
