@@ -7,11 +7,13 @@ import org.nunatak.term.TermIds;
 
 /** Reads a variable. The first row that needs its term decodes the rest of the column at once. */
 final class ColumnEvaluator implements Evaluator, Value.TermLoader {
+  private static final int[] NO_INDEXES = {};
+
   private final Frame frame;
   private final int column;
   private final Value value = new Value(this);
   private @Nullable TermBatch terms;
-  private int[] termIndexes = new int[0];
+  private int[] termIndexes = NO_INDEXES;
 
   ColumnEvaluator(Frame frame, int column) {
     this.frame = frame;
@@ -19,6 +21,7 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
     frame.addResetAction(() -> {
       value.clear();
       terms = null;
+      termIndexes = NO_INDEXES;
     });
   }
 
@@ -41,11 +44,9 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
   }
 
   private TermBatch decodeRemainingRows() {
-    if (termIndexes.length < frame.selectedCount) {
-      termIndexes = new int[frame.selectedCount];
-    }
+    termIndexes = new int[frame.selectedCount];
     long[] columnIds = frame.columns[column];
-    LongArrayList ids = new LongArrayList();
+    LongArrayList ids = new LongArrayList(frame.selectedCount - frame.position);
     long previousId = TermIds.UNBOUND;
     for (int position = frame.position; position < frame.selectedCount; position++) {
       long id = columnIds[frame.getRow(position)];

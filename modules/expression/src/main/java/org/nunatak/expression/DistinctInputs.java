@@ -1,25 +1,21 @@
 package org.nunatak.expression;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a batch that repeat the input of an earlier row, when only one column varies.
- * An expression then runs, and decodes, once per value. Not thread-safe.
+ * The rows of a batch in which only one column varies, reduced to one row per value. An expression
+ * then runs, and decodes, once per value.
+ *
+ * @param varyingColumn -1 if no column varies
+ * @param representatives the first row with each value; a value may repeat after a hash collision
+ * @param representativeIndexes for each selected position, the index of its representative
  */
-final class DistinctInputs {
-  private static final int TABLE_BITS = 10;
-
-  /** For each hash, the index among the representatives of the last ID with that hash. */
-  private final int[] recentIndexes = new int[1 << TABLE_BITS];
-
-  /** The first row with each value, ascending. A value may occur again after a hash collision. */
-  int[] representatives = new int[0];
-
-  /** For each selected position, the index of its representative. */
-  int[] representativeIndexes = new int[0];
-
-  /** The column that varies, or -1 if none does. */
-  int varyingColumn;
+record DistinctInputs(
+    int varyingColumn, IntArrayList representatives, int[] representativeIndexes) {
+  private static final int MAX_TABLE_SIZE = 1024;
 
   /** Returns whether the column has one ID in all rows up to the frame's last. */
   static boolean isConstant(Frame frame, int column) {
@@ -28,40 +24,40 @@ final class DistinctInputs {
     return Arrays.equals(ids, 0, lastRow, ids, 1, lastRow + 1);
   }
 
-  /** Returns the number of representatives, or -1 if several of {@code columns} vary. */
-  int findRepresentatives(Frame frame, int[] columns) {
-    varyingColumn = -1;
+  /** Returns null if several of {@code columns} vary. */
+  static @Nullable DistinctInputs findInputs(Frame frame, int[] columns) {
+    int varyingColumn = -1;
     for (int column : columns) {
       if (!isConstant(frame, column)) {
         if (varyingColumn >= 0) {
-          return -1;
+          return null;
         }
         varyingColumn = column;
       }
     }
-    int count = frame.selectedCount;
-    if (representatives.length < count) {
-      representatives = new int[count];
-      representativeIndexes = new int[count];
-    }
-    if (varyingColumn < 0) {
-      representatives[0] = frame.getRow(0);
-      Arrays.fill(representativeIndexes, 0, count, 0);
-      return 1;
-    }
-    long[] ids = frame.columns[varyingColumn];
-    int representativeCount = 0;
-    for (int position = 0; position < count; position++) {
-      int row = frame.getRow(position);
-      int slot = (int) ((ids[row] * 0x9E3779B97F4A7C15L) >>> -TABLE_BITS);
-      int index = recentIndexes[slot];
-      if (index >= representativeCount || ids[representatives[index]] != ids[row]) {
-        index = representativeCount++;
-        representatives[index] = row;
-        recentIndexes[slot] = index;
+    IntArrayList representatives = IntArrayList.of(frame.getRow(0));
+    int[] indexes = new int[frame.selectedCount];
+    if (varyingColumn >= 0) {
+      long[] ids = frame.columns[varyingColumn];
+      int[] recentIndexes =
+          new int[Math.min(MAX_TABLE_SIZE, Integer.highestOneBit(indexes.length))];
+      long previousId = ids[frame.getRow(0)];
+      int index = 0;
+      for (int position = 1; position < indexes.length; position++) {
+        int row = frame.getRow(position);
+        if (ids[row] != previousId) {
+          previousId = ids[row];
+          int slot = (int) HashCommon.mix(previousId) & (recentIndexes.length - 1);
+          index = recentIndexes[slot];
+          if (ids[representatives.getInt(index)] != previousId) {
+            index = representatives.size();
+            representatives.add(row);
+            recentIndexes[slot] = index;
+          }
+        }
+        indexes[position] = index;
       }
-      representativeIndexes[position] = index;
     }
-    return representativeCount;
+    return new DistinctInputs(varyingColumn, representatives, indexes);
   }
 }

@@ -28,7 +28,6 @@ final class Program {
   private final int[] inputColumns;
   private final boolean isDeterministic;
   private final @Nullable ComparisonFilter comparisonFilter;
-  private @Nullable DistinctInputs distinctInputs;
 
   Program(Expr expr, Map<Var, Integer> columns) {
     this.expr = expr;
@@ -59,7 +58,7 @@ final class Program {
     for (int position = 0; position < count; position++) {
       selected[selectedCount] = rows == null ? position : rows[position];
       selectedCount +=
-          passes[distinct == null ? position : distinct.representativeIndexes[position]];
+          passes[distinct == null ? position : distinct.representativeIndexes()[position]];
     }
     return selectedCount;
   }
@@ -92,7 +91,7 @@ final class Program {
       }
     }
     for (int row = 0; distinct != null && row < count; row++) {
-      results[row] = ids[distinct.representativeIndexes[row]];
+      results[row] = ids[distinct.representativeIndexes()[row]];
     }
   }
 
@@ -113,11 +112,11 @@ final class Program {
   /** Returns the outcome of each representative, or null if no other node tested any. */
   private byte @Nullable [] testRemotely(DistinctInputs distinct) {
     PortableFilter.RemoteTester tester = frame.getTerms().getRemoteTester();
-    int column = distinct.varyingColumn;
+    int column = distinct.varyingColumn();
     if (tester == null || !isWorthSending || column < 0) {
       return null;
     }
-    int[] rows = distinct.representatives;
+    int[] rows = distinct.representatives().elements();
     long[] ids = new long[frame.selectedCount];
     Arrays.setAll(ids, index -> frame.columns[column][rows[index]]);
     byte[] outcomes =
@@ -149,16 +148,12 @@ final class Program {
     if (!isDeterministic || frame.selectedCount < MIN_BATCH_SIZE) {
       return null;
     }
-    if (distinctInputs == null) {
-      distinctInputs = new DistinctInputs();
+    DistinctInputs distinct = DistinctInputs.findInputs(frame, inputColumns);
+    if (distinct != null) {
+      frame.selection = distinct.representatives().elements();
+      frame.selectedCount = distinct.representatives().size();
     }
-    int count = distinctInputs.findRepresentatives(frame, inputColumns);
-    if (count < 0) {
-      return null;
-    }
-    frame.selection = distinctInputs.representatives;
-    frame.selectedCount = count;
-    return distinctInputs;
+    return distinct;
   }
 
   private static void addTerm(Value value, TermBatchBuilder terms) {

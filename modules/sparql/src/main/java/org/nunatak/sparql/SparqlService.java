@@ -48,7 +48,10 @@ public final class SparqlService {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
     try (Snapshot snapshot = runner.openSnapshot(options)) {
       sink.setSnapshot(snapshot.getTimestamp());
-      query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
+      Nesting.guardStack(() -> {
+        query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
+        return true;
+      });
     }
   }
 

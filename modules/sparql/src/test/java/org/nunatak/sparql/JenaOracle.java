@@ -20,15 +20,18 @@ import org.apache.jena.sparql.algebra.TableFactory;
 import org.apache.jena.sparql.algebra.TransformCopy;
 import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpDistinct;
+import org.apache.jena.sparql.algebra.op.OpPath;
 import org.apache.jena.sparql.algebra.op.OpProject;
 import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DynamicDatasets;
+import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.ExecutionContext;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.engine.main.QC;
+import org.apache.jena.sparql.path.P_Inverse;
 
 /** Evaluates queries with Jena, without its optimizer. */
 final class JenaOracle {
@@ -97,6 +100,16 @@ final class JenaOracle {
       Table oneRow = TableFactory.create();
       oneRow.addBinding(BindingFactory.empty());
       return table.isJoinIdentity() ? OpTable.create(oneRow) : table;
+    }
+
+    /** It starts the inverse of a sequence from the objects of the first step, not the last. */
+    @Override
+    public Op transform(OpPath path) {
+      TriplePath triple = path.getTriplePath();
+      return triple.getPath() instanceof P_Inverse inverse
+          ? new OpPath(
+              new TriplePath(triple.getObject(), inverse.getSubPath(), triple.getSubject()))
+          : path;
     }
 
     /** It lets the variables that stand for blank nodes take part in SELECT DISTINCT *. */

@@ -128,6 +128,11 @@ class PitfallsTest {
   }
 
   @Test
+  void inverseOfSequenceReversesItsSteps() {
+    assertThat(cluster.selectLines("SELECT ?v ?s { ?v ^(:next/:p) ?s }")).containsExactly("3 :a");
+  }
+
+  @Test
   void filterInOptionalSeesLeftSide() {
     assertThat(
             cluster.selectLines("SELECT ?s ?w { ?s :p ?v OPTIONAL { ?s :q ?w FILTER(?w > ?v) } }"))

@@ -132,7 +132,23 @@ final class RandomSparql {
     String where = dataset + " " + generateGroup(depth);
     String key = connected ? "?a" : choose(VARIABLES);
     String other = choose(VARIABLES.stream().filter(variable -> !variable.equals(key)).toList());
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(10)) {
+      case 5 ->
+          "SELECT %s ?k%d %s %s GROUP BY %1$s (%s AS ?k%2$d)"
+              .formatted(
+                  key,
+                  freshCount++,
+                  generateAggregates(),
+                  where,
+                  choose("isIRI(%s)", "STR(%s)", "%s * 2").formatted(other));
+      case 6 ->
+          "SELECT %s %s (%s AS ?n%d) %s"
+              .formatted(
+                  choose("", "DISTINCT"),
+                  key,
+                  choose("CONCAT(STR(%s), '!')", "%s / 2", generateCondition(1)).formatted(other),
+                  freshCount++,
+                  where);
       case 0 -> "SELECT DISTINCT " + key + " " + other + " " + where;
       case 1 -> "SELECT " + key + " " + other + " " + where;
       case 2 ->
@@ -195,32 +211,49 @@ final class RandomSparql {
       case 3 -> generateGroup(depth) + " UNION " + generateGroup(depth);
       case 4 -> "MINUS " + generateGroup(depth);
       case 5, 6 -> "FILTER(" + generateCondition(2) + ")";
-      case 7 ->
-          "GRAPH "
-              + choose(choose(GRAPHS), "?g", "?a")
-              + " { "
-              + generateTriples()
-              + generateOptionalTail()
-              + " }";
+      case 7 -> "GRAPH " + choose(choose(GRAPHS), "?g", "?a") + " " + generateGroup(depth);
       case 8 -> "{ " + generateSelect(depth, "") + " }";
       case 9 -> generateValues();
       case 10 -> generateBind();
-      case 11 -> generatePathPattern();
+      case 11 ->
+          "{ "
+              + (connected ? "?a" : generateSubject())
+              + " "
+              + generatePath(2)
+              + " "
+              + generateSubject()
+              + " }";
       case 12 -> generateGroup(depth);
       default -> generateTriples();
     };
   }
 
-  private String generateOptionalTail() {
-    return choose(
-        "", "", "OPTIONAL { " + generateTriples() + " }", "FILTER(" + generateCondition(0) + ")");
+  /** MINUS, BIND and subqueries inside EXISTS have no agreed meaning, so they are left out. */
+  private String generateExists(int depth) {
+    String tail =
+        switch (random.nextInt(8)) {
+          case 0 -> "OPTIONAL { " + generateTriples() + " }";
+          case 1, 2 -> "FILTER(" + generateCondition(depth) + ")";
+          case 3 -> "{ " + generateTriples() + " } UNION { " + generateTriples() + " }";
+          case 4 -> "GRAPH " + choose(":g1", "?g") + " { " + generateTriples() + " }";
+          default -> "";
+        };
+    return choose("EXISTS", "NOT EXISTS") + " { " + generateTriples() + tail + " }";
   }
 
   private String generateBind() {
     String value =
         choose(
             "STRLEN(STR(%s))",
-            "%s", "%s + 1", "IRI(STR(%s))", "COALESCE(%s, :n1)", "'ab'", "LCASE(%s)");
+            "%s",
+            "%s + 1",
+            "IRI(STR(%s))",
+            "COALESCE(%s, :n1)",
+            "'ab'",
+            "LCASE(%s)",
+            "DATATYPE(%s)",
+            generateCondition(1),
+            "IF(" + generateCondition(1) + ", %s, 1 / 0)");
     String target = "?n" + freshCount++;
     String bind = "BIND(" + value.formatted(choose(VARIABLES)) + " AS " + target + ") ";
     return bind
@@ -269,14 +302,6 @@ final class RandomSparql {
     return random.nextInt(6) == 0 ? choose(RESOURCES) : choose(VARIABLES.subList(0, 4));
   }
 
-  /** Jena drops the duplicates of a path with the same variable at both ends. */
-  private String generatePathPattern() {
-    String subject = connected ? "?a" : generateSubject();
-    String object = generateSubject();
-    String pattern = "{ " + subject + " " + generatePath(2) + " " + object + " }";
-    return subject.equals(object) ? "{ SELECT DISTINCT * " + pattern + " }" : pattern;
-  }
-
   private String generatePath(int depth) {
     if (depth == 0) {
       return choose(PREDICATES);
@@ -312,12 +337,7 @@ final class RandomSparql {
                   "REGEX(%s, '^b', 'i')", "LANG(%s) = 'en'", "STR(%s) > 'b'")
               .formatted(variable);
       case 6 -> "sameTerm(" + variable + ", " + choose(choose(VARIABLES), generateConstant()) + ")";
-      case 7, 8 ->
-          choose("EXISTS", "NOT EXISTS")
-              + " { "
-              + generateTriples()
-              + generateOptionalTail()
-              + " }";
+      case 7, 8 -> generateExists(depth - 1);
       case 9 -> "!(" + generateCondition(depth - 1) + ")";
       default ->
           "("

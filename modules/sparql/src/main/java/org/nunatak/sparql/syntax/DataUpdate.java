@@ -2,6 +2,7 @@ package org.nunatak.sparql.syntax;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -21,6 +22,15 @@ public record DataUpdate(TermBatch terms, List<Block> blocks, @Nullable String c
 
   /** Returns the request in {@code text}, or null if it needs the full parser. */
   public static @Nullable DataUpdate parseRequest(String text) {
-    return new DataUpdateParser(new Lexer(Lexer.stripByteOrderMark(text))).parseRequest();
+    Lexer lexer = new Lexer(Lexer.stripByteOrderMark(text));
+    DataUpdateParser parser = new DataUpdateParser(lexer);
+    DataUpdate update = parser.parseRequest();
+    if (update == null && parser.hasReadDataKeyword() && text.length() > ShapeCache.LENGTH_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "syntax error at %s: an update of more than %d characters must list plain statements, without relative IRIs, collections or escapes in names"
+              .formatted(lexer.formatPosition(), ShapeCache.LENGTH_LIMIT));
+    }
+    return update;
   }
 }

@@ -40,6 +40,7 @@ final class DataUpdateParser {
 
   private int blockStartTerm;
   private boolean hasBlankNodes;
+  private boolean hasReadDataKeyword;
 
   DataUpdateParser(Lexer lexer) {
     this.lexer = lexer;
@@ -65,11 +66,16 @@ final class DataUpdateParser {
       if (!acceptKeyword("data")) {
         return blocks.isEmpty() ? parseConditionalUpdate(prologueEnd) : null;
       }
+      hasReadDataKeyword = true;
       if (!readOperation()) {
         return null;
       }
     } while (acceptSymbol(';'));
     return finishRequest(null);
+  }
+
+  boolean hasReadDataKeyword() {
+    return hasReadDataKeyword;
   }
 
   /** A blank node would be new for each solution, so the templates must have none. */
@@ -232,8 +238,7 @@ final class DataUpdateParser {
     } else {
       added = constants.addConstant();
     }
-    lexer.readToken();
-    return added ? mergeLastTerm() : -1;
+    return advanceIf(added) ? mergeLastTerm() : -1;
   }
 
   /** Returns the index of the last term, or drops it for an equal recent one, to intern it once. */

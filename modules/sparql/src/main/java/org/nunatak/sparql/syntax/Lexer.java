@@ -76,6 +76,14 @@ final class Lexer {
     return new String(text, from, to - from, StandardCharsets.UTF_8);
   }
 
+  /** Returns the line and column of the token. */
+  String formatPosition() {
+    String before = decodeText(0, start);
+    int lineStart = Math.max(before.lastIndexOf('\n'), before.lastIndexOf('\r')) + 1;
+    return "line %d, column %d"
+        .formatted((before + ".").lines().count(), before.length() - lineStart + 1);
+  }
+
   boolean isSymbol(char symbol) {
     return token == Token.SYMBOL && text[start] == symbol;
   }

@@ -34,9 +34,9 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   private record Skeleton(BitSet liftedConstants, Map<String, byte[]> namespaces) {}
 
   /** The longest text for the full parser, whose syntax trees take 100 times its space. */
-  private static final int LENGTH_LIMIT = 4 << 20;
+  static final int LENGTH_LIMIT = 4 << 20;
 
-  private static final long KEY_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 4000;
+  private static final long KEY_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 2000;
   private static final int MIN_KEY_WEIGHT = 256;
 
   private final Grammar<T> grammar;
@@ -45,7 +45,9 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   private final Cache<ByteKey, S> shapes = createCache();
 
   private ShapeCache(Grammar<T> grammar, Function<T, S> compiler) {
-    this.grammar = grammar;
+    this.grammar =
+        (text, baseIri, lifter) ->
+            Nesting.parseOnDeepStack(text, () -> grammar.parseRequest(text, baseIri, lifter));
     this.compiler = compiler;
   }
 
@@ -69,9 +71,7 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     if (requestText.length() > LENGTH_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
-          "the request exceeds the limit of %d characters, which applies to all but well-formed"
-                  .formatted(LENGTH_LIMIT)
-              + " INSERT DATA and DELETE DATA with absolute IRIs and no collections");
+          "the request exceeds the limit of %d characters".formatted(LENGTH_LIMIT));
     }
     String text = Lexer.stripByteOrderMark(requestText);
     TokenizedRequest tokens = new TokenizedRequest(text, baseIri);

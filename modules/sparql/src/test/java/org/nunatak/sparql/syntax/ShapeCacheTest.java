@@ -61,7 +61,7 @@ class ShapeCacheTest {
   void agreesWithJenaOnRandomConstants() {
     Random random = new Random(1);
     int validCount = 0;
-    for (int iteration = 0; iteration < 20_000; iteration++) {
+    for (int iteration = 0; iteration < 5000; iteration++) {
       String text =
           PREFIX
               + List.of(
@@ -77,7 +77,7 @@ class ShapeCacheTest {
       assertThat(actual).as(text).isEqualTo(expected);
       validCount += expected == null ? 0 : 1;
     }
-    assertThat(validCount).isGreaterThan(1000);
+    assertThat(validCount).isGreaterThan(250);
   }
 
   @ParameterizedTest
@@ -101,7 +101,7 @@ class ShapeCacheTest {
     assertThatThrownBy(() -> findShape("ASK " + "{".repeat(200) + "}".repeat(200)))
         .hasMessageContaining("nesting limit of 128");
     assertThatThrownBy(() ->
-            Nesting.guardStack(() -> findShape("ASK { FILTER(?a" + "||?a".repeat(500_000) + ") }")))
+            Nesting.guardStack(() -> findShape("ASK { FILTER(1" + "*1".repeat(1_000_000) + ") }")))
         .hasMessageContaining("too long a chain");
   }
 

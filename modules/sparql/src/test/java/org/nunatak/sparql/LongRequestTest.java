@@ -1,0 +1,79 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests as programs generate them, with thousands of repeated parts. */
+class LongRequestTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 1);
+    cluster.runUpdate("INSERT DATA { " + repeatPart(":s%d :p %<d", 5000, " . ") + " }");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT * { ?s :p ?v FILTER(%s) }; ?v = %d; ||; 3000; 3000",
+        "SELECT * { ?s :p ?v FILTER(%s) }; ?v != %d; &&; 3000; 2000",
+        "SELECT * { ?s :p ?v FILTER(?s IN (%s)) }; :s%d; ,; 5000; 5000",
+        "SELECT * { ?s :p ?v VALUES ?s { %s } }; :s%d; ''; 50000; 5000",
+        "SELECT * { %s }; { :s%d :p ?v }; UNION; 3000; 3000",
+        "SELECT * { %s }; :s%d :p ?v%<d; .; 200; 1",
+        "SELECT * { :s1 :p ?v %s }; OPTIONAL { ?s%d :p ?v }; ''; 200; 1",
+        "SELECT * { :s1 :p ?v %s }; BIND(?v + %d AS ?w%<d); ''; 200; 1"
+      })
+  void answersLongQuery(
+      String frame, String part, String separator, int partCount, int expectedRowCount) {
+    assertThat(
+            cluster.selectLines(
+                frame.formatted(repeatPart(part, partCount, " " + separator + " "))))
+        .hasSize(expectedRowCount);
+  }
+
+  @Test
+  void fullParserHandlesLongDataBlock() {
+    cluster.runUpdate(
+        "INSERT DATA { GRAPH :g { " + repeatPart("<relative%d> :p (%<d)", 20_000, " .\n") + " } }");
+    assertThat(cluster.selectLines("SELECT (COUNT(*) AS ?n) { GRAPH :g { ?s :p ?o } }"))
+        .containsExactly("20000");
+  }
+
+  @Test
+  void errorInLongDataBlockNamesItsLine() {
+    for (int lineCount : List.of(20_000, 300_000)) {
+      assertThatThrownBy(() ->
+              cluster.runUpdate(
+                  "INSERT DATA {\n"
+                      + repeatPart(":bad%d :p %<d .", lineCount, "\n")
+                      + "\n:bad :p }"))
+          .hasMessageContaining("line %d, column 9", lineCount + 2);
+    }
+    assertThat(cluster.selectLines("SELECT * { :bad1 ?p ?o }")).isEmpty();
+  }
+
+  private static String repeatPart(String part, int count, String separator) {
+    return IntStream.range(0, count)
+        .mapToObj(part::formatted)
+        .collect(Collectors.joining(separator));
+  }
+}
