@@ -92,8 +92,12 @@ final class FrameWriter {
       }
       while (!isClosed && (partialFrame != null || !frames.isEmpty())) {
         Channel target = requireNonNull(channel);
-        boolean isBacklogged = queuedBytes.get() > CHUNK_BYTES && !target.eventLoop().inEventLoop();
-        if (isBacklogged || chunkCount++ == CHUNKS_PER_TURN) {
+        // The write wakes its receiver, which may preempt a low-priority owner for a long time.
+        boolean isDelegated =
+            !target.eventLoop().inEventLoop()
+                && (queuedBytes.get() > CHUNK_BYTES
+                    || Thread.currentThread().getPriority() < Thread.NORM_PRIORITY);
+        if (isDelegated || chunkCount++ == CHUNKS_PER_TURN) {
           continueOnEventLoop(target);
           return;
         }

@@ -81,6 +81,16 @@ class NettyTransportTest {
   }
 
   @Test
+  void sendsForALowPriorityThread() throws Exception {
+    client.call(serverPeer, ECHO, new byte[0], TIMEOUT).join();
+    CompletableFuture<String> received = registerSilentHandler(server);
+    Thread.ofPlatform()
+        .priority(Thread.MIN_PRIORITY)
+        .start(() -> client.send(serverPeer, NOTIFY, "low"));
+    assertThat(received.get(30, TimeUnit.SECONDS)).isEqualTo("low");
+  }
+
+  @Test
   void deliversOneWayMessages() throws Exception {
     CompletableFuture<String> received = registerSilentHandler(server);
     client.send(serverPeer, NOTIFY, "naïve");
