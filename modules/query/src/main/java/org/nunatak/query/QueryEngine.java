@@ -71,7 +71,9 @@ public final class QueryEngine implements AutoCloseable {
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
     this.arrayPool = new ArrayPool(memoryLimits.pool().getLimitBytes() / 4);
-    this.scheduler = new QueryScheduler(coreCount, this::countColocatedNodes);
+    this.scheduler =
+        new QueryScheduler(
+            coreCount, memoryLimits.pool().getLimitBytes(), this::countColocatedNodes);
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
             Math.max(1, coreCount / 2),

@@ -21,7 +21,7 @@ import org.nunatak.storage.KeyInterval;
  */
 final class ClusterReader implements RowReader {
   private static final int FIRST_PAGE_ROW_COUNT = 2048;
-  private static final int MAX_PAGE_ROW_COUNT = 32_768;
+  private static final int MAX_PAGE_ROW_COUNT = 65_536;
   private static final int MAX_SHORT_PREFIX_COUNT = 2048;
   private static final int ROWS_PER_PREFIX = 4;
   private static final int MAX_BUFFERED_ROW_COUNT = 131_072;
@@ -66,6 +66,11 @@ final class ClusterReader implements RowReader {
     if (local != null) {
       local.seekIntervals(intervals);
     }
+  }
+
+  @Override
+  public void expectManyRows() {
+    pageRowLimit = MAX_PAGE_ROW_COUNT;
   }
 
   /** Starts a read of {@code spans}, and returns the local reader if it serves all of them. */
@@ -184,7 +189,7 @@ final class ClusterReader implements RowReader {
     Key resumeKey = result.value().resumeKey();
     if (resumeKey != null && resumeKey.compareTo(span.getEnd()) < 0) {
       target.add(new Piece(Span.of(keyspace, resumeKey, span.getEnd()), null));
-      pageRowLimit = Math.min(MAX_PAGE_ROW_COUNT, 4 * pageRowLimit);
+      pageRowLimit = Math.min(MAX_PAGE_ROW_COUNT, 8 * pageRowLimit);
     }
   }
 }

@@ -23,4 +23,7 @@ public interface RowReader {
   default boolean canMerge(Prefixes prefixes) {
     return false;
   }
+
+  /** Announces that later reads are long and run to their end, so that pages start large. */
+  default void expectManyRows() {}
 }

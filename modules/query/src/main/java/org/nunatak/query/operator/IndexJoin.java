@@ -130,7 +130,13 @@ final class IndexJoin {
     return readMatches(input);
   }
 
-  boolean joinIntervals(Batch input, List<KeyInterval> newIntervals) {
+  /** Joins with one part of a large scan. */
+  boolean joinMorsel(Batch input, List<KeyInterval> morsel) {
+    reader.expectManyRows();
+    return joinIntervals(input, morsel);
+  }
+
+  private boolean joinIntervals(Batch input, List<KeyInterval> newIntervals) {
     intervals = newIntervals;
     reader.seekIntervals(newIntervals);
     return readMatches(input);

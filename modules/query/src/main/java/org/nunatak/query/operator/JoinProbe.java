@@ -23,6 +23,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private @Nullable JoinIndex index;
   private int indexBoundMask;
   private long[] positions = Buffers.NO_LONGS;
+  private long[] tableValues = Buffers.NO_LONGS;
   private int[] foundRows = Buffers.NO_INTS;
   private int[] ranks = Buffers.NO_INTS;
   private int[] ends = Buffers.NO_INTS;
@@ -87,18 +88,21 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     inputRows = Buffers.ensureLength(inputRows, capacity);
     tableRows = Buffers.ensureLength(tableRows, capacity);
     RowStore rows = source.getRows();
+    boolean checksEachPair = !isExact && (stopsAtFirstMatch || overlapSlots != null);
+    boolean checksLater = !isExact && !checksEachPair;
     int pairCount = 0;
     for (int i = 0; i < foundCount; i++) {
       int row = foundRows[i];
       int tableRow = starts[i];
       for (int end = ends[i]; tableRow < end; tableRow++) {
-        if (!isExact && !matchesRow(rows, row, tableRow)) {
+        if (checksEachPair && !matchesRow(rows, row, tableRow)) {
           continue;
         }
         inputRows[pairCount] = row;
         tableRows[pairCount++] = tableRow;
         if (pairCount == capacity) {
-          if (!writePairs(rows, batch, pairCount)) {
+          if (!writePairs(
+              rows, batch, checksLater ? removeMismatches(rows, pairCount) : pairCount)) {
             return false;
           }
           pairCount = 0;
@@ -111,7 +115,27 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
         lane.getWorker().addWork(tableRow - starts[i]);
       }
     }
-    return writePairs(rows, batch, pairCount);
+    return writePairs(rows, batch, checksLater ? removeMismatches(rows, pairCount) : pairCount);
+  }
+
+  /** Compares a column at a time and without branches, so that the cache misses overlap. */
+  private int removeMismatches(RowStore rows, int pairCount) {
+    int count = pairCount;
+    for (int column = 0; column < table.getSharedCount(); column++) {
+      tableValues = Buffers.ensureLength(tableValues, count);
+      rows.gatherColumn(column, tableRows, count, tableValues);
+      long[] inputValues = inputColumns[column];
+      int keptCount = 0;
+      for (int i = 0; i < count; i++) {
+        long value = inputValues[inputRows[i]];
+        long difference = value ^ tableValues[i];
+        inputRows[keptCount] = inputRows[i];
+        tableRows[keptCount] = tableRows[i];
+        keptCount += 1 - (int) ((-difference & -value & -tableValues[i]) >>> 63);
+      }
+      count = keptCount;
+    }
+    return count;
   }
 
   private boolean matchesRow(RowStore rows, int row, int tableRow) {

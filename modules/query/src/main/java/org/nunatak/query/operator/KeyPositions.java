@@ -12,10 +12,10 @@ import org.nunatak.query.table.RowTable;
 final class KeyPositions {
   private static final int MIN_EXACT_BITS = 14;
 
-  /** An exact bitmap may have 64 positions per row, and a hashed one has 8 to 16. */
+  /** An exact bitmap may have 64 positions per row, and a hashed one has 16 to 32. */
   private static final int EXACT_EXTRA_BITS = 6;
 
-  private static final int HASHED_EXTRA_BITS = 3;
+  private static final int HASHED_EXTRA_BITS = 4;
 
   private final int[] keyColumns;
   private final long[] varyingBits;

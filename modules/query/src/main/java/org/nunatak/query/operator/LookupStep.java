@@ -35,6 +35,7 @@ public final class LookupStep extends Step {
   private static final int DENSE_ROW_COUNT = 64;
 
   private static final int MIN_MORSEL_ROW_COUNT = 4096;
+  private static final int MIN_REMOTE_MORSEL_ROW_COUNT = 16_384;
   private static final int MORSELS_PER_THREAD = 8;
   private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
 
@@ -212,7 +213,9 @@ public final class LookupStep extends Step {
               lane.getBindings().source(),
               path.order(),
               join.getIntervals(),
-              MIN_MORSEL_ROW_COUNT,
+              lane.getBindings().source().isLocal()
+                  ? MIN_MORSEL_ROW_COUNT
+                  : MIN_REMOTE_MORSEL_ROW_COUNT,
               MORSELS_PER_THREAD * lane.getParallelism())) {
         lane.deferWork(
             LookupStep.this,
@@ -221,7 +224,7 @@ public final class LookupStep extends Step {
             operator -> {
               IndexJoin laneJoin = operator.getJoin(variantKey, input, path);
               laneJoin.groupInput(input);
-              return laneJoin.joinIntervals(input, morsel);
+              return laneJoin.joinMorsel(input, morsel);
             });
       }
     }

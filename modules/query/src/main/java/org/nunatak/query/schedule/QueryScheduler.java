@@ -26,6 +26,7 @@ import org.nunatak.runtime.StoreException;
  */
 public final class QueryScheduler implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 4096;
+  private static final int HELPER_BUFFER_BYTES = 8 << 20;
   private static final int MAX_LONG_QUERIES_PER_CORE = 16;
   private static final int MIN_LONG_QUERY_LIMIT = 64;
   private static final long REBALANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -46,8 +47,10 @@ public final class QueryScheduler implements AutoCloseable {
   /** A throttled query runs this long between sleeps, because each wakeup is costly. */
   private static final long MIN_THROTTLED_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** The threads of a query on remote data mostly wait, so on an idle node it gets more. */
-  private static final double MAX_REMOTE_THREADS_PER_CORE = 3;
+  /** The threads of a query on remote data mostly wait, so an idle node gives it this many more. */
+  private static final int REMOTE_THREAD_COUNT = 32;
+
+  private static final double MIN_REMOTE_THREAD_FRACTION = 0.125;
 
   private final int coreCount;
   private final IntSupplier colocatedNodeCount;
@@ -61,17 +64,23 @@ public final class QueryScheduler implements AutoCloseable {
   /** The cores per active long query. */
   private volatile double coreShare;
 
-  private volatile double remoteThreadsPerCore = MAX_REMOTE_THREADS_PER_CORE;
+  /** The additional threads per active long query that reads remote data. */
+  private volatile double remoteThreadShare = REMOTE_THREAD_COUNT;
 
-  /** {@code colocatedNodeCount} gives the number of nodes on this machine, including this one. */
-  public QueryScheduler(int coreCount, IntSupplier colocatedNodeCount) {
+  /**
+   * Creates a scheduler.
+   *
+   * @param memoryBytes the heap that the buffers of all helper threads may take
+   * @param colocatedNodeCount gives the number of nodes on this machine, including this one
+   */
+  public QueryScheduler(int coreCount, long memoryBytes, IntSupplier colocatedNodeCount) {
     this.colocatedNodeCount = colocatedNodeCount;
     this.coreCount = coreCount;
     this.coreShare = coreCount;
     this.helpers =
         new ThreadPoolExecutor(
             0,
-            4 * coreCount,
+            Math.clamp(memoryBytes / HELPER_BUFFER_BYTES, 1, 4 * (coreCount + REMOTE_THREAD_COUNT)),
             60,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
@@ -129,7 +138,7 @@ public final class QueryScheduler implements AutoCloseable {
     if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
       rebalanceCores(now);
     }
-    return Math.max(1, (int) Math.round(coreShare * (isRemote ? remoteThreadsPerCore : 1)));
+    return Math.max(1, (int) Math.round(coreShare + (isRemote ? remoteThreadShare : 0)));
   }
 
   boolean tryStartHelper(Runnable task) {
@@ -171,9 +180,14 @@ public final class QueryScheduler implements AutoCloseable {
     double shortQueryLoad =
         shortLatencies.getSummary().ratePerSecond()
             / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
-    int sharingNodeCount = Math.clamp(colocatedNodeCount.getAsInt(), 1, MAX_CORE_OVERSUBSCRIPTION);
+    int nodeCount = colocatedNodeCount.getAsInt();
+    int sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
     double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
-    remoteThreadsPerCore = 1 + (MAX_REMOTE_THREADS_PER_CORE - 1) * Math.max(0, 1 - shortQueryLoad);
+    // Between nodes on one machine there is no network latency to hide.
+    remoteThreadShare =
+        REMOTE_THREAD_COUNT
+            * Math.max(MIN_REMOTE_THREAD_FRACTION, 1 - shortQueryLoad)
+            / ((double) Math.max(1, nodeCount) * Math.max(1, activeCount));
     double coreFraction = 1 - (1 - guaranteedFraction) * Math.min(1, shortQueryLoad);
     coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
   }
