@@ -51,6 +51,13 @@ class LongRequestTest {
   }
 
   @Test
+  void refusesChainThatCannotBeRegrouped() {
+    assertThatThrownBy(
+            () -> cluster.selectLines("SELECT * { FILTER(1" + "/1".repeat(200_000) + ") }"))
+        .hasMessageContaining("too long a chain");
+  }
+
+  @Test
   void fullParserHandlesLongDataBlock() {
     cluster.runUpdate(
         "INSERT DATA { GRAPH :g { " + repeatPart("<relative%d> :p (%<d)", 20_000, " .\n") + " } }");

@@ -100,9 +100,6 @@ class ShapeCacheTest {
   void refusesDeepNesting() {
     assertThatThrownBy(() -> findShape("ASK " + "{".repeat(200) + "}".repeat(200)))
         .hasMessageContaining("nesting limit of 128");
-    assertThatThrownBy(() ->
-            Nesting.guardStack(() -> findShape("ASK { FILTER(1" + "*1".repeat(1_000_000) + ") }")))
-        .hasMessageContaining("too long a chain");
   }
 
   private ShapeCache.Match<QuerySyntax> findShape(String text) {
