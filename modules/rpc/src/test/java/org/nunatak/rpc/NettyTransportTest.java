@@ -81,6 +81,7 @@ class NettyTransportTest {
   }
 
   @Test
+  @SuppressWarnings("ThreadPriorityCheck") // The priority selects the path under test.
   void sendsForALowPriorityThread() throws Exception {
     client.call(serverPeer, ECHO, new byte[0], TIMEOUT).join();
     CompletableFuture<String> received = registerSilentHandler(server);
