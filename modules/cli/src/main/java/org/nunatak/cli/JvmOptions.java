@@ -40,6 +40,12 @@ final class JvmOptions {
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
+            // Jena's tokenizers exceed the size above which methods stay interpreted.
+            "-XX:-DontCompileHugeMethods",
+            // Less inlining saves a third of the compilation, which dominates the first half
+            // minute.
+            "-XX:InlineSmallCode=1000",
+            "-XX:FreqInlineSize=150",
             "-XX:+UseTransparentHugePages",
             // A write to the mapped statistics file can stall a safepoint behind a busy disk.
             "-XX:+PerfDisableSharedMem",

@@ -49,6 +49,10 @@ public final class Main {
   private static int reportUsageError(CommandLine.ParameterException error, String[] arguments) {
     CommandLine command = error.getCommandLine();
     command.getErr().println("nunatak: " + error.getMessage());
+    if (!command.getSubcommands().isEmpty() && command.getUnmatchedArguments().isEmpty()) {
+      command.usage(command.getErr());
+      return CommandLine.ExitCode.USAGE;
+    }
     CommandLine.UnmatchedArgumentException.printSuggestions(error, command.getErr());
     command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
     return CommandLine.ExitCode.USAGE;

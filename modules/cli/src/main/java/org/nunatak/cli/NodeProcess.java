@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /** The files and the process of node {@code index} of a local cluster. */
 record NodeProcess(Path clusterDirectory, int index) {
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
   private static final int LOG_TAIL_BYTES = 2000;
 
   Path getDataDirectory() {
@@ -44,12 +44,11 @@ record NodeProcess(Path clusterDirectory, int index) {
         .isPresent();
   }
 
+  /**
+   * The nodes stay in one session, since Linux compares thread priorities only within a session.
+   */
   Process startProcess(List<String> jvmOptions, List<String> serverArguments) throws IOException {
     List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
-      // In its own session, the node survives Ctrl-C in the terminal that started it.
-      command.add(SETSID.toString());
-    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // The marker comes first, because the JDK truncates the command lines that it reports.
     command.add(getMarkerOption());

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.server.ProcessThreads;
 import org.nunatak.server.Server;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.settings.ServerSettings;
@@ -31,12 +32,13 @@ final class ServerCommand implements Callable<Integer> {
   private ServerSettings declaredOptions = new ServerSettings();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ServerSettings settings =
         ServerSettings.parseValues(
             SettingValues.collectValues(
                 requireNonNull(specification).commandLine().getParseResult()));
     Logging.configureLogging(settings.shared.logFormat, settings.shared.logLevel);
+    ProcessThreads.configureThreads();
     Server server = new Server(settings, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
     server.start(_ -> Runtime.getRuntime().halt(HALT_EXIT_STATUS)).join();

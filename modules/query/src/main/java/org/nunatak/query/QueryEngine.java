@@ -39,6 +39,7 @@ import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.ThreadClass;
 
 /**
  * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
@@ -77,7 +78,8 @@ public final class QueryEngine implements AutoCloseable {
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
             Math.max(1, coreCount / 2),
-            Thread.ofPlatform().name("query-read-", 0).daemon().factory());
+            ThreadClass.BACKGROUND.createFactory(
+                Thread.ofPlatform().name("query-read-", 0).daemon()));
     this.spanOperations = new SpanOperations(gateway.getRangeReader(), bulkReadExecutor);
   }
 

@@ -27,6 +27,8 @@ final class NetworkThreads implements AutoCloseable {
           lane,
           new MultiThreadIoEventLoopGroup(
               lane == Lane.INTERACTIVE ? interactiveCount : 1, factory, NioIoHandler.newFactory()));
+      // Started now, the threads cannot inherit the class of a background sender.
+      getGroup(lane).forEach(thread -> thread.execute(() -> {}));
     }
   }
 

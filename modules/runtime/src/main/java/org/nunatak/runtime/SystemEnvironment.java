@@ -46,9 +46,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(Disk disk, Consumer<Throwable> haltHandler) {
     this.disk = disk;
     this.haltHandler = haltHandler;
-    ioExecutor = createPool("io-", IO_THREAD_COUNT);
+    ioExecutor = createPool("io-", IO_THREAD_COUNT, ThreadClass.PROTOCOL);
+    ioExecutor.prestartAllCoreThreads();
     backgroundExecutor =
-        createPool("background-", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 3, 8));
+        createPool(
+            "background-",
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 3, 8),
+            ThreadClass.BACKGROUND);
   }
 
   @Override
@@ -122,18 +126,19 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     return true;
   }
 
-  private ThreadPoolExecutor createPool(String namePrefix, int threadCount) {
+  private ThreadPoolExecutor createPool(
+      String namePrefix, int threadCount, ThreadClass threadClass) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform()
-            .name(namePrefix, 0)
-            .daemon()
-            .uncaughtExceptionHandler((thread, failure) -> halt(failure))
-            .factory(),
+        threadClass.createFactory(
+            Thread.ofPlatform()
+                .name(namePrefix, 0)
+                .daemon()
+                .uncaughtExceptionHandler((thread, failure) -> halt(failure))),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 

@@ -16,6 +16,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.ThreadClass;
 
 /**
  * Admits queries and divides the cores among the long ones. Thread-safe.
@@ -84,7 +85,8 @@ public final class QueryScheduler implements AutoCloseable {
             60,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().name("query-helper-", 0).daemon().factory());
+            ThreadClass.BACKGROUND.createFactory(
+                Thread.ofPlatform().name("query-helper-", 0).daemon()));
   }
 
   /** Admits a query, which the caller must close, or refuses it at once. */

@@ -258,6 +258,15 @@ public final class SharedSettings {
       description = "Whether ranges are split and moved for size and load. Repair always runs.")
   public boolean balancingEnabled;
 
+  @Option(
+      names = "--max-local-copy-size",
+      paramLabel = "SIZE",
+      defaultValue = "8g",
+      converter = Units.SizeConverter.class,
+      description =
+          "Most data that a busy cluster of fewer than twice replication-factor nodes copies to every node; 0 turns that off.")
+  public long maximumLocalCopyBytes;
+
   public ClusterSettings toClusterSettings() {
     return new ClusterSettings(
         replicationFactor,
@@ -267,7 +276,8 @@ public final class SharedSettings {
         repairDelay,
         loadTimeout,
         maximumRangeBytes,
-        balancingEnabled);
+        balancingEnabled,
+        maximumLocalCopyBytes);
   }
 
   public RemoteHostPolicy getRemoteHostPolicy() {
@@ -316,9 +326,12 @@ public final class SharedSettings {
     checkArgument(
         maximumRequestCount > 0, "max-requests is %s, expected at least 1", maximumRequestCount);
     checkArgument(
-        maximumRequestBytes <= 1 << 30,
-        "max-request-size is %s bytes, expected at most 1g",
+        maximumRequestBytes > 0 && maximumRequestBytes <= 1 << 30,
+        "max-request-size is %s bytes, expected 1 to 1g",
         maximumRequestBytes);
+    checkArgument(
+        maximumRangeBytes > 0 && maximumLogBytes > 0,
+        "max-range-size and max-log-size must be positive");
     checkArgument(
         List.of(1, 3, 5).contains(replicationFactor),
         "replication-factor is %s, expected 1, 3 or 5",

@@ -35,7 +35,7 @@ public final class Units {
             SIZE_PREFIXES.charAt(exponent - 1));
   }
 
-  /** Converts a positive number with an optional binary prefix k, m, g or t to bytes. */
+  /** Converts a number with an optional binary prefix k, m, g or t to bytes. */
   public static final class SizeConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
@@ -45,7 +45,7 @@ public final class Units {
         int exponent =
             prefix == null ? 0 : SIZE_PREFIXES.indexOf(prefix.toUpperCase(Locale.ROOT)) + 1;
         double byteCount = Double.parseDouble(matcher.group(1)) * Math.pow(1024, exponent);
-        if (byteCount >= 1 && byteCount <= VALUE_LIMIT) {
+        if (byteCount <= VALUE_LIMIT) {
           return (long) byteCount;
         }
       }
