@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.UnsupportedFormatException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -74,7 +76,12 @@ public final class Main {
       case NoSuchFileException e -> Optional.of(e.getFile() + ": no such file or directory");
       case AccessDeniedException e -> Optional.of(e.getFile() + ": permission denied");
       case FileAlreadyExistsException e -> Optional.of(e.getFile() + ": already exists");
-      case CommandException _, StoreException _, IOException _, IllegalArgumentException _ ->
+      case CommandException _,
+          StoreException _,
+          CorruptDataException _,
+          UnsupportedFormatException _,
+          IOException _,
+          IllegalArgumentException _ ->
           Optional.of(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
       default -> describeExpectedFailure(failure.getCause());
     };

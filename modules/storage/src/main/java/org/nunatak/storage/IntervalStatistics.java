@@ -69,7 +69,8 @@ final class IntervalStatistics {
     long prefixCount = 0;
     for (Slice slice : slices) {
       prefixCount +=
-          slice.getSegment().countPrefixes(slice.firstRow(), slice.rowLimit(), prefixLength);
+          PrefixCounter.countPrefixes(
+              slice.getSegment(), slice.firstRow(), slice.rowLimit(), prefixLength);
     }
     for (RunPart part : runParts) {
       int stride = Math.ceilDiv(part.rowCount(), PREFIX_SAMPLE_COUNT);

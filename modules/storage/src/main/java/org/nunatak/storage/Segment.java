@@ -249,36 +249,9 @@ final class Segment {
         to);
   }
 
-  /** Counts the distinct prefixes of one or two columns in the rows [fromRow, toRow). */
-  int countPrefixes(int fromRow, int toRow, int prefixLength) {
-    int field = SegmentFormat.ENTRY_PREFIX_COUNTS + (prefixLength - 1) * Integer.BYTES;
-    int firstWholeBlock = SegmentFormat.getBlockCount(fromRow + 1);
-    int lastBlock = toRow >>> BLOCK_SHIFT;
-    if (firstWholeBlock >= lastBlock) {
-      return fromRow == toRow ? 0 : 1 + countPrefixChanges(fromRow + 1, toRow, prefixLength);
-    }
-    return 1
-        + countPrefixChanges(fromRow + 1, firstWholeBlock << BLOCK_SHIFT, prefixLength)
-        + readEntry(lastBlock, field)
-        - readEntry(firstWholeBlock, field)
-        + countPrefixChanges(lastBlock << BLOCK_SHIFT, toRow, prefixLength);
-  }
-
-  private int countPrefixChanges(int fromRow, int toRow, int prefixLength) {
-    int changeCount = 0;
-    long previousFirst = 0;
-    long previousSecond = 0;
-    for (int row = fromRow - 1; row < toRow; row++) {
-      int blockOffset = openBlock(row >>> BLOCK_SHIFT);
-      long first = readValue(blockOffset, 0, row & BLOCK_MASK);
-      long second = prefixLength > 1 ? readValue(blockOffset, 1, row & BLOCK_MASK) : 0;
-      if (row >= fromRow && (first != previousFirst || second != previousSecond)) {
-        changeCount++;
-      }
-      previousFirst = first;
-      previousSecond = second;
-    }
-    return changeCount;
+  /** Returns the number of distinct prefixes of one or two columns in the preceding blocks. */
+  int getPrefixCountBefore(int block, int prefixLength) {
+    return readEntry(block, SegmentFormat.ENTRY_PREFIX_COUNTS + (prefixLength - 1) * Integer.BYTES);
   }
 
   private static int comparePairs(

@@ -40,7 +40,7 @@ class SegmentTest {
       assertThat(new SegmentSearch().findAdjacentRow(segment, probe, from, to))
           .isEqualTo(expectedRow);
       assertThat(segment.getKey(from)).isEqualTo(keys.get(from));
-      assertThat((long) segment.countPrefixes(from, to, 1))
+      assertThat((long) PrefixCounter.countPrefixes(segment, from, to, 1))
           .isEqualTo(keys.subList(from, to).stream().map(Key::first).distinct().count());
     }
   }

@@ -1,0 +1,57 @@
+package org.nunatak.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs the administrative commands against real node processes. */
+@Timeout(600)
+class AdminCommandsTest {
+  @RegisterExtension final ProgramExtension program = new ProgramExtension();
+
+  @Test
+  void exportsFollowsBacksUpAndRestores() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m
+        bin/nunatak update 'INSERT DATA { _:a <urn:p> "α\\n" . GRAPH <urn:g> { <urn:s> <urn:p> 1 } }'
+        bin/nunatak backup backups
+        bin/nunatak export --output first.nq.gz 2> message
+        bin/nunatak update 'DELETE WHERE { GRAPH ?g { ?s ?p ?o } }; INSERT DATA { <urn:s> <urn:p> "b" }'
+        bin/nunatak backup backups
+        bin/nunatak export > second.nq
+        """);
+    assertThat(program.runSuccessfully("bin/nunatak changes --after $(grep -o '[0-9]*$' message)"))
+        .contains(
+            "TX .\n",
+            "A <urn:s> <urn:p> \"b\" .\n",
+            "D <urn:s> <urn:p> \"1\"^^<http://www.w3.org/2001/XMLSchema#integer> <urn:g> .\n")
+        .doesNotContain("α");
+    assertThat(program.runFailing("bin/nunatak restore backups")).contains("has statements");
+    assertThat(program.runFailing("bin/nunatak restore backups --backup 3"))
+        .contains("backup 3 is missing");
+    assertThat(program.runFailing("bin/nunatak restore absent")).contains("holds no backup");
+
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster stop --data-dir my-cluster
+        rm -r my-cluster
+        bin/nunatak cluster start --nodes 2 --data-dir my-cluster --base-port $PORT --memory 512m
+        cp -r backups damaged
+        head -c 40 backups/2.data > damaged/2.data
+        """);
+    assertThat(program.runFailing("bin/nunatak restore damaged")).contains("2.data is truncated");
+    assertThat(
+            program.runSuccessfully(
+                """
+                bin/nunatak restore backups
+                bin/nunatak export | cmp - second.nq
+                bin/nunatak check
+                """))
+        .contains("Restored backup 2: 2 statements", "OK: ");
+    assertThat(program.runSuccessfully("bin/nunatak load first.nq.gz"))
+        .contains("Loaded 2 statements");
+  }
+}

@@ -1,0 +1,41 @@
+package org.nunatak.storage;
+
+import static org.nunatak.storage.SegmentFormat.BLOCK_MASK;
+import static org.nunatak.storage.SegmentFormat.BLOCK_SHIFT;
+
+/** Counts distinct key prefixes in a segment, reading only the blocks at the ends of a range. */
+final class PrefixCounter {
+  private PrefixCounter() {}
+
+  /** Counts the distinct prefixes of one or two columns in the rows [fromRow, toRow). */
+  static int countPrefixes(Segment segment, int fromRow, int toRow, int prefixLength) {
+    int firstWholeBlock = SegmentFormat.getBlockCount(fromRow + 1);
+    int lastBlock = toRow >>> BLOCK_SHIFT;
+    if (firstWholeBlock >= lastBlock) {
+      return fromRow == toRow ? 0 : 1 + countChanges(segment, fromRow + 1, toRow, prefixLength);
+    }
+    return 1
+        + countChanges(segment, fromRow + 1, firstWholeBlock << BLOCK_SHIFT, prefixLength)
+        + segment.getPrefixCountBefore(lastBlock, prefixLength)
+        - segment.getPrefixCountBefore(firstWholeBlock, prefixLength)
+        + countChanges(segment, lastBlock << BLOCK_SHIFT, toRow, prefixLength);
+  }
+
+  /** Counts the rows in [fromRow, toRow) whose prefix differs from that of the preceding row. */
+  private static int countChanges(Segment segment, int fromRow, int toRow, int prefixLength) {
+    int changeCount = 0;
+    long previousFirst = 0;
+    long previousSecond = 0;
+    for (int row = fromRow - 1; row < toRow; row++) {
+      int blockOffset = segment.openBlock(row >>> BLOCK_SHIFT);
+      long first = segment.readValue(blockOffset, 0, row & BLOCK_MASK);
+      long second = prefixLength > 1 ? segment.readValue(blockOffset, 1, row & BLOCK_MASK) : 0;
+      if (row >= fromRow && (first != previousFirst || second != previousSecond)) {
+        changeCount++;
+      }
+      previousFirst = first;
+      previousSecond = second;
+    }
+    return changeCount;
+  }
+}
