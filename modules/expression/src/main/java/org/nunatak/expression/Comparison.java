@@ -1,12 +1,12 @@
 package org.nunatak.expression;
 
+import org.apache.jena.shared.JenaException;
 import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_GreaterThan;
 import org.apache.jena.sparql.expr.E_GreaterThanOrEqual;
 import org.apache.jena.sparql.expr.E_LessThan;
 import org.apache.jena.sparql.expr.E_LessThanOrEqual;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
@@ -114,7 +114,7 @@ public enum Comparison {
       }
       int order = NodeValue.compare(left, right);
       return order == Expr.CMP_INDETERMINATE ? TermIds.UNBOUND : testOrder(order);
-    } catch (ExprEvalException typeError) {
+    } catch (JenaException typeError) {
       return TermIds.UNBOUND;
     }
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_StrLang;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction0;
 import org.apache.jena.sparql.expr.ExprFunction1;
@@ -15,6 +16,7 @@ import org.apache.jena.sparql.function.FunctionEnv;
 import org.apache.jena.sparql.function.FunctionEnvBase;
 import org.apache.jena.sparql.function.FunctionRegistry;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermBytes;
 
 /** Calls Jena for the functions and operand types that have no evaluator of their own. */
 final class JenaFunctions {
@@ -31,6 +33,9 @@ final class JenaFunctions {
               + "|2005/xpath-functions#(abs|ceiling|floor|not|boolean|concat|contains|starts-with"
               + "|ends-with|substring(-before|-after)?|string-length|(upper|lower)-case"
               + "|encode-for-uri|numeric-mod|numeric-integer-divide|\\w+-from-\\w+))");
+
+  /** Any other tag could not be written in N-Triples or Turtle. */
+  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(-[a-zA-Z0-9]++)*+");
 
   private JenaFunctions() {}
 
@@ -60,11 +65,13 @@ final class JenaFunctions {
         return result.setBoolean(value.getBoolean());
       }
       result.setNodeValue(value);
-      if (!value.isNumber()) {
-        // Jena builds some terms lazily; a malformed one must fail here, as an expression error.
-        result.getText();
-      }
-      return result;
+      // Jena builds some terms lazily; a malformed one must fail here, as an expression error.
+      boolean hasLanguage = !value.isNumber() && result.getTypeByte() == TermBytes.LANGUAGE_STRING;
+      return hasLanguage
+              && function instanceof E_StrLang
+              && !LANGUAGE_TAG.matcher(result.getSuffix().toString()).matches()
+          ? null
+          : result;
     } catch (RuntimeException evaluationError) {
       // Besides ExprEvalException, Jena lets arithmetic and format exceptions escape.
       return null;

@@ -126,6 +126,8 @@ class ExpressionTest {
         "<http://jena.apache.org/ARQ/function#version>();",
         "fn:apply(fn:abs, 1);",
         "fn:abs(-1); 1",
+        "STRLANG('a', 'en US');",
+        "xsd:boolean('0'^^xsd:boolean); false",
         "REGEX('a', STR('('));",
         "<urn:a> <= <urn:a>;"
       })
