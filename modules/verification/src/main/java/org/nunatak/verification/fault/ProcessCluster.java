@@ -140,6 +140,7 @@ public final class ProcessCluster implements AutoCloseable {
           problem = probeHealth(node, untilSettled)) {
         checkProcesses();
         if (System.nanoTime() > deadline) {
+          dumpThreads();
           throw new IOException(
               "node %d did not recover within %d s: %s; see %s"
                   .formatted(node, timeout.toSeconds(), problem, getLogFile(node)));
@@ -163,6 +164,21 @@ public final class ProcessCluster implements AutoCloseable {
   public void checkConsistency() throws IOException, InterruptedException {
     SystemCommands.runCommand(
         "", launcher.toString(), "check", "--endpoint", getUrls().getFirst().toString());
+  }
+
+  /** Writes the stacks of each node's platform threads to its log, and of all threads beside it. */
+  private void dumpThreads() throws IOException, InterruptedException {
+    signalNodes("QUIT", processes.keySet());
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    for (Map.Entry<Integer, Process> entry : processes.entrySet()) {
+      Path file = directory.resolve("node-" + entry.getKey() + ".threads").toAbsolutePath();
+      new ProcessBuilder(
+              jcmd, Long.toString(entry.getValue().pid()), "Thread.dump_to_file", file.toString())
+          .redirectErrorStream(true)
+          .redirectOutput(Redirect.DISCARD)
+          .start()
+          .waitFor(PROBE_SETTINGS.timeout());
+    }
   }
 
   private void checkProcesses() throws IOException {
