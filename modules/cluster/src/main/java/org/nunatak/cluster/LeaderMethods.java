@@ -20,6 +20,12 @@ public final class LeaderMethods {
   public static final RpcMethod<TermBatch, Long> INTERN =
       RpcMethod.ofControl("leader.intern", TermBatch.class, Long.class);
 
+  /**
+   * Like {@link #INTERN}, for batches that must not crowd out commits and the log's own messages.
+   */
+  public static final RpcMethod<TermBatch, Long> INTERN_BULK =
+      RpcMethod.ofBulk("leader.internBulk", TermBatch.class, Long.class);
+
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =
       RpcMethod.ofControl("leader.beginLoad", Empty.class, Long.class);

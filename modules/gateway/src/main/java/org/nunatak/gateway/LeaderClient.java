@@ -33,6 +33,7 @@ public final class LeaderClient {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final int TIMEOUT_FACTOR_LIMIT = 4;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -153,6 +154,7 @@ public final class LeaderClient {
       StoreException failure;
       int number;
       long position;
+      Duration currentTimeout;
       synchronized (LeaderClient.this) {
         failure = findReasonToStop();
         if (!calls.contains(this)
@@ -168,12 +170,15 @@ public final class LeaderClient {
         awaitedLeader = leader;
         number = ++attemptNumber;
         position = firstAttemptPosition;
+        // Repeating a request at a fixed rate would keep an overloaded leader overloaded.
+        currentTimeout =
+            attemptTimeout.multipliedBy(Math.min(uncertainAttemptCount, TIMEOUT_FACTOR_LIMIT));
       }
       if (failure != null) {
         future.completeExceptionally(failure);
       } else {
         transport
-            .call(requireNonNull(leader), method, createRequest.apply(position), attemptTimeout)
+            .call(requireNonNull(leader), method, createRequest.apply(position), currentTimeout)
             .whenComplete((response, error) -> handleResponse(number, response, error));
       }
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.FutureSequence;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LeaderMethods;
@@ -40,7 +41,7 @@ import org.nunatak.term.TermIds;
  */
 final class TermMinter {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration STAGING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STAGING_TIMEOUT = Duration.ofSeconds(10);
   private static final int STAGING_THRESHOLD_BYTES = 16 << 10;
 
   /** A voter that joins a range after the batch was staged invalidates it. */
@@ -52,6 +53,7 @@ final class TermMinter {
   private static final int BATCH_BYTE_LIMIT = 512 << 10;
 
   private final GatewayContext context;
+  private final FutureSequence bulkInterns = new FutureSequence();
 
   TermMinter(GatewayContext context) {
     this.context = context;
@@ -69,8 +71,18 @@ final class TermMinter {
   }
 
   private CompletableFuture<Long> logTerms(TermBatch terms) {
-    return orderBatches(
-        terms, 1, batch -> context.leader().call(LeaderMethods.INTERN, batch, TIMEOUT));
+    return orderBatches(terms, 1, this::logBatch);
+  }
+
+  private CompletableFuture<Long> logBatch(TermBatch terms) {
+    return isSmall(terms)
+        ? context.leader().call(LeaderMethods.INTERN, terms, TIMEOUT)
+        : bulkInterns.submit(() ->
+            context.leader().call(LeaderMethods.INTERN_BULK, terms, TIMEOUT, STAGING_TIMEOUT));
+  }
+
+  private static boolean isSmall(TermBatch terms) {
+    return terms.getStart(terms.getCount()) < STAGING_THRESHOLD_BYTES;
   }
 
   /**
@@ -94,7 +106,7 @@ final class TermMinter {
   }
 
   private CompletableFuture<Long> stageBatch(TermBatch terms, int attemptsLeft) {
-    if (attemptsLeft == 0 || terms.getStart(terms.getCount()) < STAGING_THRESHOLD_BYTES) {
+    if (attemptsLeft == 0 || isSmall(terms)) {
       return logTerms(terms);
     }
     long basePosition = context.replica().getAppliedPosition();

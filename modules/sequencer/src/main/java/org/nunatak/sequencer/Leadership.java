@@ -189,9 +189,10 @@ final class Leadership {
     phase = Phase.ENDED;
     StoreException failure =
         new StoreException(StoreException.Code.TIMEOUT, "the leader changed during the request");
+    admission.close(failure);
     context.appender().close(failure);
     acknowledgements.close(failure);
-    admission.close(failure);
+
     loads.close(failure);
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.FutureSequence;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.Submission;
@@ -26,6 +27,8 @@ final class WriteAdmission {
   private final AcknowledgementTracker acknowledgements;
   private final ConflictWindow conflicts = new ConflictWindow();
   private final Map<TransactionId, Pause> pausesById = new LinkedHashMap<>();
+  private final FutureSequence bulkInterns = new FutureSequence();
+  private @Nullable StoreException closeFailure;
 
   WriteAdmission(LeaderContext context, AcknowledgementTracker acknowledgements) {
     this.context = context;
@@ -39,6 +42,12 @@ final class WriteAdmission {
     return context.appender().waitForCommit(context.appender().append(record));
   }
 
+  /** Orders one large batch at a time, so that a commit waits behind at most one. */
+  CompletableFuture<Long> internBulk(TermBatch terms) {
+    return bulkInterns.submit(
+        () -> closeFailure == null ? intern(terms) : CompletableFuture.failedFuture(closeFailure));
+  }
+
   CompletableFuture<Submission.Result> findOutcome(TransactionId id) {
     return findOutcomeOrElse(id, () -> CompletableFuture.completedFuture(new Submission.Absent()));
   }
@@ -48,6 +57,7 @@ final class WriteAdmission {
   }
 
   void close(StoreException failure) {
+    closeFailure = failure;
     pausesById.values().forEach(pause -> pause.end().completeExceptionally(failure));
     pausesById.clear();
   }
