@@ -23,6 +23,9 @@ public final class LeaderTracker {
   /** The silence after which a leader is no longer addressed. */
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(600);
 
+  /** Longer than an election, so that only a side without a majority refuses requests. */
+  private static final Duration CUT_OFF_TIMEOUT = Duration.ofSeconds(3);
+
   private final EventLoop loop;
   private final List<Consumer<Heartbeat>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong knownSnapshot = new AtomicLong();
@@ -59,9 +62,17 @@ public final class LeaderTracker {
     return heartbeat == null ? 0 : heartbeat.committedPosition();
   }
 
+  /** Returns whether this node has had no leader for longer than an election takes. */
+  public boolean isCutOff() {
+    return getSilenceNanos() > CUT_OFF_TIMEOUT.toNanos();
+  }
+
+  /**
+   * Returns whether the leader misses the node. The opinion of a leader that is long gone lapses.
+   */
   public boolean isSuspected(long nodeId) {
     Heartbeat heartbeat = lastHeartbeat;
-    return heartbeat != null && heartbeat.suspectedNodeIds().contains(nodeId);
+    return heartbeat != null && heartbeat.suspectedNodeIds().contains(nodeId) && !isCutOff();
   }
 
   /** Returns a timestamp that no snapshot issued from now on is below. */

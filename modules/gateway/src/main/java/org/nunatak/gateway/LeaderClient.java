@@ -23,9 +23,6 @@ import org.nunatak.runtime.StoreException;
 public final class LeaderClient {
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(10);
 
-  /** Longer than an election, so that only a side without a majority refuses requests. */
-  private static final Duration LEADERLESS_TIMEOUT = Duration.ofSeconds(3);
-
   /** How long a request that may have been ordered waits for a leader that can say so. */
   private static final Duration UNCERTAIN_TIMEOUT = Duration.ofSeconds(10);
 
@@ -74,11 +71,6 @@ public final class LeaderClient {
             true,
             timeout,
             ATTEMPT_TIMEOUT));
-  }
-
-  /** Returns whether this node has had no leader for longer than an election takes. */
-  boolean isCutOff() {
-    return leaderTracker.getSilenceNanos() > LEADERLESS_TIMEOUT.toNanos();
   }
 
   static StoreException createCutOffException() {
@@ -185,8 +177,10 @@ public final class LeaderClient {
 
     private @Nullable StoreException findReasonToStop() {
 
-      Duration leaderlessTimeout = mayBeOrdered() ? UNCERTAIN_TIMEOUT : LEADERLESS_TIMEOUT;
-      boolean isLeaderless = leaderTracker.getSilenceNanos() > leaderlessTimeout.toNanos();
+      boolean isLeaderless =
+          mayBeOrdered()
+              ? leaderTracker.getSilenceNanos() > UNCERTAIN_TIMEOUT.toNanos()
+              : leaderTracker.isCutOff();
       if (!isLeaderless && !hasElapsed(timeout)) {
         return null;
       }

@@ -59,7 +59,7 @@ final class SnapshotRequest {
 
   private void probe(List<Peer> peers, Duration retryDelay) {
     Peer leader = context.leaderTracker().getLeader();
-    if (context.leader().isCutOff()
+    if (context.leaderTracker().isCutOff()
         || context.loop().getNanoTime() - startNanos > TIMEOUT.toNanos()) {
       future.completeExceptionally(LeaderClient.createCutOffException());
       return;

@@ -143,8 +143,7 @@ final class LogFollower {
       }
       case LogFetch.Idle _ -> {
         // A node that was removed gets no heartbeats, and must learn of that from another voter.
-        boolean isLeaderless = leaderTracker.getSilenceNanos() > AVOIDANCE_DURATION.toNanos();
-        if (isNewest && (isLeaderless || leaderPosition > request.afterPosition())) {
+        if (isNewest && (leaderTracker.isCutOff() || leaderPosition > request.afterPosition())) {
           avoidSource();
         }
       }
@@ -211,6 +210,11 @@ final class LogFollower {
     }
     if (cluster.getLogVoters().contains(self.nodeId())) {
       sources.addFirst(self);
+    }
+    List<NodeInfo> nodes = cluster.getNodes();
+    if (leaderTracker.isCutOff() && !nodes.isEmpty()) {
+      // All voters that this node knows may have been replaced.
+      sources.add(nodes.get(environment.getRandom().nextInt(nodes.size())).peer());
     }
     return sources;
   }

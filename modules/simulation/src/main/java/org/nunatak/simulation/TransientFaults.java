@@ -13,12 +13,14 @@ import org.nunatak.simulator.SimulatedNode;
 /** Faults that lose no synced data. Any number of them may overlap, on any number of machines. */
 final class TransientFaults {
   private static final Latency NORMAL_IO_LATENCY = Latency.ofMicros(100, 2000);
+  private static final Duration POWER_LOSS_DEADLINE = Duration.ofMillis(500);
   private static final long MAX_DURATION_MILLIS = 8000;
 
   private final RunContext context;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final MinorityRefusal minorityRefusal;
+  private int pendingStopCount;
   private long partitionNumber;
   private long lastPauseEndNanos;
 
@@ -40,12 +42,7 @@ final class TransientFaults {
     switch (random.nextInt(12)) {
       case 0 -> stopMembers("power loss", List.of(target), SimulatedNode::crash, duration);
       case 1 -> stopMembers("kill", List.of(target), SimulatedNode::kill, duration);
-      case 2 ->
-          stopMembers(
-              "power loss during I/O",
-              List.of(target),
-              node -> node.getDisk().schedulePowerLoss(random.nextInt(30)),
-              duration.plusMillis(300));
+      case 2 -> losePowerDuringIo(target, duration);
       case 3 ->
           stopMembers(
               "power loss of a group",
@@ -87,9 +84,10 @@ final class TransientFaults {
         .forEach(member -> member.getMachine().setIoLatency(NORMAL_IO_LATENCY));
   }
 
-  /** Returns whether all machines run and none is paused. */
+  /** Returns whether all machines run, and none is paused or about to stop. */
   boolean areAllRunning() {
-    return context.getNanoTime() >= lastPauseEndNanos
+    return pendingStopCount == 0
+        && context.getNanoTime() >= lastPauseEndNanos
         && context.cluster().listSessions().size() == context.cluster().listMembers().size();
   }
 
@@ -118,9 +116,26 @@ final class TransientFaults {
     }
   }
 
+  /** Cuts the power after a few more disk operations, or after a time if there are none. */
+  private void losePowerDuringIo(Member member, Duration duration) {
+    trace("power loss during I/O", member, duration);
+    member.getMachine().getDisk().schedulePowerLoss(random.nextInt(30));
+    pendingStopCount++;
+    context
+        .simulation()
+        .schedule(
+            POWER_LOSS_DEADLINE,
+            () -> {
+              pendingStopCount--;
+              member.getMachine().crash();
+              scheduleStart(member, duration);
+            });
+  }
+
   private void restartGracefully(Member member) {
     Session session = member.getSession();
     if (session != null) {
+      pendingStopCount++;
       session
           .call("shutdown", _ -> session.getNode().prepareShutdown())
           .thenCompose(_ -> context.delay(Duration.ZERO))
@@ -129,7 +144,8 @@ final class TransientFaults {
                   "graceful restart",
                   List.of(member),
                   SimulatedNode::kill,
-                  Choices.drawDuration(random, 2000)));
+                  Choices.drawDuration(random, 2000)))
+          .whenComplete((_, _) -> pendingStopCount--);
     }
   }
 
