@@ -35,7 +35,8 @@ through ten minutes of its versions, and after ten loads that re-add the same da
 Instead, every flush and compaction writes two outputs. The current run has one version per key. The
 history gets the shadowed versions, and a retraction whose key is in no other current run. A history slice
 has an obsolete timestamp: newer snapshots skip it with one comparison, and it is deleted unread when the
-watermark passes. History is never compacted. With 2,000 commits/s of the workload driver for two minutes,
+watermark passes. History is compacted only beyond 1,024 slices per order: at three new files a second, a
+retention of six hours would otherwise reach the default limit of 65,530 mappings. With 2,000 commits/s of the workload driver for two minutes,
 the current runs grew from 235 to 261 MB and the history to 110 MB.
 
 Two cases resurrect a deleted statement unless they are handled. Both were found on paper, and the model

@@ -131,9 +131,13 @@ final class CompactionPlanner {
         + unreferencedOverhead;
   }
 
+  /** Distinct timestamps count as overhead, since a major compaction would make them equal. */
   private boolean hasIdleOverhead(List<Slice> slices, double overhead) {
+    Slice largest = slices.getLast();
     return slices.stream().allMatch(slice -> slice.getMaxTimestamp() <= watermark)
-        && (overhead >= OPTIONAL_IDLE_OVERHEAD || slices.stream().anyMatch(this::hasGarbage));
+        && (overhead >= OPTIONAL_IDLE_OVERHEAD
+            || largest.getMinTimestamp() < largest.getMaxTimestamp()
+            || slices.stream().anyMatch(this::hasGarbage));
   }
 
   private boolean hasGarbage(Slice slice) {

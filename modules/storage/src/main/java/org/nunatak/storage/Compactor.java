@@ -104,6 +104,7 @@ final class Compactor {
       if (bestTask != null && bestJob != null) {
         runJob(bestTask, bestJob);
       }
+      tasks.forEach(this::mergeHistory);
     } finally {
       tasks.forEach(states::endTask);
     }
@@ -128,6 +129,19 @@ final class Compactor {
     lastEndNanos = eventLoop.getNanoTime();
     lastDurationNanos = lastEndNanos - startNanos;
     requestCompaction();
+  }
+
+  private void mergeHistory(StateManager.Task task) {
+    HistoryMerger merger = new HistoryMerger(directory, segmentRowCount);
+    List<HistorySlice> inputs = merger.selectSlices(task.getIndex().getHistory());
+    if (!inputs.isEmpty()) {
+      List<SegmentFile> files = merger.mergeSlices(inputs);
+      try {
+        states.replaceHistory(task.order, inputs, Slice.ofAll(files, 0));
+      } finally {
+        files.forEach(SegmentFile::release);
+      }
+    }
   }
 
   private int getPauseFactor(CompactionJob job) {

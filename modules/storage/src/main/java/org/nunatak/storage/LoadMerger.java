@@ -115,9 +115,7 @@ final class LoadMerger {
     // The slack avoids a tiny last segment when the samples underestimate the interval.
     RunWriter writer =
         new RunWriter(directory, "merged", segmentRowCount + segmentRowCount / 8, false);
-    while (cursor.advance()) {
-      writer.addVersion(cursor.row, cursor.getVersion());
-    }
+    writer.addVersions(cursor);
     return writer.finish();
   }
 }

@@ -25,6 +25,12 @@ final class RunWriter {
     encoder.addVersion(key, version);
   }
 
+  void addVersions(VersionCursor cursor) {
+    while (cursor.advance()) {
+      addVersion(cursor.row, cursor.getVersion());
+    }
+  }
+
   /** Returns the files in key order. The caller owns one reference to each. */
   List<SegmentFile> finish() {
     if (encoder.getRowCount() > 0) {

@@ -144,6 +144,18 @@ final class SegmentIndex {
     return new SegmentIndex(partitions, result);
   }
 
+  /** Replaces consecutive history slices by {@code run}, unless one of them has changed. */
+  SegmentIndex replaceHistory(List<HistorySlice> inputs, List<Slice> run) {
+    int start = Collections.indexOfSubList(history, inputs);
+    if (start < 0) {
+      return this;
+    }
+    List<HistorySlice> result = new ArrayList<>(history.subList(0, start));
+    run.forEach(slice -> result.add(new HistorySlice(slice, inputs.getLast().obsoleteTimestamp())));
+    result.addAll(history.subList(start + inputs.size(), history.size()));
+    return new SegmentIndex(partitions, result);
+  }
+
   boolean hasExpiredHistory(long watermark) {
     return !history.isEmpty() && history.getFirst().obsoleteTimestamp() <= watermark;
   }

@@ -190,6 +190,12 @@ final class StateManager {
     installRewrite(task, rewrite, state.getOrder(task.order));
   }
 
+  synchronized void replaceHistory(IndexOrder order, List<HistorySlice> inputs, List<Slice> run) {
+    checkOpen();
+    OrderState current = state.getOrder(order);
+    replaceOrder(order, current.withIndex(current.index().replaceHistory(inputs, run)), 0);
+  }
+
   synchronized void installImport(Task task, Rewrite rewrite) {
     Slice.ofAll(rewrite.currentFiles(), 0).forEach(slice -> prepareSlice(task.order, slice));
     OrderState current = state.getOrder(task.order);

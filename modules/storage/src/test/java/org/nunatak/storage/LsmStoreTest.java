@@ -86,6 +86,36 @@ class LsmStoreTest {
   }
 
   @Test
+  void committedRowsShrinkToTheSizeOfALoadOnceTheWatermarkPasses() {
+    List<Key> keys = createKeys(0, 8000);
+    for (int i = 0; i < keys.size(); i++) {
+      store.addVersions(ORDER, keys.get(i).toArray(), 1000L * (i + 1), false);
+    }
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    store.setWatermark(1000L * keys.size());
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(store.getStatistics().currentBytes())
+        .isEqualTo(StoreReads.encodeLoadSegment(keys, false).length);
+  }
+
+  @Test
+  void aLongRetentionKeepsEverySnapshotInABoundedNumberOfFiles() {
+    int commitCount = 1600;
+    for (int timestamp = 1; timestamp <= commitCount; timestamp++) {
+      store.addVersions(
+          ORDER, StoreReads.flattenKeys(createKeys(timestamp, timestamp + 2)), timestamp, false);
+      store.addVersions(
+          ORDER, StoreReads.flattenKeys(createKeys(timestamp - 1, timestamp)), timestamp, true);
+      simulation.await(store.checkpoint(new byte[0], DONE));
+    }
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(node.getDisk().listNames()).hasSizeBetween(1000, 1050);
+    for (int snapshot = 1; snapshot <= commitCount; snapshot++) {
+      assertThat(readKeys(snapshot)).isEqualTo(createKeys(snapshot, snapshot + 2));
+    }
+  }
+
+  @Test
   void runsOfALargeMemtableMergeWithoutLosingRows() {
     store = LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 30);
     List<Key> keys = new ArrayList<>(createKeys(0, 100_000));
