@@ -11,6 +11,7 @@ import org.nunatak.server.settings.SharedSettings;
 
 /** Derives the JVM options of a node from its memory and cores. See journal/jvm-options.md. */
 final class JvmOptions {
+  private static final int SMALL_CORE_COUNT = 4;
   private static final long SMALL_HEAP_BYTES = 512 << 20;
 
   private JvmOptions() {}
@@ -33,6 +34,7 @@ final class JvmOptions {
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
     }
+    options.addAll(listInliningOptions(settings));
     if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(listCollectorOptions(budget));
     }
@@ -42,10 +44,7 @@ final class JvmOptions {
             "-XX:+UseCompactObjectHeaders",
             // Jena's tokenizers exceed the size above which methods stay interpreted.
             "-XX:-DontCompileHugeMethods",
-            // Less inlining saves a third of the compilation, which dominates the first half
-            // minute.
-            "-XX:InlineSmallCode=1000",
-            "-XX:FreqInlineSize=150",
+            "-XX:TrimNativeHeapInterval=10000",
             "-XX:+UseTransparentHugePages",
             // A write to the mapped statistics file can stall a safepoint behind a busy disk.
             "-XX:+PerfDisableSharedMem",
@@ -62,6 +61,19 @@ final class JvmOptions {
     return Splitter.on(' ')
         .omitEmptyStrings()
         .splitToList(System.getenv().getOrDefault("NUNATAK_JAVA_OPTIONS", ""));
+  }
+
+  /** Less inlining saves a third to two thirds of the compilation that slows a fresh node. */
+  private static List<String> listInliningOptions(SharedSettings settings) {
+    int coreCount =
+        Objects.requireNonNullElse(settings.coreCount, Runtime.getRuntime().availableProcessors());
+    return coreCount <= SMALL_CORE_COUNT
+        ? List.of(
+            "-XX:InlineSmallCode=600",
+            "-XX:FreqInlineSize=120",
+            "-XX:MaxInlineLevel=4",
+            "-XX:MaxRecursiveInlineLevel=0")
+        : List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150");
   }
 
   private static List<String> listCollectorOptions(MemoryBudget budget) {

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
+import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.node.Node;
 import org.nunatak.node.NodeFactory;
@@ -88,6 +89,8 @@ public final class Server implements AutoCloseable {
    */
   public synchronized CompletableFuture<Void> start(Consumer<Throwable> haltHandler)
       throws IOException {
+    // Jena's classes initialize each other in cycles, which deadlock if two threads begin at once.
+    JenaSystem.init();
     SharedSettings shared = settings.shared;
     NodeCredentials credentials =
         shared.credentialsDirectory == null

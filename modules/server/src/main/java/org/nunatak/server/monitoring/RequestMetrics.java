@@ -7,13 +7,13 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
-import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.monitoring.StatusReport.LatencyHistogram;
 import org.slf4j.Logger;
@@ -27,7 +27,7 @@ public final class RequestMetrics {
   private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("org.nunatak.slow-query");
   private static final int LOGGED_TEXT_LENGTH_LIMIT = 8000;
   private static final double[] BOUNDS_MILLIS = {
-    0.25, 0.5, 1, 2, 3, 5, 10, 15, 25, 50, 100, 250, 500, 1000, 2500, 10_000, 60_000
+    0.25, 0.5, 1, 2, 3, 5, 10, 15, 25, 50, 100, 250, 500, 1000, 2500, 10_000, 60_000, 3_600_000
   };
 
   private record Outcome(String operation, int status) {}
@@ -67,12 +67,9 @@ public final class RequestMetrics {
   }
 
   private LatencyHistogram getLatency(String operation) {
-    HistogramSnapshot snapshot = requireNonNull(timers.get(operation)).takeSnapshot();
-    CountAtBucket[] buckets = snapshot.histogramCounts();
-    long[] counts = new long[BOUNDS_MILLIS.length + 1];
-    Arrays.setAll(
-        counts,
-        index -> index < BOUNDS_MILLIS.length ? (long) buckets[index].count() : snapshot.count());
+    CountAtBucket[] buckets =
+        requireNonNull(timers.get(operation)).takeSnapshot().histogramCounts();
+    long[] counts = Stream.of(buckets).mapToLong(bucket -> (long) bucket.count()).toArray();
     return new LatencyHistogram(BOUNDS_MILLIS, counts);
   }
 

@@ -82,7 +82,7 @@ public record StatusReport(
   /**
    * Request counts since the nodes started.
    *
-   * @param counts for each bound, the requests that took at most that long; then all requests
+   * @param counts for each bound, the requests that took at most that long
    */
   public record LatencyHistogram(double[] boundsMillis, long[] counts) {
     LatencyHistogram addHistogram(LatencyHistogram other) {

@@ -13,14 +13,14 @@ function estimateQuantile(bounds, counts, quantile) {
   const rank = quantile * counts.at(-1);
   if (rank === 0) return null;
   const index = counts.findIndex((count) => count >= rank);
-  if (index === bounds.length) return bounds.at(-1);
   const lowerBound = bounds[index - 1] ?? 0;
   const lowerCount = counts[index - 1] ?? 0;
   return lowerBound + ((bounds[index] - lowerBound) * (rank - lowerCount)) / (counts[index] - lowerCount);
 }
 
 function formatMillis(millis) {
-  return millis == null ? "–" : `${Number(millis.toPrecision(3))} ms`;
+  if (millis == null) return "–";
+  return millis < 1000 ? `${Number(millis.toPrecision(3))} ms` : `${Number((millis / 1000).toPrecision(2))} s`;
 }
 
 /** The rate and the latency quantiles of one operation over the last two minutes. */
@@ -69,7 +69,7 @@ export class LatencyChart {
     const toY = (millis) => BOTTOM - (millis / maximum) * (BOTTOM - TOP);
     const grid = [0, maximum / 2, maximum].flatMap((millis) => [
       createElement("line", { x1: LEFT, x2: WIDTH, y1: toY(millis), y2: toY(millis) }),
-      createElement("text", { x: LEFT - 6, y: toY(millis) + 4, "text-anchor": "end" }, `${millis} ms`),
+      createElement("text", { x: LEFT - 6, y: toY(millis) + 4, "text-anchor": "end" }, formatMillis(millis)),
     ]);
     const lines = Object.keys(QUANTILES).map((name) => {
       const commands = this.#points.map((point, index) => {
