@@ -55,13 +55,23 @@ any election. The delay is now random, and often outlasts the leadership.
 | 1 of 300 | A voter that was decommissioned while down kept polling its own log, and never learned of its removal | Without a leader, a node tries the other voters |
 | 1 of 160 | A publish whose outcome had left the retained log was resubmitted 100 times a second for ten minutes | It ends as unknown after 10 s |
 | 1 of 120 | After two of five voters lost their disks, a new leader assumed all voters alive and removed a live one. The quorum was gone for good | A voter change counts only voters that have just answered |
-| 2 of about 4,000 | The same, when the target shrank within 200 ms of the loss | A responsive voter is removed only after the target has been stable for 1.2 s |
-| 1 of about 4,000 | Two voters that had started together split three votes in a row, and failover took over 1.5 s | One of two simultaneous candidates withdraws, and ticks have jitter |
+| 4 of 6,000 | The same, when the target shrank within 200 ms of the loss | A responsive voter is removed only after the target has been stable for 1.2 s |
+| 2 of 6,000 | Two voters that had started together split three votes in a row, and failover took over 1.5 s | One of two simultaneous candidates withdraws, and ticks have jitter |
+| 1 of 10,000 | A decommissioned node that was partitioned with the old leader went on avoiding every voter that this leader had suspected | Suspicions lapse after 3 s without a leader |
+| A test for uncovered lines | A new leader compared only the first majority of reports with its log, and handed over so often that its log outgrew the missing entries | It checks each node's first report, and hands over after 10 s |
 
 Two failures were limits of the product and not bugs: an empty node founds a new cluster if it has no
 join list, or if all nodes of that list are empty too. The simulation now keeps most of the list intact.
 
+One seed of 10,000 lost an acknowledged commit, outside the fault model. A power loss that had been
+armed earlier stopped the leader of three voters just before a second voter was rolled back. The
+rolled-back voter waited 2 s for the leader, and then formed a majority with the lagging third. That is
+two failed voters of three, and no voter could know better; see raft-library.md. The schedule now
+counts pending stops as failures. Likewise, the stall check is skipped while a node has a flipped bit
+that it has not yet read, after one seed in which that node halted during the check. Neither change has
+had an independent review.
+
 The first fault schedule lost disks only one at a time in a settled cluster, and 2,000 seeds passed.
-The last three bugs appeared after it lost every minority that the guarantees allow, and after the
+The bugs in voter changes and elections appeared after it lost every minority that the guarantees allow, and after the
 stall checker was added. A coverage run showed that copies never took more than one chunk, so the
 chunk size now follows the range size limit.

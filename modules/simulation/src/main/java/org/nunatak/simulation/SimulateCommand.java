@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.jena.sys.JenaSystem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,6 +70,8 @@ public class SimulateCommand implements Callable<Integer> {
           specification.commandLine(),
           "--seeds and --threads must be positive, and --nodes between 0 and " + MAX_NODE_COUNT);
     }
+    // Jena's classes deadlock if several threads initialize them at once.
+    JenaSystem.init();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       LongStream.range(0, seedCount)
           .forEach(index -> executor.execute(() -> runSeed(firstSeed + index)));
