@@ -262,7 +262,7 @@ class BalancerTest {
         .anyMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
   }
 
-  private static ClusterSettings createSettings(int replicationFactor, boolean isBalancingEnabled) {
+  static ClusterSettings createSettings(int replicationFactor, boolean isBalancingEnabled) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     return new ClusterSettings(
         replicationFactor,
