@@ -36,11 +36,12 @@ Instead, every flush and compaction writes two outputs. The current run has one 
 history gets the shadowed versions, and a retraction whose key is in no other current run. A history slice
 has an obsolete timestamp: newer snapshots skip it with one comparison, and it is deleted unread when the
 watermark passes. History is compacted only beyond 1,024 slices per order: at three new files a second, a
-retention of six hours would otherwise reach the default limit of 65,530 mappings. With 2,000 commits/s of the workload driver for two minutes,
-the current runs grew from 235 to 261 MB and the history to 110 MB.
+retention of six hours would otherwise reach the default limit of 65,530 mappings. With 2,000 commits/s of
+the workload driver for two minutes, the current runs grew from 235 to 261 MB and the history to 110 MB.
 
-Two cases resurrect a deleted statement unless they are handled. Both were found on paper, and the model
-test generates both:
+Two cases resurrect a deleted statement unless they are handled. Both were found on paper. With the
+first fix removed, 9 of 120 seeds of the model test fail, and with the second removed, 72; with both in
+place, 3,000 seeds pass.
 
 - A snapshot reads the history slice with an add but skips the one with its retraction. So obsolete
   timestamps never decrease from one slice to the next.

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RangeReader;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.ThreadClass;
 import org.nunatak.storage.Key;
 
 /**
@@ -108,7 +110,8 @@ final class AdminReads implements AutoCloseable {
             remaining.clear();
           }
         };
-    Executor executor = task -> Thread.ofPlatform().daemon().name("admin-worker").start(task);
+    ThreadFactory threads = createThreadFactory("admin-worker-");
+    Executor executor = task -> threads.newThread(task).start();
     waitFor(
         CompletableFuture.allOf(
             Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
@@ -131,6 +134,10 @@ final class AdminReads implements AutoCloseable {
     lookupExecutor.shutdownNow();
   }
 
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return ThreadClass.BACKGROUND.createFactory(Thread.ofPlatform().daemon().name(namePrefix, 0));
+  }
+
   private static ExecutorService createExecutor(String namePrefix) {
     int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
     ThreadPoolExecutor executor =
@@ -140,7 +147,7 @@ final class AdminReads implements AutoCloseable {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+            createThreadFactory(namePrefix));
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }
