@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.RegexEngine;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.StoreException;
 
 /** A compiled pattern whose matching obeys the deadline. Not thread-safe. */
 final class RegularExpression {
@@ -69,17 +70,21 @@ final class RegularExpression {
           ? searched.matchesAt(searched.start, plainText)
           : searched.findText(plainText, deadline) >= 0;
     }
-    matcher.reset(input.setText(text.toString(), deadline));
-    return findNext();
+    input.setText(text.toString(), deadline);
+    return runMatcher(matcher::find);
   }
 
   /** Implements fn:replace. Returns null if the pattern or the replacement is not allowed. */
   @Nullable String replaceMatches(Text text, String replacement, Deadline deadline) {
-    matcher.reset(input.setText(text.toString(), deadline));
+    input.setText(text.toString(), deadline);
+    return runMatcher(() -> replaceAll(replacement)).orElse(null);
+  }
+
+  private Optional<String> replaceAll(String replacement) {
     StringBuilder result = new StringBuilder();
     try {
       // XPath forbids a pattern that matches the empty string, but queries rely on ".*".
-      for (boolean first = true; findNext(); first = false) {
+      for (boolean first = true; matcher.find(); first = false) {
         if (first || matcher.end() > matcher.start()) {
           matcher.appendReplacement(
               result, quoted ? Matcher.quoteReplacement(replacement) : replacement);
@@ -87,9 +92,9 @@ final class RegularExpression {
         }
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException invalidReplacement) {
-      return null;
+      return Optional.empty();
     }
-    return matcher.appendTail(result).toString();
+    return Optional.of(matcher.appendTail(result).toString());
   }
 
   /** An empty lookahead reads the input's length, so even a loop over empty groups is monitored. */
@@ -97,12 +102,15 @@ final class RegularExpression {
     return token.group(1) != null ? "(?=))" : "$0";
   }
 
-  private boolean findNext() {
+  /** The matcher recurses once per repetition of a group, as in (A|C|G|T)+ on a long sequence. */
+  private <T> T runMatcher(Supplier<T> operation) {
     try {
-      return matcher.find();
+      matcher.reset(input);
+      return operation.get();
     } catch (StackOverflowError overflow) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
+      matcher.reset(input);
+      return DeepStack.runTask(
+          operation,
           "a regular expression exceeded the stack size on a string of %d characters"
               .formatted(input.text.length()));
     }
@@ -114,10 +122,9 @@ final class RegularExpression {
     private @Nullable Deadline deadline;
     private int accessCount;
 
-    MonitoredText setText(String newText, Deadline newDeadline) {
+    void setText(String newText, Deadline newDeadline) {
       text = newText;
       deadline = newDeadline;
-      return this;
     }
 
     @Override

@@ -218,6 +218,14 @@ class ExpressionTest {
   }
 
   @Test
+  void repeatedGroupMatchesLongString() {
+    Expr expr = ExprUtils.parse("REPLACE('" + "ACGT".repeat(10_000) + "', '^(A|C|G|T)+$', 'DNA')");
+    TermBatch result =
+        Expression.compile(expr, VARIABLES::indexOf).evaluateTerms(new long[0][], 1, samples.terms);
+    assertThat(result.getNode(0).getLiteralLexicalForm()).isEqualTo("DNA");
+  }
+
+  @Test
   void candidateIntervalsAndOrderAgreeWithComparisons() {
     long[][] columns = samples.createPairs();
     int[] selected = new int[columns[0].length];

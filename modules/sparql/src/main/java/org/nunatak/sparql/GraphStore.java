@@ -11,7 +11,6 @@ import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.results.ResultWriters;
 import org.nunatak.sparql.results.RowWriter;
-import org.nunatak.sparql.results.TermRows;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.sparql.update.UpdateRunner;
 
@@ -43,8 +42,7 @@ public final class GraphStore {
           GraphPatterns.createScan(graph),
           GraphPatterns.TRIPLE_VARIABLES,
           (columns, rowCount) -> {
-            writer.writeRows(
-                TermRows.decodeColumns(evaluation.getTerms()::getTerms, columns, 3, rowCount));
+            writer.writeTriples(columns, rowCount, evaluation.getTerms()::getTerms);
             return true;
           });
       writer.finishResult();

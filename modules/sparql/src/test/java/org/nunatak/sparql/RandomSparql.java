@@ -259,7 +259,8 @@ final class RandomSparql {
     return bind
         + choose(
             "",
-            "",
+            "FILTER(" + generateCondition(1).replace("?b", target).replace("?c", target) + ")",
+            "FILTER(STRLEN(STR(" + target + ")) > 2)",
             "OPTIONAL { " + (connected ? "?a" : choose(VARIABLES)) + " :w " + target + " }",
             (connected ? "?a :v " : "?e :v ") + target + " .");
   }

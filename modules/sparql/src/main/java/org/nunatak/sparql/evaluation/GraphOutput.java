@@ -28,12 +28,16 @@ final class GraphOutput implements QuadTemplate.StatementSink {
     if (writtenTriples.size() > REMEMBERED_LIMIT) {
       writtenTriples.clear();
     }
+    long[][] columns = new long[3][statementCount];
     int newCount = 0;
     for (int offset = 0; offset < 3 * statementCount; offset += 3) {
       if (writtenTriples.add(new Triple(ids[offset], ids[offset + 1], ids[offset + 2]))) {
-        System.arraycopy(ids, offset, ids, 3 * newCount++, 3);
+        for (int column = 0; column < 3; column++) {
+          columns[column][newCount] = ids[offset + column];
+        }
+        newCount++;
       }
     }
-    writer.writeRows(TermRows.decodeCells(decoder, ids, 3, newCount));
+    writer.writeTriples(columns, newCount, decoder);
   }
 }

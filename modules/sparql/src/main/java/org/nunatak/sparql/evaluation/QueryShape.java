@@ -92,7 +92,10 @@ public final class QueryShape {
       evaluation.runPlan(
           plan,
           (columns, rowCount) -> {
-            writer.writeRows(projection.projectRows(evaluation, columns, rowCount));
+            writer.writeColumns(
+                columns,
+                rowCount,
+                (part, count) -> projection.projectRows(evaluation, part, count));
             return true;
           });
       writer.finishResult();

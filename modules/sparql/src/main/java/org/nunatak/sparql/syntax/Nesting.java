@@ -1,8 +1,7 @@
 package org.nunatak.sparql.syntax;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.nunatak.cluster.Futures;
+import org.nunatak.expression.DeepStack;
 import org.nunatak.runtime.StoreException;
 
 /** The limits on the nesting of a request. */
@@ -13,24 +12,16 @@ public final class Nesting {
   /** A request's own thread has enough stack for text up to this length. */
   private static final int SHORT_TEXT_LENGTH = 4096;
 
-  private static final long DEEP_STACK_BYTES = 64 << 20;
+  private static final String OVERFLOW_MESSAGE =
+      "the request has too long a chain of operators, patterns or operations; split it";
 
   private Nesting() {}
 
   /** Runs {@code parser} with enough stack for {@code text}: Jena recurses once per triple. */
   static <T> T parseOnDeepStack(String text, Supplier<T> parser) {
-    if (text.length() <= SHORT_TEXT_LENGTH) {
-      return parser.get();
-    }
-    return Futures.await(
-        CompletableFuture.supplyAsync(
-            () -> guardStack(parser),
-            task ->
-                Thread.ofPlatform()
-                    .name("sparql-parser")
-                    .daemon()
-                    .stackSize(DEEP_STACK_BYTES)
-                    .start(task)));
+    return text.length() <= SHORT_TEXT_LENGTH
+        ? parser.get()
+        : DeepStack.runTask(parser, OVERFLOW_MESSAGE);
   }
 
   /** Runs {@code task}, which recurses over a syntax tree that a long operator chain makes deep. */
@@ -38,9 +29,7 @@ public final class Nesting {
     try {
       return task.get();
     } catch (StackOverflowError overflow) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "the request has too long a chain of operators, patterns or operations; split it");
+      throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, OVERFLOW_MESSAGE);
     }
   }
 }

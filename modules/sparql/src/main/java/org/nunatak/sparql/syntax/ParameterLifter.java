@@ -76,7 +76,9 @@ final class ParameterLifter extends TransformCopy {
   }
 
   Op liftPattern(Op source) {
-    Op pattern = SolutionKeys.compilePattern(ChainBalancer.balanceChains(source));
+    Op pattern =
+        SolutionKeys.compilePattern(
+            AssignmentInliner.inlineAssignments(ChainBalancer.balanceChains(source)));
     Op lifted = Transformer.transform(this, new ExpressionLifter(), pattern);
     liftedPatterns.add(lifted);
     return liftedMarkers.isEmpty() ? pattern : lifted;

@@ -19,6 +19,7 @@ import org.apache.jena.sparql.graph.GraphFactory;
 import org.apache.jena.sparql.sse.SSE;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.term.MemoryDictionary;
@@ -87,8 +88,15 @@ class ResultWritersTest {
   }
 
   private void writeColumns(RowWriter writer, long[]... columns) {
-    writer.writeRows(
-        TermRows.decodeColumns(dictionary::getTerms, columns, columns.length, objectIds.length));
+    writer.writeColumns(
+        columns,
+        objectIds.length,
+        (part, rowCount) -> {
+          if (rowCount > 4) {
+            throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, "the batch must be split");
+          }
+          return TermRows.decodeColumns(dictionary::getTerms, part, part.length, rowCount);
+        });
     writer.finishResult();
   }
 

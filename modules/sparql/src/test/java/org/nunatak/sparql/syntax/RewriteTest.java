@@ -1,0 +1,44 @@
+package org.nunatak.sparql.syntax;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.sse.SSE;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RewriteTest {
+  @Test
+  void filterMovesBelowAssignments() {
+    Op source =
+        SSE.parseOp(
+            "(filter (contains ?y 'a') (extend ((?y (lcase ?x))) (extend ((?x (str ?v))) (table unit))))");
+    assertThat(AssignmentInliner.inlineAssignments(source))
+        .isEqualTo(
+            SSE.parseOp(
+                "(extend ((?y (lcase ?x))) (extend ((?x (str ?v))) (filter (contains (lcase (str ?v)) 'a') (table unit))))"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(filter (< ?x 0.5) (extend ((?x (rand))) (table unit)))",
+        "(filter (bound ?x) (extend ((?x (str ?v))) (table unit)))",
+        "(filter (exists (bgp (?x ?p ?o))) (extend ((?x (str ?v))) (table unit)))"
+      })
+  void filterStaysAboveAssignment(String pattern) {
+    assertThat(AssignmentInliner.inlineAssignments(SSE.parseOp(pattern)))
+        .isEqualTo(SSE.parseOp(pattern));
+  }
+
+  @Test
+  void onlyChainsOfOneOperatorAreRegrouped() {
+    assertThat(
+            ChainBalancer.balanceChains(
+                SSE.parseOp("(filter (|| (|| (|| ?a ?b) ?c) ?d) (table unit))")))
+        .isEqualTo(SSE.parseOp("(filter (|| (|| ?a ?b) (|| ?c ?d)) (table unit))"));
+    Op mixed = SSE.parseOp("(filter (|| (&& (|| ?a ?b) ?c) ?d) (table unit))");
+    assertThat(ChainBalancer.balanceChains(mixed)).isEqualTo(mixed);
+  }
+}
