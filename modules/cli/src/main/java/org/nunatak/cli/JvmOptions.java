@@ -18,12 +18,11 @@ final class JvmOptions {
 
   /** Returns the memory that Nunatak uses by default; the rest is for the page cache. */
   static long getDefaultMemoryBytes() {
-    long machineBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.max(MemoryBudget.MIN_TOTAL_BYTES, machineBytes / 2);
+    return Math.max(MemoryBudget.MIN_TOTAL_BYTES, getMachineBytes() / 2);
   }
 
-  static List<String> listOptions(SharedSettings settings) {
+  /** Returns the options of one of {@code localNodeCount} like nodes on this machine. */
+  static List<String> listOptions(SharedSettings settings, int localNodeCount) {
     MemoryBudget budget =
         MemoryBudget.forProcess(
             Objects.requireNonNullElseGet(settings.memoryBytes, JvmOptions::getDefaultMemoryBytes));
@@ -33,6 +32,9 @@ final class JvmOptions {
     options.add("-XX:MaxDirectMemorySize=" + (budget.getDirectBytes() >> 20) + "m");
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
+    }
+    if (shouldPreTouch(budget.getHeapBytes(), localNodeCount, getMachineBytes())) {
+      options.add("-XX:+AlwaysPreTouch");
     }
     options.addAll(listInliningOptions(settings));
     if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
@@ -61,6 +63,19 @@ final class JvmOptions {
     return Splitter.on(' ')
         .omitEmptyStrings()
         .splitToList(System.getenv().getOrDefault("NUNATAK_JAVA_OPTIONS", ""));
+  }
+
+  /**
+   * Page faults on fresh heap regions lengthen collection pauses, so the heap is touched at start,
+   * unless that could exhaust the machine. A lone node is assumed to have a neighbour.
+   */
+  static boolean shouldPreTouch(long heapBytes, int localNodeCount, long machineBytes) {
+    return heapBytes >= SMALL_HEAP_BYTES
+        && Math.max(2, localNodeCount) * heapBytes <= machineBytes / 2;
+  }
+
+  private static long getMachineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** Less inlining saves a third to two thirds of the compilation that slows a fresh node. */

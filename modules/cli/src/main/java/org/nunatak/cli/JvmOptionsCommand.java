@@ -27,7 +27,7 @@ final class JvmOptionsCommand implements Callable<Integer> {
         ServerSettings.parseValues(
             SettingValues.collectValues(
                 requireNonNull(specification).commandLine().getParseResult()));
-    System.out.println(String.join(" ", JvmOptions.listOptions(settings.shared)));
+    System.out.println(String.join(" ", JvmOptions.listOptions(settings.shared, 1)));
     return 0;
   }
 }

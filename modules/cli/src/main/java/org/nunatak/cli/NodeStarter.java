@@ -67,7 +67,7 @@ final class NodeStarter {
         startedProcesses.put(
             node,
             node.startProcess(
-                JvmOptions.listOptions(member.settings.shared),
+                JvmOptions.listOptions(member.settings.shared, members.size()),
                 SettingValues.toArguments(member.values)));
       } else if (process != null && !process.isAlive()) {
         throw new CommandException(

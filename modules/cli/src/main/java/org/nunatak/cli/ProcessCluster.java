@@ -31,7 +31,7 @@ final class ProcessCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
-  private static final long DEFAULT_MEMORY_LIMIT_BYTES = 8L << 30;
+  private static final long DEFAULT_MEMORY_LIMIT_BYTES = 6L << 30;
 
   /**
    * The nodes together size their pools for this many times the machine's cores, because clients

@@ -57,6 +57,9 @@ public final class Server implements AutoCloseable {
   /** A request's text is held as bytes, as a string and in parsed form. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
 
+  /** The size that the buffer of one response can reach. */
+  private static final int HEAP_BYTES_PER_REQUEST = 256 << 10;
+
   private static final int CORES_PER_EVENT_LOOP = 6;
 
   private final ServerSettings settings;
@@ -104,7 +107,9 @@ public final class Server implements AutoCloseable {
     Dispatcher dispatcher =
         new Dispatcher(
             createAccessPolicy(credentials),
-            shared.maximumRequestCount,
+            (int)
+                Math.min(
+                    shared.maximumRequestCount, budget.getHeapBytes() / HEAP_BYTES_PER_REQUEST),
             budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE,
             requestMetrics::recordRequest);
     listener =

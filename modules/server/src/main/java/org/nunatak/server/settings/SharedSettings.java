@@ -56,7 +56,7 @@ public final class SharedSettings {
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       description =
-          "Memory of one node process, apart from the page cache; at least 256m. Default: half of the machine's, which cluster start divides among its nodes, up to 8g each.")
+          "Memory of one node process, apart from the page cache; at least 256m. Default: half of the machine's, which cluster start divides among its nodes, up to 6g each.")
   public @Nullable Long memoryBytes;
 
   @Option(
