@@ -29,18 +29,18 @@ split parts and 33,788 merged parts.
 
 ## Planted bugs
 
-Each was planted in a scratch copy, and never committed. The simulation is that of commit 7087b00; the
-first five rows ran just before its last change to the fault mix.
+Each was planted in a scratch copy, and never committed. The first five rows ran on commit 6bdd1fd,
+and the last two on 00249c9.
 
 | Bug | Where | Failing seeds | Caught by |
 |---|---|---|---|
-| Acknowledging before the fsync | A replica reports its applied position as durable | 22 of 40 | `DurableAcknowledgements` |
-| The same in the log | Segments are written but not synced | 40 of 40 | `DurableAcknowledgements` 37, `NoInternalErrors` 2, `Recovery` 1 |
+| Acknowledging before the fsync | A replica reports its applied position as durable | 21 of 40 | `DurableAcknowledgements` |
+| The same in the log | Segments are written but not synced | 40 of 40 | `DurableAcknowledgements` 35, `NoInternalErrors` 3, `Recovery` 2 |
 | Acknowledging on one replica | Any voter suffices in `AcknowledgementTracker` | 22 of 40 | `DurableAcknowledgements` |
-| Reading ahead of the applied position | `Replica` serves its spans at any timestamp | 20 of 40 | `SnapshotContents` |
+| Reading ahead of the applied position | `Replica` serves its spans at any timestamp | 14 of 40 | `SnapshotContents` |
 | Skipping the conflict check | `WriteAdmission` admits every commit | 40 of 40 | `RetractionConflicts` |
-| Revealing an uncommitted term ID | A node with the whole lexicon mints locally and does not wait for the log | 20 of 40 | `UniqueTermIds` |
-| Voting after a rollback | `RollbackGuard` allows every candidate | 9 of 160 | `NoInternalErrors`: a voter halts on a log mismatch |
+| Revealing an uncommitted term ID | A node with the whole lexicon mints locally and does not wait for the log | 23 of 40 | `UniqueTermIds` 21, `Recovery` 2 |
+| Voting after a rollback | `RollbackGuard` allows every candidate | 10 of 160 | `NoInternalErrors`: a voter halts on a log mismatch |
 
 The last one first went undetected in 40 seeds. Random faults almost never produce a majority that
 lacks a committed entry, so a dedicated fault lets only a bare majority receive entries and then rolls
@@ -68,8 +68,8 @@ armed earlier stopped the leader of three voters just before a second voter was 
 rolled-back voter waited 2 s for the leader, and then formed a majority with the lagging third. That is
 two failed voters of three, and no voter could know better; see raft-library.md. The schedule now
 counts pending stops as failures. Likewise, the stall check is skipped while a node has a flipped bit
-that it has not yet read, after one seed in which that node halted during the check. Neither change has
-had an independent review.
+that it has not yet read, after one seed in which that node halted during the check. Both changes were
+reviewed independently, by reading.
 
 The first fault schedule lost disks only one at a time in a settled cluster, and 2,000 seeds passed.
 The bugs in voter changes and elections appeared after it lost every minority that the guarantees allow, and after the
