@@ -50,11 +50,14 @@ final class AssignmentInliner extends TransformCopy {
     VarExprList assignment = extend.getVarExprList();
     Var variable = assignment.getVars().getFirst();
     Expr value = assignment.getExpr(variable);
+    // Jena rejects an invalid constant pattern when it builds REGEX, so constants stay in their
+    // BIND.
+    boolean isInlinable = !value.isConstant() && Expression.isDeterministic(value);
     ExprList lowered = new ExprList();
     ExprList kept = new ExprList();
     for (Expr condition : conditions) {
-      if (countNodes(condition) + countNodes(value) <= NODE_LIMIT
-          && Expression.isDeterministic(value)
+      if (isInlinable
+          && countNodes(condition) + countNodes(value) <= NODE_LIMIT
           && Expression.isDeterministic(condition)) {
         lowered.add(
             ExprTransformer.transform(new ExprTransformSubstitute(variable, value), condition));

@@ -24,6 +24,7 @@ class RewriteTest {
   @ValueSource(
       strings = {
         "(filter (< ?x 0.5) (extend ((?x (rand))) (table unit)))",
+        "(filter (regex ?v ?x) (extend ((?x '(')) (table unit)))",
         "(filter (bound ?x) (extend ((?x (str ?v))) (table unit)))",
         "(filter (exists (bgp (?x ?p ?o))) (extend ((?x (str ?v))) (table unit)))"
       })
