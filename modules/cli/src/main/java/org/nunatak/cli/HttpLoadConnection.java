@@ -3,6 +3,7 @@ package org.nunatak.cli;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Objects;
 import org.nunatak.load.client.LoadConnection;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.server.LoadRoutes;
@@ -27,7 +28,7 @@ final class HttpLoadConnection implements LoadConnection {
     } catch (IOException failure) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "no response from %s: %s".formatted(getUrl(), failure.getMessage()));
+          Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
     } catch (CommandException failure) {
       boolean isRefusal = failure.getHttpStatus() / 100 == 4;
       throw new StoreException(

@@ -9,7 +9,7 @@ import org.nunatak.runtime.DiskFile;
 /** Writes a file sequentially and computes the checksum of each page. */
 final class PagedOutput {
   /** Bounds the dirty pages that the final sync, or another file's sync, must wait for. */
-  private static final int SYNC_INTERVAL_BYTES = 32 << 20;
+  private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
   private final DiskFile file;
   private final ByteBuffer buffer;

@@ -1,5 +1,9 @@
 package org.nunatak.load.parse;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.apache.jena.datatypes.RDFDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
@@ -13,6 +17,11 @@ import org.apache.jena.sparql.util.Context;
 
 /** Makes Jena keep terms as written, scope blank nodes and report the position of a statement. */
 final class DocumentProfile extends ParserProfileStd {
+  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(-[a-zA-Z0-9]++)*+");
+
+  /** Whether a tokenizer has already checked labels, language tags and datatypes. */
+  private final boolean isTurtleFamily;
+
   private final boolean[] forbiddenCharacters = new boolean[128];
   private long lineNumber;
   private long columnNumber;
@@ -26,11 +35,12 @@ final class DocumentProfile extends ParserProfileStd {
         context,
         /* checking= */ false,
         /* strictMode= */ true);
+    isTurtleFamily = source.format().isTurtleFamily();
     for (int character = 0; character < forbiddenCharacters.length; character++) {
       // The W3C suites for Turtle and TriG require an error for braces.
       forbiddenCharacters[character] =
           IriSyntax.isDelimiter(character)
-              || (source.format().isTurtleFamily() && (character == '{' || character == '}'));
+              || (isTurtleFamily && (character == '{' || character == '}'));
     }
   }
 
@@ -68,6 +78,33 @@ final class DocumentProfile extends ParserProfileStd {
   }
 
   @Override
+  public Node createTypedLiteral(String lexicalForm, RDFDatatype datatype, long line, long column) {
+    if (!isTurtleFamily && !resolveIRI(datatype.getURI(), line, column).equals(datatype.getURI())) {
+      getErrorHandler()
+          .error("the datatype <%s> is relative".formatted(datatype.getURI()), line, column);
+    }
+    return super.createTypedLiteral(lexicalForm, datatype, line, column);
+  }
+
+  @Override
+  public Node createLangLiteral(String lexicalForm, String tag, long line, long column) {
+    if (!isTurtleFamily && !LANGUAGE_TAG.matcher(tag).matches()) {
+      getErrorHandler().error("'%s' is not a language tag".formatted(tag), line, column);
+    }
+    return super.createLangLiteral(lexicalForm, tag, line, column);
+  }
+
+  @Override
+  public Node createBlankNode(Node scope, String label, long line, long column) {
+    // An XML node ID may hold characters that no label may.
+    return super.createBlankNode(
+        scope,
+        isTurtleFamily ? label : HexFormat.of().formatHex(label.getBytes(StandardCharsets.UTF_8)),
+        line,
+        column);
+  }
+
+  @Override
   public Triple createTriple(Node subject, Node predicate, Node object, long line, long column) {
     checkTriple(subject, predicate, object, line, column);
     lineNumber = line;
@@ -98,10 +135,9 @@ final class DocumentProfile extends ParserProfileStd {
       return NodeFactory.createBlankNode(scope + "a" + anonymousCount++);
     }
 
-    /** The suffix keeps an XML node ID that ends in a dot a valid label. */
     @Override
     public Node createBlankNode(String label) {
-      return NodeFactory.createBlankNode(scope + "_" + label + "_");
+      return NodeFactory.createBlankNode(scope + "_" + label);
     }
   }
 }

@@ -127,6 +127,7 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
         });
     // By default, statements with a sloppy or relative IRI are dropped without an error.
     options.setUriValidation(UriValidationPolicy.None);
+    options.setProduceGeneralizedRdf(false);
     return options;
   }
 

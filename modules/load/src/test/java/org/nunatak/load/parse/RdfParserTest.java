@@ -105,6 +105,27 @@ class RdfParserTest {
   }
 
   @Test
+  void rejectsTermsThatCannotBeWrittenAgain() {
+    assertThatThrownBy(() ->
+            parse(
+                RdfFormat.RDF_XML,
+                RDF_START + "<u:C><u:p xml:lang='en US'>x</u:p></u:C></rdf:RDF>"))
+        .hasMessageContaining("not a language tag");
+    assertThatThrownBy(() ->
+            parse(RdfFormat.JSON_LD, "{\"u:p\": {\"@value\": \"x\", \"@type\": \"u:a> <u:b\"}}"))
+        .isInstanceOf(StoreException.class);
+    assertThatThrownBy(() ->
+            parse(RdfFormat.JSON_LD, "{\"u:p\": {\"@value\": \"x\", \"@language\": \"en_US\"}}"))
+        .hasMessageContaining("not a language tag");
+    assertThat(
+            parse(RdfFormat.RDF_XML, RDF_START + "<u:C rdf:nodeID='a.'/></rdf:RDF>")
+                .getFirst()
+                .getSubject()
+                .getBlankNodeLabel())
+        .matches("\\w+");
+  }
+
+  @Test
   void limitsNesting() {
     IntFunction<String> nest =
         depth -> "<u:s> <u:p> " + "[ <u:p> ".repeat(depth) + "1" + "]".repeat(depth) + ".";
