@@ -1,5 +1,7 @@
 package org.nunatak.lexicon;
 
+import org.nunatak.runtime.StoreException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nunatak.lexicon.TestTerms.createBatch;
@@ -102,6 +104,8 @@ class LexiconStoreTest {
     reopenLexicon();
     assertThat(lexicon.findIds(terms)).isEqualTo(ids);
     assertThat(toList(lexicon.getTerms(ids, ids.length)).equals(toList(terms))).isTrue();
+long[] repeatedIds = LongStream.generate(() -> ids[0]).limit(1000).toArray();
+assertThatThrownBy(() -> lexicon.getTerms(repeatedIds, repeatedIds.length)).isInstanceOf(StoreException.class);
   }
 
   @Test

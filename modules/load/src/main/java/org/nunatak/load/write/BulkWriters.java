@@ -44,7 +44,7 @@ public final class BulkWriters implements AutoCloseable {
     directory = scratchDirectory;
     directory.listNames().forEach(directory::delete);
     memoryByteLimit = memoryPool.getLimitBytes();
-    documentEncoder = new DocumentEncoder(gateway, memoryByteLimit / 3);
+    documentEncoder = new DocumentEncoder(gateway, throttle, memoryByteLimit / 3);
     int coreCount = Runtime.getRuntime().availableProcessors();
     sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
     long bytesPerQuad =

@@ -49,11 +49,11 @@ public final class DocumentEncoder {
   private final ThreadLocal<QuadEncoder> encoders;
   private final Semaphore piecePermits;
 
-  DocumentEncoder(Gateway gateway, long memoryByteLimit) {
+  DocumentEncoder(Gateway gateway, LoadThrottle throttle, long memoryByteLimit) {
     dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
-            dictionary::internTerms, () -> gateway.getClusterState().getNodes().size());
+            dictionary::internTerms, () -> gateway.getClusterState().getNodes().size(), throttle::isServingClients);
     // Workers wait for input and for the lexicon about half of the time.
     workerCount =
         Math.clamp(

@@ -1,5 +1,9 @@
 package org.nunatak.load.write;
 
+import java.util.function.BooleanSupplier;
+
+import java.util.concurrent.Semaphore;
+
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,17 +26,26 @@ final class InternBatcher {
   /** A batch that is not full starts only while fewer than this many run. */
   private static final int MIN_CONCURRENCY = 2;
 
-  private static final class Batch {
+  /**
+ * The requests in flight while the node serves clients. Replicas apply the log in order, so a commit waits for all that are ahead of it.
+ */
+private static final int SERVING_CONCURRENCY = 2;
+
+private static final int IDLE_CONCURRENCY = 64;
+
+private static final class Batch {
     final TermBatchBuilder terms = new TermBatchBuilder();
     final CompletableFuture<long[]> ids = new CompletableFuture<>();
   }
 
   private final Function<TermBatch, long[]> internFunction;
   private final IntSupplier nodeCount;
-  private @Nullable Batch openBatch;
+  private final Semaphore requestPermits = new Semaphore(IDLE_CONCURRENCY, true);
+private final BooleanSupplier isServingClients;
+private @Nullable Batch openBatch;
   private int runningCount;
 
-  InternBatcher(Function<TermBatch, long[]> internFunction, IntSupplier nodeCount) {
+  InternBatcher(Function<TermBatch, long[]> internFunction, IntSupplier nodeCount, BooleanSupplier isServingClients) { this.isServingClients = isServingClients;
     this.internFunction = internFunction;
     this.nodeCount = nodeCount;
   }
@@ -44,7 +57,7 @@ final class InternBatcher {
 
   long[] internTerms(TermBatch terms) {
     if (isFull(terms.getCount(), terms.getStart(terms.getCount()))) {
-      return Retries.retry(() -> internFunction.apply(terms));
+      return sendRequest(terms);
     }
     Batch batch;
     int offset;
@@ -66,7 +79,12 @@ final class InternBatcher {
     return Arrays.copyOfRange(Futures.await(batch.ids), offset, offset + terms.getCount());
   }
 
-  private boolean isFull(int termCount, int byteCount) {
+  private long[] sendRequest(TermBatch terms) {
+int permitCount = isServingClients.getAsBoolean() ? IDLE_CONCURRENCY / SERVING_CONCURRENCY : 1;
+requestPermits.acquireUninterruptibly(permitCount);
+try { return Retries.retry(() -> internFunction.apply(terms)); } finally { requestPermits.release(permitCount); } }
+
+private boolean isFull(int termCount, int byteCount) {
     return termCount >= getTargetTermCount() || byteCount >= MAX_BYTE_COUNT;
   }
 
@@ -75,7 +93,7 @@ final class InternBatcher {
     try {
       awaitStart(batch);
       TermBatch terms = batch.terms.buildView();
-      batch.ids.complete(Retries.retry(() -> internFunction.apply(terms)));
+      batch.ids.complete(sendRequest(terms));
     } catch (RuntimeException | InterruptedException failure) {
       batch.ids.completeExceptionally(failure);
     } finally {

@@ -21,7 +21,9 @@ public final class LoadThrottle {
   public static final Duration DEFAULT_LATENCY_TARGET = Duration.ofMillis(20);
 
   private static final long INTERVAL_NANOS = 200_000_000;
-  private static final double NANOS_PER_SECOND = 1e9;
+  private static final long SERVING_HOLD_NANOS = 5_000_000_000L;
+private static final int MIN_SERVING_REQUESTS_PER_SECOND = 10;
+private static final double NANOS_PER_SECOND = 1e9;
   private static final double MAX_LIMITED_RATE = 1e7;
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
@@ -35,6 +37,7 @@ public final class LoadThrottle {
   private long intervalStartNanos;
   private long intervalQuadCount;
   private long nextStartNanos;
+private long servingEndNanos;
 
   LoadThrottle() {
     this(System::nanoTime);
@@ -44,6 +47,7 @@ public final class LoadThrottle {
     this.clock = clock;
     intervalStartNanos = clock.getAsLong();
     nextStartNanos = intervalStartNanos;
+servingEndNanos = intervalStartNanos;
   }
 
   /** Sets the quads per second that loads always get on this node, and the query p99 to aim for. */
@@ -53,7 +57,8 @@ public final class LoadThrottle {
     latencyTargetNanos = latencyTarget.toNanos();
   }
 
-  public void recordQueryLatency(long latencyNanos) {
+  /** Records a completed query or update. */
+public void recordQueryLatency(long latencyNanos) {
     queryCount.increment();
     if (latencyNanos > latencyTargetNanos) {
       slowQueryCount.increment();
@@ -66,7 +71,10 @@ public final class LoadThrottle {
     return isUnderPressure;
   }
 
-  /** Accounts for work on {@code quadCount} quads and sleeps until the rate limit allows it. */
+  /** Returns whether the node has had more than occasional requests in the last few seconds. */
+synchronized boolean isServingClients() { long now = clock.getAsLong(); updateRateLimit(now); return servingEndNanos - now > 0; }
+
+/** Accounts for work on {@code quadCount} quads and sleeps until the rate limit allows it. */
   public void acquire(long quadCount) {
     Uninterruptibles.sleepUninterruptibly(reserve(quadCount));
   }
@@ -86,7 +94,9 @@ public final class LoadThrottle {
       return;
     }
     double rate = intervalQuadCount * NANOS_PER_SECOND / elapsedNanos;
-    isUnderPressure = slowQueryCount.sumThenReset() > Math.max(1, queryCount.sumThenReset() / 100);
+    long requestCount = queryCount.sumThenReset();
+if (requestCount * NANOS_PER_SECOND / elapsedNanos >= MIN_SERVING_REQUESTS_PER_SECOND) { servingEndNanos = now + SERVING_HOLD_NANOS; }
+isUnderPressure = slowQueryCount.sumThenReset() > Math.max(1, requestCount / 100);
     if (isUnderPressure) {
       rateLimit = Math.max((double) guaranteedRate, Math.min(rateLimit, rate) / 2);
     } else {

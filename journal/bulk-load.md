@@ -1,0 +1,84 @@
+# Bulk loads
+
+## Problem
+
+A load of 600 million triples from 20 loaders must be one atomic commit, survive the death of any
+node, use a fixed amount of memory and leave queries alone. The target is three times Virtuoso's
+rate with three replicas on the same 16 cores: about 2M triples/s, or 8 us of CPU per triple.
+
+## Roofline
+
+Per triple of the generated graph (140 bytes, 0.22 new terms), with three replicas. The estimate was
+made before writing code. The measurement is one profile of a warm node (4.1M triples/s for the
+cluster, on 16 cores of a busy 32-core VM), times three nodes.
+
+| Stage | Estimate, ns | Measured, ns |
+|---|---|---|
+| Loader: read, count lines, send; node: receive | 100 | 350 |
+| Parse, deduplicate, look up | 300 | 500 |
+| Intern on three replicas, flush and merge the lexicon | 900 | 400 |
+| Sort three orders, write runs | 150 | 170 |
+| Merge runs and encode | 250 | 140 |
+| Merge on three replicas | 350 | 430 |
+| Compiler, collector, network, rest | | 600 |
+| Total | 2,050 | 2,600 |
+
+The split of the background threads between the lexicon and the replicas' merge is approximate. No
+stage dominates. I expected the parser to matter; alone it runs at 5-8M triples/s per core.
+
+The first load on new processes is much slower than the second: 10.4 s against 4.8 s for 20M triples.
+I guessed that threads spent it in unoptimized code, but that was under a tenth. The compilers
+themselves take about 11 s of CPU per node, spread over 1,600 methods with none above 4%. Fewer
+parser threads (6 instead of 16 on 8 cores: 19.3, 19.9, 21.2 s against 22.6, 17.3, 20.1 s) and normal
+instead of low thread priority (26.8, 18.3, 16.5 s) made no difference beyond the noise.
+
+## Decisions
+
+**Sort on the parsing nodes, stage at the end.** Staging each part at once would need no run files
+and would lose only one part with a node. It was not built, because new IDs ascend over time: samples
+of the first parts say nothing about where later keys go, so one range would get most of the load.
+It would also make a segment per part and range, millions in a large cluster.
+
+**No state that must survive.** A session's runs are unsynced scratch files, and any failed request
+discards the session; the loader reads its input again and sends the missing parts. That makes
+partial requests harmless without any deduplication, and costs a spool for pipes. The loaders of
+one load meet on one node, but each repeats its whole state every second, so the next node takes
+over with no hand-over. Parsing needs no load ID, so a load is open in the log only while it stages.
+
+**One counting sort per column.** A run's IDs are replaced by their ranks, so a row has 16 bytes and
+a column is one digit. Three passes give SPO, and one more stable pass each gives OSP and POS. All
+three orders, with their encoding, cost 170 ns per triple; the design's prototype measured 83 ns per
+order for a radix sort of three longs, without encoding.
+
+**The loader counts lines.** Each part carries the number of its first line, so a node's error is
+complete and skipped lines need no reordering. It costs about a tenth of the loader's CPU once
+compiled, and as much again while it is not.
+
+**Requests to the lexicon grow with the cluster.** On 48 machines, a request per megabyte of input
+gave messages of 100 terms and 1.1M triples/s. Workers now resolve a whole part at once and combine
+their requests, up to 1,000 terms per node.
+
+**Terms staged on their replicas, or carried in the log.** TERMS_COMPARISON
+
+## What went wrong
+
+- A Zstandard file of several frames that was cut off in its last one loaded without an error.
+  zstd-jni reports success if any frame ended within its last read. The input now delivers its last
+  byte in a read of its own, and a test truncates all four formats at every byte of a second stream.
+- The JSON-LD processor drops statements with a sloppy IRI and only logs it. Its validation is off,
+  and ours reports errors.
+- JDK 25 stops XML parsing after 2,500 entity references, which an ontology that abbreviates its
+  namespaces exceeds at once. Limits set on one reader leak to all readers of its factory.
+- The throttle's first floor, 150,000 triples/s per node, assumed that a load spreads over the nodes.
+  An upload to `/data` uses one node, and ran at 111,000 triples/s beside queries. It also waited
+  for the lexicon after every megabyte. The floor is now 500,000, and uploads use up to 8 threads.
+- A node that is cut off from the cluster still answers the loader, which waited for minutes and then
+  chose it again. Nodes now report it, and a failed node is the last choice.
+- Saving sample files with other line ends, a byte order mark, or other names found no misreading.
+  It did show that `--replace` with the empty file of a failed export emptied the graph; that is refused.
+
+## Not done
+
+One Turtle file is parsed by one core. Splitting it needs a scan for statement boundaries that
+follows long literals and prefix declarations. RDF/XML with an invalid IRI is rejected, since Jena's
+parser has no lenient mode that I found.
