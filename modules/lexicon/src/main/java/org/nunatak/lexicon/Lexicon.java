@@ -34,8 +34,8 @@ public interface Lexicon extends AutoCloseable {
   long[] findIds(TermBatch terms);
 
   /**
-   * Returns the terms of the first {@code count} IDs; an unknown ID gets an empty entry. Fails with {@code LIMIT_EXCEEDED} if several terms would take too much of the heap.
-   * Thread-safe.
+   * Returns the terms of the first {@code count} IDs; an unknown ID gets an empty entry. Fails with
+   * {@code LIMIT_EXCEEDED} if several terms would take too much of the heap. Thread-safe.
    */
   TermBatch getTerms(long[] ids, int count);
 

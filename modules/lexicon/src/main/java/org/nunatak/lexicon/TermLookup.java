@@ -1,12 +1,11 @@
 package org.nunatak.lexicon;
 
-import org.nunatak.runtime.StoreException;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
@@ -17,7 +16,8 @@ import org.nunatak.term.TermIds;
  */
 final class TermLookup {
   private static final int GROUP_SIZE = 32;
-private static final long MAX_BATCH_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 64 << 20, 512 << 20);
+  private static final long MAX_BATCH_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 64 << 20, 512 << 20);
 
   /** Decides the ID of a term that is absent. */
   @FunctionalInterface
@@ -97,8 +97,12 @@ private static final long MAX_BATCH_BYTES = Math.clamp(Runtime.getRuntime().maxM
           }
         }
         if (data.length > MAX_BATCH_BYTES && start > 0) {
-throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, "a batch of %d terms exceeds the limit of %d bytes".formatted(count, MAX_BATCH_BYTES)); }
-ends[groupStart + index + 1] = data.length;
+          throw new StoreException(
+              StoreException.Code.LIMIT_EXCEEDED,
+              "a batch of %d terms exceeds the limit of %d bytes"
+                  .formatted(count, MAX_BATCH_BYTES));
+        }
+        ends[groupStart + index + 1] = data.length;
       }
     }
     return new TermBatch(data.bytes, ends);

@@ -1,7 +1,5 @@
 package org.nunatak.lexicon;
 
-import org.nunatak.runtime.StoreException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nunatak.lexicon.TestTerms.createBatch;
@@ -25,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.MemoryDictionary;
@@ -104,8 +103,9 @@ class LexiconStoreTest {
     reopenLexicon();
     assertThat(lexicon.findIds(terms)).isEqualTo(ids);
     assertThat(toList(lexicon.getTerms(ids, ids.length)).equals(toList(terms))).isTrue();
-long[] repeatedIds = LongStream.generate(() -> ids[0]).limit(1000).toArray();
-assertThatThrownBy(() -> lexicon.getTerms(repeatedIds, repeatedIds.length)).isInstanceOf(StoreException.class);
+    long[] repeatedIds = LongStream.generate(() -> ids[0]).limit(1000).toArray();
+    assertThatThrownBy(() -> lexicon.getTerms(repeatedIds, repeatedIds.length))
+        .isInstanceOf(StoreException.class);
   }
 
   @Test

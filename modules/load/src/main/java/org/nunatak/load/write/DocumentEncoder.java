@@ -53,7 +53,9 @@ public final class DocumentEncoder {
     dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
-            dictionary::internTerms, () -> gateway.getClusterState().getNodes().size(), throttle::isServingClients);
+            dictionary::internTerms,
+            () -> gateway.getClusterState().getNodes().size(),
+            throttle::isServingClients);
     // Workers wait for input and for the lexicon about half of the time.
     workerCount =
         Math.clamp(

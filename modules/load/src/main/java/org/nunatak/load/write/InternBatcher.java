@@ -1,11 +1,9 @@
 package org.nunatak.load.write;
 
-import java.util.function.BooleanSupplier;
-
-import java.util.concurrent.Semaphore;
-
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +25,14 @@ final class InternBatcher {
   private static final int MIN_CONCURRENCY = 2;
 
   /**
- * The requests in flight while the node serves clients. Replicas apply the log in order, so a commit waits for all that are ahead of it.
- */
-private static final int SERVING_CONCURRENCY = 2;
+   * The requests in flight while the node serves clients. Replicas apply the log in order, so a
+   * commit waits for all that are ahead of it.
+   */
+  private static final int SERVING_CONCURRENCY = 2;
 
-private static final int IDLE_CONCURRENCY = 64;
+  private static final int IDLE_CONCURRENCY = 64;
 
-private static final class Batch {
+  private static final class Batch {
     final TermBatchBuilder terms = new TermBatchBuilder();
     final CompletableFuture<long[]> ids = new CompletableFuture<>();
   }
@@ -41,11 +40,15 @@ private static final class Batch {
   private final Function<TermBatch, long[]> internFunction;
   private final IntSupplier nodeCount;
   private final Semaphore requestPermits = new Semaphore(IDLE_CONCURRENCY, true);
-private final BooleanSupplier isServingClients;
-private @Nullable Batch openBatch;
+  private final BooleanSupplier isServingClients;
+  private @Nullable Batch openBatch;
   private int runningCount;
 
-  InternBatcher(Function<TermBatch, long[]> internFunction, IntSupplier nodeCount, BooleanSupplier isServingClients) { this.isServingClients = isServingClients;
+  InternBatcher(
+      Function<TermBatch, long[]> internFunction,
+      IntSupplier nodeCount,
+      BooleanSupplier isServingClients) {
+    this.isServingClients = isServingClients;
     this.internFunction = internFunction;
     this.nodeCount = nodeCount;
   }
@@ -80,11 +83,16 @@ private @Nullable Batch openBatch;
   }
 
   private long[] sendRequest(TermBatch terms) {
-int permitCount = isServingClients.getAsBoolean() ? IDLE_CONCURRENCY / SERVING_CONCURRENCY : 1;
-requestPermits.acquireUninterruptibly(permitCount);
-try { return Retries.retry(() -> internFunction.apply(terms)); } finally { requestPermits.release(permitCount); } }
+    int permitCount = isServingClients.getAsBoolean() ? IDLE_CONCURRENCY / SERVING_CONCURRENCY : 1;
+    requestPermits.acquireUninterruptibly(permitCount);
+    try {
+      return Retries.retry(() -> internFunction.apply(terms));
+    } finally {
+      requestPermits.release(permitCount);
+    }
+  }
 
-private boolean isFull(int termCount, int byteCount) {
+  private boolean isFull(int termCount, int byteCount) {
     return termCount >= getTargetTermCount() || byteCount >= MAX_BYTE_COUNT;
   }
 

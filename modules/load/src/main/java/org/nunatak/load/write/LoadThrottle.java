@@ -22,8 +22,8 @@ public final class LoadThrottle {
 
   private static final long INTERVAL_NANOS = 200_000_000;
   private static final long SERVING_HOLD_NANOS = 5_000_000_000L;
-private static final int MIN_SERVING_REQUESTS_PER_SECOND = 10;
-private static final double NANOS_PER_SECOND = 1e9;
+  private static final int MIN_SERVING_REQUESTS_PER_SECOND = 10;
+  private static final double NANOS_PER_SECOND = 1e9;
   private static final double MAX_LIMITED_RATE = 1e7;
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
@@ -37,7 +37,7 @@ private static final double NANOS_PER_SECOND = 1e9;
   private long intervalStartNanos;
   private long intervalQuadCount;
   private long nextStartNanos;
-private long servingEndNanos;
+  private long servingEndNanos;
 
   LoadThrottle() {
     this(System::nanoTime);
@@ -47,7 +47,7 @@ private long servingEndNanos;
     this.clock = clock;
     intervalStartNanos = clock.getAsLong();
     nextStartNanos = intervalStartNanos;
-servingEndNanos = intervalStartNanos;
+    servingEndNanos = intervalStartNanos;
   }
 
   /** Sets the quads per second that loads always get on this node, and the query p99 to aim for. */
@@ -58,7 +58,7 @@ servingEndNanos = intervalStartNanos;
   }
 
   /** Records a completed query or update. */
-public void recordQueryLatency(long latencyNanos) {
+  public void recordQueryLatency(long latencyNanos) {
     queryCount.increment();
     if (latencyNanos > latencyTargetNanos) {
       slowQueryCount.increment();
@@ -72,9 +72,13 @@ public void recordQueryLatency(long latencyNanos) {
   }
 
   /** Returns whether the node has had more than occasional requests in the last few seconds. */
-synchronized boolean isServingClients() { long now = clock.getAsLong(); updateRateLimit(now); return servingEndNanos - now > 0; }
+  synchronized boolean isServingClients() {
+    long now = clock.getAsLong();
+    updateRateLimit(now);
+    return servingEndNanos - now > 0;
+  }
 
-/** Accounts for work on {@code quadCount} quads and sleeps until the rate limit allows it. */
+  /** Accounts for work on {@code quadCount} quads and sleeps until the rate limit allows it. */
   public void acquire(long quadCount) {
     Uninterruptibles.sleepUninterruptibly(reserve(quadCount));
   }
@@ -95,8 +99,10 @@ synchronized boolean isServingClients() { long now = clock.getAsLong(); updateRa
     }
     double rate = intervalQuadCount * NANOS_PER_SECOND / elapsedNanos;
     long requestCount = queryCount.sumThenReset();
-if (requestCount * NANOS_PER_SECOND / elapsedNanos >= MIN_SERVING_REQUESTS_PER_SECOND) { servingEndNanos = now + SERVING_HOLD_NANOS; }
-isUnderPressure = slowQueryCount.sumThenReset() > Math.max(1, requestCount / 100);
+    if (requestCount * NANOS_PER_SECOND / elapsedNanos >= MIN_SERVING_REQUESTS_PER_SECOND) {
+      servingEndNanos = now + SERVING_HOLD_NANOS;
+    }
+    isUnderPressure = slowQueryCount.sumThenReset() > Math.max(1, requestCount / 100);
     if (isUnderPressure) {
       rateLimit = Math.max((double) guaranteedRate, Math.min(rateLimit, rate) / 2);
     } else {

@@ -114,7 +114,7 @@ class RdfParserTest {
     assertThatThrownBy(() ->
             parse(RdfFormat.JSON_LD, "{\"u:p\": {\"@value\": \"x\", \"@type\": \"u:a> <u:b\"}}"))
         .isInstanceOf(StoreException.class);
-    
+
     assertThat(
             parse(RdfFormat.RDF_XML, RDF_START + "<u:C rdf:nodeID='a.'/></rdf:RDF>")
                 .getFirst()

@@ -32,11 +32,11 @@ class LoadThrottleTest {
   @Test
   void fallsToTheGuaranteedRateAndRecovers() {
     assertThat(throttle.isServingClients()).isFalse();
-throttle.configure(200_000, Duration.ofMillis(20));
+    throttle.configure(200_000, Duration.ofMillis(20));
     assertThat(loadForOneSecond(Duration.ofMillis(5))).isEqualTo(5_000_000);
     IntStream.range(0, 3).forEach(_ -> loadForOneSecond(Duration.ofMillis(30)));
     assertThat(throttle.isUnderPressure()).isTrue();
-assertThat(throttle.isServingClients()).isTrue();
+    assertThat(throttle.isServingClients()).isTrue();
     assertThat(loadForOneSecond(Duration.ofMillis(30))).isBetween(195_000L, 210_000L);
     IntStream.range(0, 10).forEach(_ -> loadForOneSecond(Duration.ofMillis(5)));
     assertThat(loadForOneSecond(Duration.ofMillis(5))).isEqualTo(5_000_000);

@@ -105,7 +105,7 @@ public record SparqlRoutes(
       RequestOptions options =
           createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri");
       exchange.setSnapshot(service.executeUpdate(text, options));
-latencyListener.accept(exchange.getElapsedNanos());
+      latencyListener.accept(exchange.getElapsedNanos());
       exchange.setStatus(204);
     }
   }
