@@ -143,7 +143,9 @@ public final class Replica {
   private LocalRead createRead(ReplicaContext.ConsistentView opened, long timestamp) {
     AppliedState state = opened.state();
     SpanSet served = timestamp <= state.position() ? state.coverage().served() : SpanSet.EMPTY;
-    return new ViewRead(timestamp, served, opened.view(), getLexicon(), sampler);
+    // Placement cannot improve a cluster whose nodes all store everything, so it is not sampled.
+    boolean isSampled = state.cluster().getNodes().size() > state.cluster().getReplicationFactor();
+    return new ViewRead(timestamp, served, opened.view(), getLexicon(), isSampled ? sampler : null);
   }
 
   private void tick() {

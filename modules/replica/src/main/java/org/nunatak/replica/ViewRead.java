@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.lexicon.Lexicon;
@@ -9,7 +10,7 @@ import org.nunatak.storage.StoreView;
 
 /** A {@link LocalRead} on one view of the store. */
 record ViewRead(
-    long timestamp, SpanSet served, StoreView view, Lexicon lexicon, ReadSampler sampler)
+    long timestamp, SpanSet served, StoreView view, Lexicon lexicon, @Nullable ReadSampler sampler)
     implements LocalRead {
 
   @Override
@@ -25,8 +26,7 @@ record ViewRead(
   @Override
   public StatementCursor openCursor(IndexOrder order) {
     StatementCursor cursor = view.openCursor(order, timestamp);
-    // Placement cannot improve on a node that stores everything, so its reads are not sampled.
-    return served.isComplete() ? cursor : sampler.wrapCursor(cursor, Keyspace.of(order));
+    return sampler == null ? cursor : sampler.wrapCursor(cursor, Keyspace.of(order));
   }
 
   @Override
