@@ -2,6 +2,7 @@ package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -14,6 +15,9 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
   private final Value value = new Value(this);
   private @Nullable TermBatch terms;
   private int[] termIndexes = NO_INDEXES;
+
+  /** The position after the last decoded row. */
+  private int decodedEnd;
 
   ColumnEvaluator(Frame frame, int column) {
     this.frame = frame;
@@ -36,19 +40,33 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
 
   @Override
   public void loadTerm(Value target) {
-    if (terms == null) {
-      terms = decodeRemainingRows();
+    if (terms == null || frame.position >= decodedEnd) {
+      terms = decodeNextRows();
     }
     int index = termIndexes[frame.position];
     target.attachTerm(terms.data(), terms.getStart(index), terms.getEnd(index));
   }
 
-  private TermBatch decodeRemainingRows() {
+  /** Decodes the remaining rows, or fewer if their terms exceed the size limit of a batch. */
+  private TermBatch decodeNextRows() {
+    for (int rowCount = frame.selectedCount - frame.position; ; rowCount /= 2) {
+      decodedEnd = frame.position + rowCount;
+      try {
+        return decodeRows();
+      } catch (StoreException failure) {
+        if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || rowCount == 1) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private TermBatch decodeRows() {
     termIndexes = new int[frame.selectedCount];
     long[] columnIds = frame.columns[column];
-    LongArrayList ids = new LongArrayList(frame.selectedCount - frame.position);
+    LongArrayList ids = new LongArrayList(decodedEnd - frame.position);
     long previousId = TermIds.UNBOUND;
-    for (int position = frame.position; position < frame.selectedCount; position++) {
+    for (int position = frame.position; position < decodedEnd; position++) {
       long id = columnIds[frame.getRow(position)];
       if (id != previousId && id != TermIds.UNBOUND && !TermIds.isInline(id)) {
         ids.add(id);

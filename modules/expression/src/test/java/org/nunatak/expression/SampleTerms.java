@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.sse.SSE;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.MemoryDictionary;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -30,12 +31,33 @@ final class SampleTerms {
   final long[] ids;
 
   SampleTerms() {
-    TermDictionary dictionary = new MemoryDictionary();
+    TermDictionary dictionary = new LimitedDictionary(new MemoryDictionary());
     dictionary.internTerms(
         TermBatch.fromNodes(
             IntStream.range(0, nodes.size() / 2).mapToObj(index -> nodes.get(2 * index)).toList()));
     terms = new QueryTerms(dictionary, 0, new Deadline(Duration.ofMinutes(5)));
     ids = terms.resolveNodes(nodes);
+  }
+
+  /** Refuses large batches, as the lexicon does when terms are long. */
+  private record LimitedDictionary(TermDictionary dictionary) implements TermDictionary {
+    @Override
+    public long[] findIds(TermBatch terms, long snapshot) {
+      return dictionary.findIds(terms, snapshot);
+    }
+
+    @Override
+    public long[] internTerms(TermBatch terms) {
+      return dictionary.internTerms(terms);
+    }
+
+    @Override
+    public TermBatch getTerms(long[] ids, int count) {
+      if (count > 200) {
+        throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, "the batch must be split");
+      }
+      return dictionary.getTerms(ids, count);
+    }
   }
 
   /** Returns two columns that hold every pair of terms. */
