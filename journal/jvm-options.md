@@ -1,0 +1,75 @@
+# JVM options of a node
+
+## Problem
+
+Latency under the working day had two causes outside our code. For the first half minute after a
+start, p99 was ten times its steady value or more. After that, collection pauses of 10 to 60 ms set it.
+
+## Collector
+
+3 nodes with `--memory 4g` on 12 cores of an idle 32-vCPU AMD EPYC guest, 20 million triples, three
+runs each. The mixed load is 2,000 queries/s, 1,000 commits/s, 2 analytic clients and a load.
+
+| Collector | Queries/s, 32 clients | Mixed load: query p99, ms | Commit p99, ms |
+|---|---|---|---|
+| G1, 10 ms goal | 10,211, 8,865, 12,568 | 37, 43, 29 | 82, 105, 72 |
+| Parallel | 9,013, 10,026, 10,727 | 31, 32, 26 | 71, 76, 72 |
+| ZGC | 7,822, 9,072, 9,580 | 38, 34, 34 | 110, 93, 77 |
+| Generational Shenandoah | 6,915, 6,006, 6,239 | 47, 45, 37 | 120, 112, 97 |
+
+The guess that a concurrent collector would cut p99 was wrong at that point: threads were waiting for
+cores, not for the collector (see [thread scheduling](thread-scheduling.md)). Parallel was as good as
+G1, but its full collections stop a node for a time that grows with the heap, which could cost a
+leader its term. G1 stayed. Heaps under 512 MiB use the serial collector, which has no threads and
+almost no tables (G1's took 72 MB beside a 600 MB heap).
+
+## Pauses
+
+Once scheduling was fixed, pauses showed. 3 nodes and the driver on one 8-vCPU guest, 5 million
+triples, 1,000 queries/s, 500 commits/s, 1 analytic client and a load; 31 s of warm-up, 12 s measured.
+
+| Options | Query p99, ms | Commit p99, ms | Longest pause, ms |
+|---|---|---|---|
+| G1 | 30.1, 16.8, 14.5 | 44.0, 26.6, 20.1 | 59, 51, 29 |
+| G1, young generation of 35% or more, early tenuring (one run) | 36.6 | 38.4 | 84 |
+| G1, `AlwaysPreTouch` (chosen) | 7.4, 7.5, 19.8 | 12.2, 13.1, 41.7 | 22, 14, 21 |
+| ZGC | 9.1, 8.7, 11.0 | 17.7, 14.1, 18.1 | not logged |
+
+A larger young generation gave fewer but longer pauses, so their cost is per surviving byte. Much of it
+was first-touch page faults in the regions that survivors are copied to, which are slow in a virtual
+machine. G1 answered by shrinking the young generation, and so paused three times as often. (The first
+`AlwaysPreTouch` run overlapped with a stray second driver, which invalidated its answer check.)
+
+Touching 9 GB added 1 to 4 s to the start of three nodes. It also turns an overcommitted machine from
+a risk into a certainty, so it is done only if all heaps fit in half of the machine. ZGC is a close
+second for latency and costs a tenth to a quarter of the peak rate; `NUNATAK_JAVA_OPTIONS=-XX:+UseZGC` selects it.
+
+## Warm-up
+
+Three nodes on the 8-vCPU guest, 1,000 queries/s, 500 commits/s and 1 analytic client from the start,
+in three windows of about 10 s; then the peak rate with 100 clients. Three runs each.
+
+| Options | Query p50 in the second window, ms | CPU of C2, s | Peak queries/s |
+|---|---|---|---|
+| Default | 12.9, 23.7, 29.3 | 43, 46, 42 | 13,974, 10,092, 8,420 |
+| `InlineSmallCode=1000 FreqInlineSize=150` (chosen) | 5.2, 3.6, 7.5 | 27, 28, 30 | 10,446, 11,439, 9,088 |
+| `InlineSmallCode=500 FreqInlineSize=100 MaxInlineLevel=9` | 4.6, 3.1, 5.0 | 21, 21, 20 | 10,879, 10,646, 10,195 |
+| C1 only (one run) | 3.3 | 0 | 7,500 |
+
+The cost in peak rate is within the noise of these runs. Nodes with at most 4 cores inline less
+still: 12 nodes on 8 cores served 429, 754 and about 1,100 queries/s in three successive 25 s runs by
+default, and 498, 1,350 and 1,847 with those limits.
+
+An AOT cache with method profiles, trained on the same workload, cut the start from 4.0 s to 2.9 s, but
+the first window was no better (one run). It would add a training run to every build, and was dropped.
+The first 10 s under full load are still overloaded with every option but C1.
+
+`-XX:-DontCompileHugeMethods` is there because a profile of commits showed a fifth of all CPU time in
+one method of Jena's tokenizer. Its gain was not measured by itself.
+
+## Memory
+
+Peak anonymous memory of a node under loads, commits, analytic queries and a full scan, sampled twice a
+second, before `AlwaysPreTouch`: 264 MiB with `--memory 256m` (4 of them for the measurement), 401 MiB
+with `512m`, 813 MiB with `1g`. With `4g` and `AlwaysPreTouch` it was 3.2 GiB. At `256m` a node could not
+keep up with 300 queries/s and 200 commits/s; that size is for tests of many nodes.
