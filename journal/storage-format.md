@@ -81,7 +81,10 @@ estimated at 350 ns and not built.
 
 A view keeps the arrays of its time alive, up to 24 MB per slow request, which no budget covered. Failing
 old requests would hit backups and exports, and switching their cursors to the flushed segments would have
-touched every read path. So beyond a limit their arrays move to a mapped temporary file.
+touched every read path. So beyond a limit their arrays move to a mapped temporary file. With `--memory 2g`,
+1,500 commits/s and 50 stalled result streams on one node, its live heap was 265 MB, and its statement
+directory, with those files and the segments that the streams kept, 1.4 GiB. The run was not repeated
+without the change.
 
 ## Interference with commits
 
