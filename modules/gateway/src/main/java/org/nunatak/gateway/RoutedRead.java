@@ -22,6 +22,9 @@ final class RoutedRead<Q, R> {
   /** After this time a request is repeated elsewhere even if its node answers others. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(3);
 
+  /** After this time a short request counts as failed, so that the read can start over. */
+  private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(10);
+
   /** How long a read is retried while some range has no usable replica. */
   private static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -53,6 +56,11 @@ final class RoutedRead<Q, R> {
 
   /** Reads {@code spans}, and starts over with a newer range map if all replicas of one fail. */
   CompletableFuture<List<RangeReader.Part<R>>> read(List<Span> spans) {
+    return read(spans, null);
+  }
+
+  private CompletableFuture<List<RangeReader.Part<R>>> read(
+      List<Span> spans, @Nullable Long firstFailureNanos) {
     return readSpans(spans, Set.of())
         .exceptionallyCompose(error -> {
           StoreException failure = StoreException.from(error);
@@ -63,11 +71,14 @@ final class RoutedRead<Q, R> {
             throw new StoreException(
                 StoreException.Code.TIMEOUT, "the deadline passed: " + failure.getMessage());
           }
-          if (getElapsedSince(startNanos).compareTo(UNAVAILABLE_TIMEOUT) > 0) {
+          long failingSinceNanos =
+              firstFailureNanos == null ? context.loop().getNanoTime() : firstFailureNanos;
+          if (getElapsedSince(failingSinceNanos).compareTo(UNAVAILABLE_TIMEOUT) > 0) {
             throw new StoreException(
                 StoreException.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
           }
-          return Futures.delay(context.loop(), RETRY_DELAY).thenCompose(_ -> read(spans));
+          return Futures.delay(context.loop(), RETRY_DELAY)
+              .thenCompose(_ -> read(spans, failingSinceNanos));
         });
   }
 
@@ -169,7 +180,10 @@ final class RoutedRead<Q, R> {
       boolean isStraggler = getElapsedSince(sendNanos).compareTo(STRAGGLER_TIMEOUT) > 0;
       // A busy node that still answers is not hedged, because that would add to an overload.
       boolean isSilent = load.answerCount.get() == answerCountAtStart;
-      hasRequestFailed = hasRequestFailed || (isSuspected && isStraggler);
+      boolean isLost = !endpoint.isBulk() && getElapsedSince(sendNanos).compareTo(LOSS_TIMEOUT) > 0;
+      if (isLost || (isSuspected && isStraggler)) {
+        hasRequestFailed = true;
+      }
       if (isSuspected || isStraggler || (isSilent && !endpoint.isBulk())) {
         startBackup();
       }
