@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.junit.jupiter.api.AfterAll;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.Deadline;
+import org.nunatak.query.table.Batch;
 import org.nunatak.runtime.StoreException;
 
 /** Checks plan choice, early termination and the limits on a running query. */
@@ -80,6 +82,19 @@ class QueryControlTest {
         .hasMessageContaining("spill limit");
     assertThat(cluster.getPool().getUsedBytes()).isZero();
     assertThat(cluster.getEngine().getRunningQueries()).isEmpty();
+  }
+
+  @Test
+  void crossProductStreamsUntilTheSinkStops() {
+    PreparedQuery query = cluster.prepareQuery("SELECT * " + CROSS_PRODUCT);
+    AtomicLong rowCount = new AtomicLong();
+    cluster.runRequest(
+        List.of(),
+        request -> {
+          cluster.getEngine().execute(query, request, (_, n) -> rowCount.addAndGet(n) < 20_000_000);
+          return "";
+        });
+    assertThat(rowCount.get()).isBetween(20_000_000L, 20_000_000L + Batch.MAX_ROW_COUNT);
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.nunatak.query.table.Batch;
  */
 public final class Lane {
   private static final int MIN_FORKED_ROW_COUNT = 512;
+  private static final int MAX_MORSEL_COUNT = 2048;
 
   private final Worker worker;
   private final int firstBatchRowCount;
@@ -83,6 +84,17 @@ public final class Lane {
   /** Returns the number of threads that may take deferred work now; 1 if none may be deferred. */
   public int getParallelism() {
     return run == null ? 1 : run.getParallelism();
+  }
+
+  /**
+   * Returns whether a scan for {@code inputRowCount} rows may be split and deferred. Deferred work
+   * holds a copy of its input, so a cross product would otherwise queue all of its rows.
+   */
+  public boolean acceptsMorsels(int inputRowCount) {
+    int parallelism = getParallelism();
+    return run != null
+        && parallelism > 1
+        && run.getPendingTaskCount() < (inputRowCount == 1 ? MAX_MORSEL_COUNT : parallelism);
   }
 
   /** Registers an operator at which deferred work can continue, and returns its index. */

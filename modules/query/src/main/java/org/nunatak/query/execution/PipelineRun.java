@@ -137,8 +137,12 @@ public final class PipelineRun {
   /** Returns whether a thread would be idle unless a batch for {@code next} were queued. */
   boolean needsTasks(Operator next) {
     int parallelism = next instanceof SerialOperator ? 1 : getParallelism();
+    return parallelism > 1 && getPendingTaskCount() < parallelism;
+  }
+
+  int getPendingTaskCount() {
     TaskQueue queue = tasks;
-    return parallelism > 1 && (queue == null || queue.getPendingTaskCount() < parallelism);
+    return queue == null ? 0 : queue.getPendingTaskCount();
   }
 
   /** Queues a task. The first call comes from the calling thread of the run. */

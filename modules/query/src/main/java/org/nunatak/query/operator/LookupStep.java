@@ -194,7 +194,7 @@ public final class LookupStep extends Step {
       int variantKey = boundMask | (isDense ? DENSE_BIT : 0);
       IndexJoin join = getJoin(variantKey, batch, null);
       join.groupInput(batch);
-      if (isLargeScan && join.isSplittable() && lane.getParallelism() > 1) {
+      if (isLargeScan && join.isSplittable() && lane.acceptsMorsels(batch.getRowCount())) {
         deferMorsels(variantKey, join, batch.copyRows());
         return true;
       }
