@@ -2,11 +2,14 @@ package org.nunatak.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -14,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -128,6 +132,26 @@ class HttpInterfaceTest {
                 .sendText("POST", "/data?default", "multipart/form-data; boundary=b", "--b\r\n")
                 .statusCode())
         .isEqualTo(400);
+  }
+
+  @Test
+  void refusesATruncatedGzipUploadAndAppliesNothing() throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+      output.write("<urn:truncated> <urn:p> <urn:o> .\n".getBytes(StandardCharsets.UTF_8));
+    }
+    for (String mediaType : List.of("application/n-triples", "text/turtle")) {
+      TestClient client = first.withHeaders("Content-Type", mediaType, "Content-Encoding", "gzip");
+      for (int length : List.of(3, bytes.size() - 4)) {
+        assertThat(
+                client
+                    .sendRequest(
+                        "POST", "/data?default", Arrays.copyOf(bytes.toByteArray(), length))
+                    .statusCode())
+            .isEqualTo(400);
+      }
+    }
+    assertThat(first.selectRows("SELECT * { <urn:truncated> ?p ?o }")).isEmpty();
   }
 
   @Test

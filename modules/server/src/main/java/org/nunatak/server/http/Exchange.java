@@ -6,7 +6,6 @@ import com.google.common.net.MediaType;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,8 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.MemoryPool;
 
@@ -146,7 +143,7 @@ public final class Exchange {
     if (!coding.equalsIgnoreCase("gzip")) {
       throw new HttpException(415, "Content-Encoding is '" + coding + "', expected gzip");
     }
-    return new GZIPInputStream(requestBody, 64 << 10);
+    return GzipRequestBody.openStream(requestBody);
   }
 
   /**
@@ -171,8 +168,6 @@ public final class Exchange {
         bytes.write(block);
       }
       return bytes.toByteArray();
-    } catch (ZipException | EOFException e) {
-      throw new HttpException(400, "the request body is not valid gzip: " + e.getMessage());
     }
   }
 
