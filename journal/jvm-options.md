@@ -33,6 +33,7 @@ triples, 1,000 queries/s, 500 commits/s, 1 analytic client and a load; 31 s of w
 | G1 | 30.1, 16.8, 14.5 | 44.0, 26.6, 20.1 | 59, 51, 29 |
 | G1, young generation of 35% or more, early tenuring (one run) | 36.6 | 38.4 | 84 |
 | G1, `AlwaysPreTouch` (chosen) | 7.4, 7.5, 19.8 | 12.2, 13.1, 41.7 | 22, 14, 21 |
+| The same on a later commit | 18.6, 12.5, 8.3 | 37.4, 24.1, 13.7 | 23, 14, 14 |
 | ZGC | 9.1, 8.7, 11.0 | 17.7, 14.1, 18.1 | not logged |
 
 A larger young generation gave fewer but longer pauses, so their cost is per surviving byte. Much of it
@@ -40,9 +41,12 @@ was first-touch page faults in the regions that survivors are copied to, which a
 machine. G1 answered by shrinking the young generation, and so paused three times as often. (The first
 `AlwaysPreTouch` run overlapped with a stray second driver, which invalidated its answer check.)
 
-Touching 9 GB added 1 to 4 s to the start of three nodes. It also turns an overcommitted machine from
-a risk into a certainty, so it is done only if all heaps fit in half of the machine. ZGC is a close
-second for latency and costs a tenth to a quarter of the peak rate; `NUNATAK_JAVA_OPTIONS=-XX:+UseZGC` selects it.
+The shorter pauses repeated in all six runs. The gain in p99 is less certain: the first two runs
+suggested a factor of two, and later ones overlapped with the default.
+
+Touching 9 GB added up to 4 s to the start of three nodes. It also turns an overcommitted machine from
+a risk into a certainty, so it is done only if all heaps fit in half of the machine. ZGC had the
+steadiest p99 here and costs a tenth to a quarter of the peak rate; `NUNATAK_JAVA_OPTIONS=-XX:+UseZGC` selects it.
 
 ## Warm-up
 
