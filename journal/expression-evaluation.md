@@ -68,3 +68,11 @@ Differential tests found these departures from the specification in Jena 6.4, an
 NaN and negative zero in comparisons, `+` on strings, `<=` on equal IRIs, equality of dates in different zones,
 and, in its engines, `OPTIONAL { FILTER(..) }` and `^(p/q)` between two variables. The last was first blamed on
 repeated variables and hidden by a change to the query generator; a longer run showed the real cause.
+
+## Memory of computed terms
+
+A computed string needs an ID only if an operator compares it, and IDs are held until the query ends. Two
+common forms held one for every row for no reason. A computed result column now goes straight to the writer
+(`Projection`). A filter on a `BIND` now runs before it (`AssignmentInliner`): on 20 million rows with 1 GB nodes
+such a query hit the limit on computed terms after 0.5 s, and now finishes in 1.3 to 1.8 s. Sort keys, group keys
+and `GROUP_CONCAT` results still count against that limit and do not spill.

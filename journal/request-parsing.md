@@ -37,3 +37,6 @@ One thread, best of 15 passes, on a shared 32-vCPU EPYC guest that was busy:
   Literal markers removed one of three parses.
 - Jena resolves absolute IRIs too, which removes `/../`. A query then cannot name an IRI that N-Triples stored as
   written, and a W3C test requires that it can. `JenaParser` overrides this.
+- Jena's SPARQL 1.1 grammar recurses once per triple, and its visitors once per operand. An `INSERT DATA` of 20,000
+  statements that missed the fast path, and a `UNION` of 3,000 branches, overflowed the stack. Long text is now parsed
+  on a thread with a 64 MiB stack, and associative chains are regrouped to logarithmic depth before any other pass.
