@@ -52,3 +52,9 @@ Every table is built on one growable array that moves from the heap to a mapped 
 limit. A partitioned hash join would be kinder to a disk, but it needs operators that hold rows back
 until their input ends, which nothing else here does. The price is random page access once a table
 exceeds the page cache; that case was not measured.
+
+## Failure: unbounded deferred work
+
+A large scan is split into tasks, each with a copy of its input batch. In a cross product every batch
+starts such a scan, so the queue grew until the heap was exhausted. The test with a 200 ms deadline ended
+too early to show it on an idle machine. A scan is now split only while threads are idle.
