@@ -46,6 +46,10 @@ order that starts with its variable.
 Wrong guess: that a merge is always nearly free. Counting merged batches as no seeks kept unsorted input
 from ever switching, so each batch scanned the whole pattern again. Only sorted input is exempt now.
 
+Raising the assumed cost of a local seek from 50 to 110 scanned rows, which halves the switch point, gave
+geometric means of 28.4, 21.9 and 20.7 ms against 25.7, 25.8 and 21.9 ms. That is within the noise, so it
+was not kept.
+
 ## Spilling
 
 Every table is built on one growable array that moves from the heap to a mapped file at the memory

@@ -27,10 +27,6 @@
       <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-node</artifactId>
       <scope>test</scope>

@@ -2,7 +2,6 @@ package org.nunatak.query;
 
 import com.google.common.math.LongMath;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -166,11 +165,6 @@ public final class QueryEngine implements AutoCloseable {
       query.getDeadline().cancel();
     }
     return query != null;
-  }
-
-  /** Returns the 99th percentile of the run time of recent short queries, or zero if none ran. */
-  public Duration getRecentLatency() {
-    return scheduler.getRecentLatency();
   }
 
   private int countColocatedNodes() {

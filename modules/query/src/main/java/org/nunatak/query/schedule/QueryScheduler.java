@@ -1,6 +1,5 @@
 package org.nunatak.query.schedule;
 
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -59,7 +58,7 @@ public final class QueryScheduler implements AutoCloseable {
   private final Map<Long, RunningQuery> queries = new ConcurrentHashMap<>();
   private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastQueryId = new AtomicLong();
-  private final LatencyWindow shortLatencies = new LatencyWindow();
+  private final RateWindow shortQueries = new RateWindow();
   private volatile long lastRebalanceNanos = System.nanoTime();
 
   /** The cores per active long query. */
@@ -109,11 +108,6 @@ public final class QueryScheduler implements AutoCloseable {
     return queries.get(id);
   }
 
-  /** Returns the 99th percentile of the run time of recent short queries. */
-  public Duration getRecentLatency() {
-    return Duration.ofNanos(shortLatencies.getSummary().p99Nanos());
-  }
-
   void admitLongQuery(RunningQuery query) {
     int limit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
     if (longQueries.size() >= limit) {
@@ -131,7 +125,7 @@ public final class QueryScheduler implements AutoCloseable {
       longQueries.remove(query);
       rebalanceCores(System.nanoTime());
     } else {
-      shortLatencies.recordLatency(query.getElapsedNanos());
+      shortQueries.recordEvent();
     }
   }
 
@@ -180,8 +174,7 @@ public final class QueryScheduler implements AutoCloseable {
     long activeCount =
         longQueries.stream().filter(q -> now - q.getLastActiveNanos() < INACTIVITY_NANOS).count();
     double shortQueryLoad =
-        shortLatencies.getSummary().ratePerSecond()
-            / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
+        shortQueries.getRatePerSecond(now) / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
     int nodeCount = colocatedNodeCount.getAsInt();
     int sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
     double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
