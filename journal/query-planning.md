@@ -17,7 +17,7 @@ constant is a hub and the next is rare, predicates are strongly correlated, and 
 The plan key is the count of each pattern rounded to a power of 4. Join sizes use the pattern with its
 parameter replaced by a variable, so the plan does not depend on which rare constant came first. With a
 cached plan, `--analyze` reports 0.07-0.5 ms of planning on a cold code path, and the planner takes
-about 2% of the CPU in a profile of the interactive workload.
+2-3% of the CPU in a profile of the interactive workload.
 
 ## Failure: sampling only the smaller pattern
 
