@@ -105,3 +105,19 @@ On three nodes with 1,000 queries/s, 1,000 commits/s and a load of 150,000 tripl
 a node's CPU samples, reads 5%, insertions 3% and flushes 1.5%. Loads cause most of it, at about four
 rewritten rows per loaded row. Copying unchanged blocks would cut that, but blocks have a fixed row count,
 so one inserted row shifts all later ones.
+
+## A retraction lost to the history
+
+One fault run in four on real processes ended with `check` reporting 213 extra statements on one OSP
+replica. The first guesses were a missed log batch and a load sealed with two different segment
+lists. Both were wrong: the three replicas held identical sets of versions, and only the cursor on
+one of them disagreed with its own versions.
+
+Late versions make the history of their key interval current again, including shadowed adds of any
+age. A compaction that was already running had seen no such add outside the history, and moved its
+retraction there. That compaction was told only the timestamp of the late version, so it did not
+restore a retraction that was older. Now every restoration marks all running tasks, with timestamp 0.
+
+10,000 simulation seeds had missed it, because the simulator runs a compaction as one step. A stress
+test with real threads and random imports did not find it either. `StateManagerTest` interleaves the
+steps by hand, and fails without the fix.

@@ -226,7 +226,7 @@ final class StateManager {
     checkOpen();
     SegmentIndex index = rewrite.applyTo(current.index(), task.droppedIntervals);
     if (task.lateInterval != null) {
-      index = index.restoreHistory(task.lateInterval, task.minLateTimestamp);
+      index = restoreHistory(task.order, index, task.lateInterval, task.minLateTimestamp);
     }
     replaceOrder(task.order, current.withIndex(index), rewrite.collectedTimestamp());
   }
@@ -245,16 +245,35 @@ final class StateManager {
   /** Prepares for versions that are older than one that is already stored. */
   private void prepareLateVersions(IndexOrder order, KeyInterval interval, long minTimestamp) {
     checkOpen();
+    markTasks(order, interval, minTimestamp);
+    OrderState current = state.getOrder(order);
+    if (current.index().getMaxObsoleteTimestamp() > minTimestamp) {
+      replaceOrder(
+          order,
+          current.withIndex(restoreHistory(order, current.index(), interval, minTimestamp)),
+          0);
+    }
+  }
+
+  /**
+   * Restored versions of any age are late for the running tasks too: one of them may be moving the
+   * retraction of a restored add to the history.
+   */
+  private SegmentIndex restoreHistory(
+      IndexOrder order, SegmentIndex index, KeyInterval interval, long minTimestamp) {
+    SegmentIndex restored = index.restoreHistory(interval, minTimestamp);
+    if (restored != index) {
+      markTasks(order, interval, 0);
+    }
+    return restored;
+  }
+
+  private void markTasks(IndexOrder order, KeyInterval interval, long minTimestamp) {
     for (Task task : tasks) {
       if (task.order == order) {
         task.lateInterval = task.lateInterval == null ? interval : task.lateInterval.span(interval);
         task.minLateTimestamp = Math.min(task.minLateTimestamp, minTimestamp);
       }
-    }
-    OrderState current = state.getOrder(order);
-    if (current.index().getMaxObsoleteTimestamp() > minTimestamp) {
-      replaceOrder(
-          order, current.withIndex(current.index().restoreHistory(interval, minTimestamp)), 0);
     }
   }
 
