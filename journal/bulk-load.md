@@ -58,7 +58,29 @@ compiled, and as much again while it is not.
 gave messages of 100 terms and 1.1M triples/s. Workers now resolve a whole part at once and combine
 their requests, up to 1,000 terms per node.
 
-**Terms staged on their replicas, or carried in the log.** TERMS_COMPARISON
+**Terms are staged on their replicas, not carried in the log.** Three nodes and both drivers on one
+8-core VM, 10M triples beside 300 commits/s, three alternating runs; `TermMinter`'s staging threshold
+selects the variant.
+
+| Terms | Load, s | Commit p50, ms | Log size, MB |
+|---|---|---|---|
+| Staged | 16.9, 16.0, 17.2 | 489, 553, 1,131 | 7, 7, 8 |
+| In the log | 15.0, 16.5, 17.0 | 3,113, 3,916, 3,899, and some never sent | 211, 214, 207 |
+
+The load rate is the same, but commits fare far worse behind terms in the log.
+
+**Few term batches in flight.** Half a second was still terrible. I had assumed that low thread
+priority protects commits, but they wait in the log's order, behind a batch from each of 48 workers.
+Same set-up, with newer thread scheduling:
+
+| Batches in flight per node | Load, s | Commit p50, ms | Commit p99, ms |
+|---|---|---|---|
+| Unlimited | 13.3, 13.9, 14.1 | 360, 324, 442 | 795, 819, 1,028 |
+| 4 | 14.1, 13.9, 16.1 | 87, 91, 120 | 324, 317, 481 |
+| 2 | 16.3, 14.4, 14.7 | 51, 35, 44 | 305, 190, 315 |
+
+Without a load, p50 was 5 ms and p99 18 ms. A node now allows 2 while it serves clients and 64
+otherwise. The rest of the gap is a machine that the load saturates below its guaranteed rate.
 
 ## What went wrong
 
@@ -72,8 +94,12 @@ their requests, up to 1,000 terms per node.
 - The throttle's first floor, 150,000 triples/s per node, assumed that a load spreads over the nodes.
   An upload to `/data` uses one node, and ran at 111,000 triples/s beside queries. It also waited
   for the lexicon after every megabyte. The floor is now 500,000, and uploads use up to 8 threads.
+  On 201 machines the same per-node floor let a load run at 5M triples/s and ruin query latency, so
+  the loader now tells each node among how many sessions the floor is divided.
 - A node that is cut off from the cluster still answers the loader, which waited for minutes and then
   chose it again. Nodes now report it, and a failed node is the last choice.
+- With fixed size limits, a 16 MB literal ended a node of 512 MB and a 23 MB JSON-LD document one of
+  1 GB, and the loader then sent it to the next node. The limits now follow the heap.
 - Saving sample files with other line ends, a byte order mark, or other names found no misreading.
   It did show that `--replace` with the empty file of a failed export emptied the graph; that is refused.
 

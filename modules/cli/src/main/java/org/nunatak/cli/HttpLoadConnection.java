@@ -33,7 +33,7 @@ final class HttpLoadConnection implements LoadConnection {
       boolean isRefusal = failure.getHttpStatus() / 100 == 4;
       throw new StoreException(
           isRefusal ? StoreException.Code.INVALID_INPUT : StoreException.Code.UNAVAILABLE,
-          String.valueOf(failure.getMessage()).replace(" (HTTP 400)", ""));
+          String.valueOf(failure.getMessage()).replaceFirst(" \\(HTTP (400|413)\\)$", ""));
     }
   }
 

@@ -78,7 +78,8 @@ public final class BulkLoad implements AutoCloseable {
     int partLimit =
         Math.clamp(
             Runtime.getRuntime().maxMemory() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
-    sessions = new SessionPool(preferredNodes, partLimit, warningListener);
+    sessions =
+        new SessionPool(preferredNodes, partLimit, options.getLoaderCount(), warningListener);
     totals = new SendTotals(options.invalidLineOutput());
     senders =
         documents.stream()
@@ -243,7 +244,7 @@ public final class BulkLoad implements AutoCloseable {
   /** Thread-safe. */
   public LoadProgress getProgress() {
     Phase currentPhase = phase;
-    int memberCount = options.membership() == null ? 1 : options.membership().count();
+    int memberCount = options.getLoaderCount();
     double fraction =
         switch (currentPhase) {
           case PARSING ->

@@ -34,4 +34,8 @@ public record LoadOptions(
     RdfSource.checkAbsolute("graph", graphIri);
     RdfSource.checkAbsolute("base", baseIri);
   }
+
+  int getLoaderCount() {
+    return membership == null ? 1 : membership.count();
+  }
 }

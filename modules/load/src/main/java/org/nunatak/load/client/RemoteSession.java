@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
@@ -27,6 +28,7 @@ final class RemoteSession {
 
   private final LoadConnection connection;
   private final OpenedSession session;
+  private final IntSupplier loadSessionCount;
   private final BooleanSupplier hasConnectedNode;
   private final BiConsumer<RemoteSession, StoreException> lossListener;
   private final Set<Thread> requestThreads = ConcurrentHashMap.newKeySet();
@@ -38,14 +40,17 @@ final class RemoteSession {
   /**
    * Opens a session. {@code lossListener} is called at most once.
    *
+   * @param loadSessionCount estimates the sessions of the whole load
    * @param hasConnectedNode whether some node has contact to the cluster, so that one without is
    *     given up
    */
   RemoteSession(
       LoadConnection connection,
+      IntSupplier loadSessionCount,
       BooleanSupplier hasConnectedNode,
       BiConsumer<RemoteSession, StoreException> lossListener) {
     this.connection = connection;
+    this.loadSessionCount = loadSessionCount;
     this.hasConnectedNode = hasConnectedNode;
     this.lossListener = lossListener;
     session = connection.call(LoadMethods.OPEN_SESSION, Empty.INSTANCE, CONTROL_TIMEOUT);
@@ -117,7 +122,11 @@ final class RemoteSession {
     try {
       while (!isLost.get()) {
         Thread.sleep(POLL_INTERVAL);
-        progress = connection.call(LoadMethods.POLL_SESSION, getSessionId(), CONTROL_TIMEOUT);
+        progress =
+            connection.call(
+                LoadMethods.POLL_SESSION,
+                new LoadMethods.Poll(getSessionId(), loadSessionCount.getAsInt()),
+                CONTROL_TIMEOUT);
         if (progress.isCutOff() && hasConnectedNode.getAsBoolean()) {
           markLost(
               new StoreException(

@@ -33,6 +33,7 @@ final class SessionPool implements AutoCloseable {
 
   private final List<LoadConnection> nodes;
   private final int partLimit;
+  private final int loaderCount;
   private final Consumer<String> warningListener;
   private final Map<RemoteSession, Integer> partCounts = new LinkedHashMap<>();
   private final Map<LoadConnection, Long> failureNanos = new HashMap<>();
@@ -42,9 +43,14 @@ final class SessionPool implements AutoCloseable {
   private @Nullable StoreException cancellation;
 
   /** Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. */
-  SessionPool(List<LoadConnection> nodes, int partLimit, Consumer<String> warningListener) {
+  SessionPool(
+      List<LoadConnection> nodes,
+      int partLimit,
+      int loaderCount,
+      Consumer<String> warningListener) {
     this.nodes = nodes;
     this.partLimit = partLimit;
+    this.loaderCount = loaderCount;
     this.warningListener = warningListener;
   }
 
@@ -137,7 +143,12 @@ final class SessionPool implements AutoCloseable {
 
   private void openSession(LoadConnection node) {
     try {
-      RemoteSession session = new RemoteSession(node, this::hasConnectedNode, this::recordLoss);
+      RemoteSession session =
+          new RemoteSession(
+              node,
+              () -> loaderCount * listSessions().size(),
+              this::hasConnectedNode,
+              this::recordLoss);
       if (!addSession(session)) {
         session.close();
       }

@@ -1,20 +1,24 @@
 package org.nunatak.load.parse;
 
-/** The stated limits on documents. */
+/** The stated limits on documents. Sizes shrink with the heap, so that no document exhausts it. */
 public final class ParseLimits {
   /** The size of one term in UTF-8. */
-  public static final int MAX_TERM_BYTES = 32 << 20;
+  public static final int MAX_TERM_BYTES = divideHeap(32, 32 << 20);
 
   /** The size of a line, or of the input between two statements. Escapes make it exceed a term. */
-  public static final int MAX_STATEMENT_BYTES = 64 << 20;
+  public static final int MAX_STATEMENT_BYTES = 2 * MAX_TERM_BYTES;
 
   /** The depth of nested brackets or XML elements. */
   public static final int MAX_NESTING_DEPTH = 256;
 
   /** The size of a JSON-LD document, which is processed in memory as a whole. */
-  public static final int MAX_JSON_LD_BYTES = 24 << 20;
+  public static final int MAX_JSON_LD_BYTES = divideHeap(80, 256 << 20);
 
   private ParseLimits() {}
+
+  private static int divideHeap(int divisor, int maximum) {
+    return (int) Math.min(maximum, Runtime.getRuntime().maxMemory() / divisor);
+  }
 
   static String describeLargeTerm(int byteCount) {
     return "a term of %d bytes exceeds the limit of %d bytes".formatted(byteCount, MAX_TERM_BYTES);

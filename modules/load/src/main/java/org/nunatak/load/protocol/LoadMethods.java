@@ -26,8 +26,8 @@ public final class LoadMethods {
       RpcMethod.of("open", Empty.class, OpenedSession.class);
 
   /** Keeps a session open. */
-  public static final RpcMethod<Long, SessionProgress> POLL_SESSION =
-      RpcMethod.of("poll", Long.class, SessionProgress.class);
+  public static final RpcMethod<Poll, SessionProgress> POLL_SESSION =
+      RpcMethod.of("poll", Poll.class, SessionProgress.class);
 
   /** The bytes of the part follow the request. */
   public static final RpcMethod<Part, PartResult> SEND_PART =
@@ -56,6 +56,12 @@ public final class LoadMethods {
 
   /** A new session and the number of parts that its node processes at a time. */
   public record OpenedSession(long sessionId, int workerCount) {}
+
+  /**
+   * {@code loadSessionCount} estimates the sessions of all loaders, which share the guaranteed
+   * rate.
+   */
+  public record Poll(long sessionId, int loadSessionCount) {}
 
   /** Row counts over all index orders, and whether the node has lost contact to the cluster. */
   public record SessionProgress(long sortedRowCount, long stagedRowCount, boolean isCutOff) {}

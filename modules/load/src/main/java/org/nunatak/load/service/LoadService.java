@@ -92,7 +92,7 @@ public final class LoadService implements AutoCloseable {
   private void bindMethods() {
     bind(LoadMethods.LIST_NODES, (_, _) -> listNodes());
     bind(LoadMethods.OPEN_SESSION, (_, _) -> openSession());
-    bind(LoadMethods.POLL_SESSION, (sessionId, _) -> getSession(sessionId).getProgress(isCutOff()));
+    bind(LoadMethods.POLL_SESSION, (poll, _) -> pollSession(poll));
     bind(LoadMethods.SEND_PART, (part, body) -> getSession(part.sessionId()).addPart(part, body));
     bind(LoadMethods.RETRACT_GRAPH, (request, _) -> retractGraph(request));
     bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
@@ -138,6 +138,12 @@ public final class LoadService implements AutoCloseable {
         Lists.transform(nodes, NodeInfo::httpUrl),
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
         isNodeReady.getAsBoolean());
+  }
+
+  private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll) {
+    LoadSession session = getSession(poll.sessionId());
+    session.setLoadSessionCount(poll.loadSessionCount());
+    return session.getProgress(isCutOff());
   }
 
   private boolean isCutOff() {

@@ -139,6 +139,10 @@ final class LoadSession implements AutoCloseable {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
   }
 
+  void setLoadSessionCount(int count) {
+    writer.setRateShare(1.0 / Math.max(1, count));
+  }
+
   void recordContact() {
     lastContactNanos = System.nanoTime();
   }

@@ -140,6 +140,13 @@ public final class BulkWriter implements AutoCloseable {
     return retractionScope == null ? null : new RetractionCheck(baseSnapshot, retractionScope);
   }
 
+  /**
+   * Sets the fraction of a load, and so of its guaranteed rate, that this writer has. Initially 1.
+   */
+  public void setRateShare(double share) {
+    node.updateRateShare(this, share);
+  }
+
   /** Returns the number of rows on disk, in all index orders. */
   public long getSortedRowCount() {
     return sortedRowCount.sum();
@@ -153,7 +160,7 @@ public final class BulkWriter implements AutoCloseable {
   @Override
   public void close() {
     if (isClosed.compareAndSet(false, true)) {
-      node.releaseWriter();
+      node.releaseWriter(this);
       file.close();
     }
   }

@@ -1,10 +1,11 @@
 package org.nunatak.load.write;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.nunatak.gateway.Gateway;
@@ -33,7 +34,9 @@ public final class BulkWriters implements AutoCloseable {
   private final ThreadLocal<QuadSorter> sorters = ThreadLocal.withInitial(QuadSorter::new);
   private final LoadThrottle throttle = new LoadThrottle();
   private final AtomicLong nextFileNumber = new AtomicLong();
-  private final AtomicInteger openWriterCount = new AtomicInteger();
+
+  /** The open writers. */
+  private final Map<BulkWriter, Double> rateShares = new ConcurrentHashMap<>();
 
   /**
    * Empties {@code scratchDirectory}, which it uses exclusively. Sorting takes two thirds of {@code
@@ -62,8 +65,10 @@ public final class BulkWriters implements AutoCloseable {
 
   public BulkWriter createWriter() {
     RunFile file = new RunFile(directory, nextFileNumber.getAndIncrement() + ".runs");
-    openWriterCount.incrementAndGet();
-    return new BulkWriter(this, file);
+    BulkWriter writer = new BulkWriter(this, file);
+    rateShares.put(writer, 1.0);
+    updateThrottle();
+    return writer;
   }
 
   public LoadThrottle getThrottle() {
@@ -81,7 +86,7 @@ public final class BulkWriters implements AutoCloseable {
   /** Returns the number of unsorted quads at which a writer must sort them. */
   int getPendingQuadLimit() {
     return Math.clamp(
-        PENDING_RUN_COUNT * runQuadCount / Math.max(1, openWriterCount.get()),
+        PENDING_RUN_COUNT * runQuadCount / Math.max(1, rateShares.size()),
         MIN_RUN_QUAD_COUNT,
         runQuadCount);
   }
@@ -101,8 +106,19 @@ public final class BulkWriters implements AutoCloseable {
     return mergeExecutor;
   }
 
-  void releaseWriter() {
-    openWriterCount.decrementAndGet();
+  void updateRateShare(BulkWriter writer, double share) {
+    rateShares.replace(writer, share);
+    updateThrottle();
+  }
+
+  void releaseWriter(BulkWriter writer) {
+    rateShares.remove(writer);
+    updateThrottle();
+  }
+
+  private synchronized void updateThrottle() {
+    double sum = rateShares.values().stream().mapToDouble(Double::doubleValue).sum();
+    throttle.setGuaranteedShare(sum == 0 ? 1 : Math.min(1, sum));
   }
 
   @Override

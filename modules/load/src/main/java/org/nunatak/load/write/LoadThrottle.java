@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * interval raises it by a quarter, until the limit is lifted.
  */
 public final class LoadThrottle {
-  /** The quads per second and node that loads may always process. */
+  /** The quads per second that a load may always process, on all of its nodes together. */
   public static final long DEFAULT_GUARANTEED_RATE = 500_000;
 
   public static final Duration DEFAULT_LATENCY_TARGET = Duration.ofMillis(20);
@@ -32,6 +32,7 @@ public final class LoadThrottle {
   private final LongAdder slowQueryCount = new LongAdder();
   private volatile long latencyTargetNanos = DEFAULT_LATENCY_TARGET.toNanos();
   private long guaranteedRate = DEFAULT_GUARANTEED_RATE;
+  private double guaranteedShare = 1;
   private double rateLimit = UNLIMITED;
   private boolean isUnderPressure;
   private long intervalStartNanos;
@@ -50,11 +51,17 @@ public final class LoadThrottle {
     servingEndNanos = intervalStartNanos;
   }
 
-  /** Sets the quads per second that loads always get on this node, and the query p99 to aim for. */
+  /** Sets the quads per second that a load always gets, and the query p99 to aim for. */
   public synchronized void configure(long newGuaranteedRate, Duration latencyTarget) {
     checkArgument(newGuaranteedRate > 0, "guaranteed rate %s is not positive", newGuaranteedRate);
     guaranteedRate = newGuaranteedRate;
     latencyTargetNanos = latencyTarget.toNanos();
+  }
+
+  /** Sets the fraction of the guaranteed rate that the loads on this node are entitled to. */
+  synchronized void setGuaranteedShare(double share) {
+    guaranteedShare = share;
+    rateLimit = Math.max(rateLimit, guaranteedRate * share);
   }
 
   /** Records a completed query or update. */
@@ -104,7 +111,7 @@ public final class LoadThrottle {
     }
     isUnderPressure = slowQueryCount.sumThenReset() > Math.max(1, requestCount / 100);
     if (isUnderPressure) {
-      rateLimit = Math.max((double) guaranteedRate, Math.min(rateLimit, rate) / 2);
+      rateLimit = Math.max(guaranteedRate * guaranteedShare, Math.min(rateLimit, rate) / 2);
     } else {
       rateLimit =
           elapsedNanos > 10 * INTERVAL_NANOS || rateLimit > MAX_LIMITED_RATE

@@ -38,6 +38,9 @@ class LoadThrottleTest {
     assertThat(throttle.isUnderPressure()).isTrue();
     assertThat(throttle.isServingClients()).isTrue();
     assertThat(loadForOneSecond(Duration.ofMillis(30))).isBetween(195_000L, 210_000L);
+    throttle.setGuaranteedShare(0.25);
+    loadForOneSecond(Duration.ofMillis(30));
+    assertThat(loadForOneSecond(Duration.ofMillis(30))).isBetween(45_000L, 55_000L);
     IntStream.range(0, 10).forEach(_ -> loadForOneSecond(Duration.ofMillis(5)));
     assertThat(loadForOneSecond(Duration.ofMillis(5))).isEqualTo(5_000_000);
   }

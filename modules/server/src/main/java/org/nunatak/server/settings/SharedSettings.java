@@ -231,7 +231,8 @@ public final class SharedSettings {
       names = "--guaranteed-load-rate",
       paramLabel = "COUNT",
       defaultValue = "" + LoadThrottle.DEFAULT_GUARANTEED_RATE,
-      description = "Statements per second that each node loads however slow its queries are.")
+      description =
+          "Statements per second that a load gets, on all nodes together, however slow queries are.")
   public long guaranteedLoadRate;
 
   @Option(
