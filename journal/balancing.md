@@ -63,10 +63,40 @@ shows what it is worth to read everything locally; two alternating runs each:
 Nodes that hold 60% of the data thus spend most of their time on the other 40%, nearly all of it in
 thread wakeups. Busy clusters of 4 or 5 nodes now copy the orders in use to every node. Later, with that
 machine slower throughout, single runs gave 4,489 queries/s and a p50 of 2.3 ms with copies, against 5,435
-and 2.2 ms with factor 5. The copies raised each node's data from 67 MB to 107 MB. They also apply each
-commit and stage each load five times instead of three; we did not measure that cost by itself.
+and 2.2 ms with factor 5. The copies raised each node's data from 67 MB to 107 MB.
+
+After remote reads had become cheaper, we compared copies on and off on two machines, after a minute of
+warm-up: 6,577 and 7,918 queries/s against 4,599 and 5,416, and a p99 at 1,500 queries/s of 3.3 and 2.4 ms
+against 6.7 and 3.5 ms. After a shorter warm-up (40 s) the p99 at 600 queries/s was worse with copies, 11.5
+and 10.3 ms against 6.2, 4.8 and 5.5 ms; we suspect compilation of the local path, and did not confirm it.
+
+Copies apply each commit and stage each load five times instead of three. Beside 500 queries/s, 500
+commits/s and a load of 50,000 triples/s the cost was below the noise: commit p99 was 101 and 166 ms with
+copies, and 144, 131 and 194 ms without. Their cost to an unthrottled load was not measured.
 
 Copying only the lexicon in larger clusters (commit 29ed7ef) looked as promising, since lexicon reads were
 half of all messages on 12 nodes. It gave 2,299 and 2,141 queries/s against 2,111 and 1,953, and no
 consistent gain at 600 queries/s (p50 4.3 and 2.4 ms against 2.8 and 3.4 ms), for 70 MB per node instead of
 29 MB. Each query still waits for its statement reads. We removed it.
+
+## What the scenarios found
+
+- With the balancer off, the busiest node first seemed to do 11.9 times the mean work, where 4 is the most
+  that three replicas on 12 nodes allow. Nodes that held everything did not sample their reads.
+- Once the watermark had moved, every large add-only upload failed with 410, because an empty set of
+  retractions was validated from snapshot 0. Only a run longer than the retention shows this.
+- Growing and shrinking miss the latency target on one saturated 8-core machine. Per-second p99 rose from
+  about 50 ms to 100-400 ms while six JVMs started, before any data moved, and to 700 ms during the
+  copies. Pacing the copies is the next thing to try. A lexicon copy must still outrun new terms.
+- Disk use was 1.09 times that of a fresh load after 4 minutes of commits, and 6.85 times after 35. The
+  short run hid that the lexicon keeps the terms of retracted statements.
+
+## Many nodes on one machine
+
+With 48 processes of 400 MB on a busy 32-core machine, a load, queries, commits and `check` gave no error,
+at 40 threads and 322 file descriptors per node, but with latencies of seconds; the C2 compiler took 12 of
+the 23 cores in use. With 100 processes (C1 only) the counts were 39 and 353, and the load and `check`
+passed, but 100 queries/s and 100 commits/s were not served at all. The five voters' control threads, which
+got a third of a core each, were the busiest. The simulator shows why: every node fetched and reported
+every commit, so 200 commits/s caused 20,800 reports per second at the leader with 100 nodes, and 38,400
+with 500, where pacing bounded them. The pacing limit was halved afterwards; that run was not repeated.
