@@ -7,8 +7,8 @@ import org.nunatak.term.TermBatch;
 
 /** The messages that the leader handles. Other nodes refuse them with {@code WRONG_NODE}. */
 public final class LeaderMethods {
-  /** The arguments of {@link #PREPARE_LOAD}. */
-  public record LoadSamples(long loadId, List<KeySample> samples) {}
+  /** The arguments of {@link #PREPARE_LOAD}. Repetitions have the same {@code requestId}. */
+  public record LoadSamples(long loadId, long requestId, List<KeySample> samples) {}
 
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
       RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);

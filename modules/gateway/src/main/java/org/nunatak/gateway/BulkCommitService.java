@@ -34,6 +34,7 @@ import org.nunatak.storage.Key;
 final class BulkCommitService implements BulkCommits {
   private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PREPARATION_POLL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PUBLISH_TIMEOUT = Duration.ofMinutes(10);
   private static final int COLLISION_ATTEMPTS_PER_NODE = 5;
 
@@ -76,9 +77,10 @@ final class BulkCommitService implements BulkCommits {
         .leader()
         .call(
             LeaderMethods.PREPARE_LOAD,
-            new LeaderMethods.LoadSamples(loadId, samples),
+            new LeaderMethods.LoadSamples(
+                loadId, context.environment().getRandom().nextLong(), samples),
             PREPARATION_TIMEOUT.multipliedBy(3),
-            PREPARATION_TIMEOUT)
+            PREPARATION_POLL_INTERVAL)
         .thenCompose(position ->
             Futures.waitAtMost(
                 context.loop(), context.replica().waitForApplied(position), CONTROL_TIMEOUT));

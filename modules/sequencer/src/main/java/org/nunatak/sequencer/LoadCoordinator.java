@@ -2,7 +2,9 @@ package org.nunatak.sequencer;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Futures;
@@ -21,6 +23,7 @@ final class LoadCoordinator {
 
   private final LeaderContext context;
   private final Map<Long, Long> keepAliveNanosByLoad = new HashMap<>();
+  private final Map<Long, Set<Long>> requestIdsByLoad = new HashMap<>();
   private final Map<Long, Preparation> preparationsByLoad = new TreeMap<>();
 
   LoadCoordinator(LeaderContext context) {
@@ -40,7 +43,11 @@ final class LoadCoordinator {
 
   CompletableFuture<Long> prepareLoad(LeaderMethods.LoadSamples request) {
     context.checkLoadOpen(request.loadId());
-    context.placement().addLoadSamples(request.loadId(), request.samples());
+    if (requestIdsByLoad
+        .computeIfAbsent(request.loadId(), _ -> new HashSet<>())
+        .add(request.requestId())) {
+      context.placement().addLoadSamples(request.loadId(), request.samples());
+    }
     return preparationsByLoad
         .computeIfAbsent(
             request.loadId(),
@@ -65,6 +72,7 @@ final class LoadCoordinator {
       }
     }
     keepAliveNanosByLoad.keySet().removeIf(loadId -> !context.getState().isLoadOpen(loadId));
+    requestIdsByLoad.keySet().retainAll(keepAliveNanosByLoad.keySet());
     preparationsByLoad
         .entrySet()
         .removeIf(entry -> tryFinishPreparation(entry.getKey(), entry.getValue(), nowNanos));

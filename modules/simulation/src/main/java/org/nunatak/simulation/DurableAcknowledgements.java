@@ -1,15 +1,12 @@
 package org.nunatak.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LeaderMethods;
@@ -90,41 +87,44 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
       return;
     }
     List<Probe> probes = createProbes(Choices.pick(context.getRandom(), change.adds()), timestamp);
-    RangeMap rangeMap = new RangeMap(status.metadata().ranges());
-    Map<Probe, Set<Long>> lackingNodeIds = new LinkedHashMap<>();
-    probes.forEach(probe -> lackingNodeIds.put(probe, new TreeSet<>()));
-    probes.stream()
-        .flatMap(probe -> rangeMap.findRange(probe.keyspace(), probe.key()).getReplicas().stream())
+    // A leader that was paused acknowledges late, when the ranges may have moved on without it.
+    History history = context.history();
+    long lastPosition = Math.max(status.committedPosition(), history.getPosition());
+    Map<Long, List<Probe>> missingProbesByNode = new TreeMap<>();
+    Stream.of(new RangeMap(status.metadata().ranges()), history.getState().getRangeMap())
+        .flatMap(rangeMap ->
+            probes.stream().map(probe -> rangeMap.findRange(probe.keyspace(), probe.key())))
+        .flatMap(range -> range.getReplicas().stream())
         .distinct()
-        .forEach(nodeId ->
-            findMissing(nodeId, probes, id, timestamp)
-                .forEach(probe -> requireNonNull(lackingNodeIds.get(probe)).add(nodeId)));
-    context
-        .history()
-        .runAt(
-            status.committedPosition(),
-            () ->
-                lackingNodeIds.forEach((probe, nodeIds) -> {
-                  List<Range> ranges =
-                      context.history().listStates(timestamp, status.committedPosition()).stream()
-                          .map(
-                              state -> state.getRangeMap().findRange(probe.keyspace(), probe.key()))
-                          .distinct()
-                          .toList();
-                  context
-                      .recorder()
-                      .check(
-                          this,
-                          ranges.stream()
-                              .anyMatch(
-                                  range -> range.hasMajority(nodeId -> !nodeIds.contains(nodeId))),
-                          "%s was acknowledged at %d before nodes %s had synced %s in %s",
-                          change,
-                          timestamp,
-                          nodeIds,
-                          probe.key(),
-                          ranges);
-                }));
+        .forEach(
+            nodeId -> missingProbesByNode.put(nodeId, findMissing(nodeId, probes, id, timestamp)));
+    history.runAt(
+        lastPosition,
+        () -> {
+          for (Probe probe : probes) {
+            List<Long> holderIds =
+                missingProbesByNode.entrySet().stream()
+                    .filter(entry -> !entry.getValue().contains(probe))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            List<Range> ranges =
+                history.listStates(timestamp, lastPosition).stream()
+                    .map(state -> state.getRangeMap().findRange(probe.keyspace(), probe.key()))
+                    .distinct()
+                    .toList();
+            context
+                .recorder()
+                .check(
+                    this,
+                    ranges.stream().anyMatch(range -> range.hasMajority(holderIds::contains)),
+                    "%s was acknowledged at %d when only nodes %s had synced %s in %s",
+                    change,
+                    timestamp,
+                    holderIds,
+                    probe.key(),
+                    ranges);
+          }
+        });
     context.recorder().countEvent("acknowledgements checked on disk");
   }
 
