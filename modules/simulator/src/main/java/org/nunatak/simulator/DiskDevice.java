@@ -10,7 +10,7 @@ final class DiskDevice {
   final SplittableRandom random;
   long capacityBytes = Long.MAX_VALUE;
   long operationsUntilPowerLoss = Long.MAX_VALUE;
-  long operationCount;
+
   int failingSyncCount;
   boolean hasPower = true;
   Runnable powerLossListener = () -> {};
@@ -35,7 +35,6 @@ final class DiskDevice {
       powerLossListener.run();
     }
     checkPower();
-    operationCount++;
   }
 
   long getUsableBytes() {

@@ -37,13 +37,6 @@ public final class SimulatedDisk extends SimulatedDirectory {
     }
   }
 
-  /** Returns the number of writes, syncs and directory changes so far. */
-  public long getOperationCount() {
-    synchronized (device) {
-      return device.operationCount;
-    }
-  }
-
   /** Deletes everything. */
   public void wipe() {
     restoreFrom(new SimulatedDisk(0));

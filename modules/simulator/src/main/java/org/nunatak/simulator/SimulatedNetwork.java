@@ -14,23 +14,21 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
   private record Link(SimulatedNode sender, SimulatedNode receiver) {}
 
+  private static final Latency USUAL_LATENCY = Latency.ofMicros(50, 500);
+
   private final Simulation simulation;
   private final Map<String, SimulatedNode> nodesByHost = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<String, Long> messageCountsByMethod = new TreeMap<>();
   private final Map<String, Long> byteCountsByMethod = new TreeMap<>();
-  private Latency latency = Latency.ofMicros(50, 500);
-  private Latency stragglerLatency = latency;
+
+  private Latency stragglerLatency = USUAL_LATENCY;
   private double stragglerProbability;
   private double lossProbability;
   private double duplicationProbability;
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
-  }
-
-  public void setLatency(Latency latency) {
-    this.latency = latency;
   }
 
   /** Delays each message, with {@code probability}, by {@code latency} instead of the usual. */
@@ -104,7 +102,7 @@ public final class SimulatedNetwork {
       return;
     }
     long delayNanos =
-        (drawEvent(stragglerProbability) ? stragglerLatency : latency)
+        (drawEvent(stragglerProbability) ? stragglerLatency : USUAL_LATENCY)
             .drawNanos(simulation.getRandom());
     simulation.scheduleAt(
         simulation.getNanoTime() + delayNanos,
