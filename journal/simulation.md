@@ -58,6 +58,7 @@ any election. The delay is now random, and often outlasts the leadership.
 | 4 of 6,000 | The same, when the target shrank within 200 ms of the loss | A responsive voter is removed only after the target has been stable for 1.2 s |
 | 2 of 6,000 | Two voters that had started together split three votes in a row, and failover took over 1.5 s | One of two simultaneous candidates withdraws, and ticks have jitter |
 | 1 of 10,000 | A decommissioned node that was partitioned with the old leader went on avoiding every voter that this leader had suspected | Suspicions lapse after 3 s without a leader |
+| 3 of 10,000 | One lost request to prepare a load stalled that load for a minute or two | The request is repeated every 10 s, and its samples count once |
 | A test for uncovered lines | A new leader compared only the first majority of reports with its log, and handed over so often that its log outgrew the missing entries | It checks each node's first report, and hands over after 10 s |
 
 Two failures were limits of the product and not bugs: an empty node founds a new cluster if it has no
@@ -71,7 +72,20 @@ counts pending stops as failures. Likewise, the stall check is skipped while a n
 that it has not yet read, after one seed in which that node halted during the check. Both changes were
 reviewed independently, by reading.
 
+The stall check ran in 8,161 of the 9,996 passing seeds of a later run; the others had fewer than three nodes or a flipped
+bit. One seed raised a false alarm in `DurableAcknowledgements`: a leader that had been paused for 10 s
+acknowledged a commit whose range had moved meanwhile, and the checker looked only at the old replicas.
+It now follows the range to the observed end of the log. The same seed then passed on the same code,
+and the planted early and one-replica acknowledgements still failed 11 and 13 of 24 seeds.
+
 The first fault schedule lost disks only one at a time in a settled cluster, and 2,000 seeds passed.
 The bugs in voter changes and elections appeared after it lost every minority that the guarantees allow, and after the
 stall checker was added. A coverage run showed that copies never took more than one chunk, so the
 chunk size now follows the range size limit.
+
+## What it missed
+
+Faults on real processes found two bugs that need real threads. A flush restored old versions while a
+compaction was moving their retractions to the history; in the simulation a compaction is one atomic
+task, so nothing can overlap it. And Jena's classes deadlocked when several threads initialized them.
+Splitting a compaction into a planning task and an installing task would expose the first kind.
