@@ -66,8 +66,8 @@ machine slower throughout, single runs gave 4,489 queries/s and a p50 of 2.3 ms 
 and 2.2 ms with factor 5. The copies raised each node's data from 67 MB to 107 MB.
 
 After remote reads had become cheaper, we compared copies on and off on two machines, after a minute of
-warm-up: 6,577 and 7,918 queries/s against 4,599 and 5,416, and a p99 at 1,500 queries/s of 3.3 and 2.4 ms
-against 6.7 and 3.5 ms. After a shorter warm-up (40 s) the p99 at 600 queries/s was worse with copies, 11.5
+warm-up: 6,577, 7,918 and 7,456 queries/s against 4,599, 5,416 and 4,050, and a p99 at 1,500 queries/s of
+3.3, 2.4 and 3.5 ms against 6.7, 3.5 and 7.9 ms. After a shorter warm-up (40 s) the p99 at 600 queries/s was worse with copies, 11.5
 and 10.3 ms against 6.2, 4.8 and 5.5 ms; we suspect compilation of the local path, and did not confirm it.
 
 Copies apply each commit and stage each load five times instead of three. Beside 500 queries/s, 500

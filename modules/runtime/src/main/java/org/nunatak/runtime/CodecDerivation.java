@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Primitives;
 import com.google.common.reflect.TypeToken;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.util.Collection;
@@ -86,7 +85,7 @@ final class CodecDerivation {
       addVariants(codec, rawType);
       return codec;
     }
-    return adaptDeclaredCodec(rawType);
+    throw new IllegalArgumentException("cannot derive a codec for " + type);
   }
 
   private ValueCodec deriveArgumentCodec(TypeToken<?> type, Class<?> supertype, int argumentIndex) {
@@ -126,21 +125,5 @@ final class CodecDerivation {
           }
           return constants[(int) ordinal];
         });
-  }
-
-  private static <T> ValueCodec adaptDeclaredCodec(Class<T> type) {
-    try {
-      Field field = type.getDeclaredField("CODEC");
-      field.setAccessible(true);
-      @SuppressWarnings("unchecked") // The contract of Codecs requires a Codec<T>.
-      Codec<T> codec = (Codec<T>) requireNonNull(field.get(null), "CODEC is not initialized");
-      return ValueCodec.ofLeaf(
-          type,
-          (output, value) -> output.writeBytes(codec.encode(value)),
-          input -> codec.decode(input.readBytes()));
-    } catch (ReflectiveOperationException failure) {
-      throw new IllegalArgumentException(
-          "cannot derive a codec for %s, which declares no static CODEC".formatted(type), failure);
-    }
   }
 }

@@ -3,17 +3,15 @@ package org.nunatak.runtime;
 import com.google.common.reflect.TypeToken;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
 /**
  * Derives binary codecs from types.
  *
  * <p>Supported are records (also generic and recursive ones), sealed types, enums, primitives and
- * their wrappers, {@code String}, {@code Duration}, arrays, collections and maps, and any other
- * class that declares a static field {@code Codec<ItsType> CODEC}. Every nested reference may be
- * null. Iteration order is preserved; sorted collections decode in natural order. Decoding
- * malformed bytes throws {@link CorruptDataException}, and never trusts a length that exceeds the
- * input.
+ * their wrappers, {@code String}, {@code Duration}, arrays, collections and maps. Every nested
+ * reference may be null. Iteration order is preserved; sorted collections decode in natural order.
+ * Decoding malformed bytes throws {@link CorruptDataException}, and never trusts a length that
+ * exceeds the input.
  *
  * <p>The encoding depends on the order of record components and enum constants, and on the simple
  * names of the subtypes of a sealed type. Changing these in a stored type changes its file format.
@@ -33,22 +31,6 @@ public final class Codecs {
       CODECS.put(type, codec);
     }
     return new DerivedCodec<>(type, codec);
-  }
-
-  /** Returns a codec that converts values to and from the type that {@code codec} encodes. */
-  public static <T, S> Codec<T> adapt(
-      Codec<S> codec, Function<T, S> toEncoded, Function<S, T> fromEncoded) {
-    return new Codec<>() {
-      @Override
-      public byte[] encode(T value) {
-        return codec.encode(toEncoded.apply(value));
-      }
-
-      @Override
-      public T decode(byte[] bytes) {
-        return fromEncoded.apply(codec.decode(bytes));
-      }
-    };
   }
 
   private record DerivedCodec<T>(Class<T> type, ValueCodec codec) implements Codec<T> {

@@ -53,18 +53,6 @@ class CodecsTest {
       Pair<Integer> pair,
       Tree tree) {}
 
-  static final class Wrapper {
-    static final Codec<Wrapper> CODEC =
-        Codecs.adapt(Codecs.of(String.class), wrapper -> wrapper.text, Wrapper::new);
-    final String text;
-
-    Wrapper(String text) {
-      this.text = text;
-    }
-  }
-
-  record Holder(Wrapper wrapper) {}
-
   record Unsupported(Thread thread) {}
 
   @Property(seed = "1", tries = 200)
@@ -112,13 +100,6 @@ class CodecsTest {
         .isEqualTo("29f201b1e10102c3a900");
     assertThat(Codecs.of(Long.class).encode(-2L)).containsExactly(3);
     assertThat(Codecs.of(Empty.class).encode(Empty.INSTANCE)).isEmpty();
-  }
-
-  @Test
-  void usesADeclaredCodec() {
-    Codec<Holder> codec = Codecs.of(Holder.class);
-    assertThat(codec.decode(codec.encode(new Holder(new Wrapper("text")))).wrapper().text)
-        .isEqualTo("text");
   }
 
   @Test
