@@ -100,6 +100,8 @@ otherwise. The rest of the gap is a machine that the load saturates below its gu
   chose it again. Nodes now report it, and a failed node is the last choice.
 - With fixed size limits, a 16 MB literal ended a node of 512 MB and a 23 MB JSON-LD document one of
   1 GB, and the loader then sent it to the next node. The limits now follow the heap.
+- A test run occasionally hung: two parser threads were the first to use Jena, whose class
+  initializers then deadlock. A node now initializes it before it serves loads.
 - Saving sample files with other line ends, a byte order mark, or other names found no misreading.
   It did show that `--replace` with the empty file of a failed export emptied the graph; that is refused.
 

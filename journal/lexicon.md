@@ -9,8 +9,6 @@ commits. At production size a node holds some 200 million terms, more than its m
 
 ## How earlier stores did it
 
-From `shared/prior-art.md`, which cites the sources.
-
 | Store | Mechanism | Cost |
 |---|---|---|
 | 4store | The ID is a 64-bit hash | Collisions go unnoticed: 39% likely at 3 billion terms |
@@ -68,6 +66,15 @@ The separate prefetch loop is within the noise. Huge pages gained 5-23% and were
 each term several times. They would be worth trying again for the largest merges only.
 
 A ratio of 2.3 is modest because a third of the terms are random UUIDs, and the tables are small.
+
+## Larger than memory
+
+One run interned 40M new IRIs of 106 bytes with about 1.1 GB of page cache, on a disk with 8 MiB of
+read-ahead. Per 5M terms the rate was 0.66, 0.55, 0.53, 0.47, 0.45, 0.03 and 0.39M/s, and the run was
+stopped after 300 s. So it keeps working, but collapsed for more than two minutes; the cause is not
+established. My guess was read-ahead evicting the hash tables, but `MADV_RANDOM` on the segments made
+it worse: 0.82 and 0.79M/s, then under 0.05M/s, probably because merges then read one page at a time.
+Next to try: separate files for the hash tables, and merges that read without the mapping.
 
 ## What went wrong
 

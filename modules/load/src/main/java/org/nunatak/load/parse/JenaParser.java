@@ -27,7 +27,6 @@ import org.apache.jena.riot.tokens.Tokenizer;
 import org.apache.jena.riot.tokens.TokenizerText;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.util.Context;
-import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatchBuilder;
@@ -35,9 +34,6 @@ import org.nunatak.term.TermNodes;
 
 /** Parses one Turtle, TriG, RDF/XML or JSON-LD document with Jena. */
 final class JenaParser extends StreamRDFBase implements ErrorHandler {
-  static {
-    JenaSystem.init();
-  }
 
   private static final int MAX_MESSAGE_LENGTH = 400;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 
@@ -13,6 +14,10 @@ import org.nunatak.term.TermBatch;
  * that name the line and column.
  */
 public final class RdfParser {
+  static {
+    JenaSystem.init();
+  }
+
   private static final int PIECE_BYTES = 1 << 20;
   private static final int OVERSIZED_PIECE_BYTES = 3 << 20;
 

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.jena.sys.JenaSystem;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.MemoryPool;
@@ -16,6 +17,11 @@ import org.nunatak.storage.SegmentEncoder;
 
 /** Creates the {@link BulkWriter}s of one node, which share its threads, memory and throttle. */
 public final class BulkWriters implements AutoCloseable {
+  static {
+    // Jena's class initializers deadlock if two threads are the first to use it.
+    JenaSystem.init();
+  }
+
   private static final int MIN_RUN_QUAD_COUNT = 4096;
   private static final int QUAD_BYTES = IndexOrder.COLUMN_COUNT * Long.BYTES;
 
