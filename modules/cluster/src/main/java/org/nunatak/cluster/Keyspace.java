@@ -11,6 +11,7 @@ public enum Keyspace {
   POS(IndexOrder.POS),
   OSP(IndexOrder.OSP),
   GSPO(IndexOrder.GSPO),
+  PSO(IndexOrder.PSO),
   /** The first key column is the shard; the others are 0. */
   LEXICON(null);
 
@@ -26,6 +27,7 @@ public enum Keyspace {
       case POS -> POS;
       case OSP -> OSP;
       case GSPO -> GSPO;
+      case PSO -> PSO;
     };
   }
 

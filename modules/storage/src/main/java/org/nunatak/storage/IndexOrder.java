@@ -6,7 +6,8 @@ public enum IndexOrder {
   POS(1, 2, 0, 3),
   OSP(2, 0, 1, 3),
   /** Holds named-graph statements only. */
-  GSPO(3, 0, 1, 2);
+  GSPO(3, 0, 1, 2),
+  PSO(1, 0, 2, 3);
 
   /** The number of term IDs in a quad or key. Arrays of quads or keys store them consecutively. */
   public static final int COLUMN_COUNT = 4;

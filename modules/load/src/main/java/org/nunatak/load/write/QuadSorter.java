@@ -53,6 +53,9 @@ final class QuadSorter {
     sortByColumn(PREDICATE);
     sortByColumn(SUBJECT);
     consumer.acceptOrder(IndexOrder.SPO, 0, rowCount);
+    sortByColumn(PREDICATE);
+    consumer.acceptOrder(IndexOrder.PSO, 0, rowCount);
+    swapRows();
     if (hasNamedGraphs) {
       sortByColumn(GRAPH);
       consumer.acceptOrder(IndexOrder.GSPO, counts[0], rowCount);

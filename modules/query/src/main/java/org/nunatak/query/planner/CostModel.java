@@ -98,8 +98,14 @@ final class CostModel {
             : Double.POSITIVE_INFINITY;
     boolean expectsSwitch = input.rowCount() > breakEvenRowCount * 1.2 && !stopsEarly;
     double switchRowCount = breakEvenRowCount * (expectsSwitch ? EXPECTED_SWITCH_SHARE : 1);
+    boolean merges =
+        input.rowCount() > estimate.rowCount() / 16.0
+            && input.origins()[Math.max(0, quad.operands()[0])] instanceof Origin origin
+            && origin.position() == Pattern.Quad.SUBJECT;
     double cost =
-        rowCount * OUTPUT_ROW_COST
+        merges
+            ? rowCount * OUTPUT_ROW_COST + estimate.rowCount() + input.rowCount()
+            : rowCount * OUTPUT_ROW_COST
             + (expectsSwitch
                 ? switchRowCount * seekCost + buildCost + input.rowCount() * HASH_PROBE_COST
                 : rowCount * readCost + (hasKeys ? input.rowCount() * seekCost : 0));
