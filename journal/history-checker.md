@@ -30,3 +30,13 @@ Only the chosen options were built.
   That is as documented: with three replicas, two nodes hold a majority of some range.
 - With loads several times the size of the base graph, no key kept one query shape under its size
   limit, and the driver stopped. The limit now rises after repeated rejections.
+
+## What it found
+
+Both faults appeared within a minute with 2 MB ranges and `--repair-delay 2s`, while a 30-minute run
+with default range sizes passed. Small ranges matter more than long runs.
+
+- A node stopped answering HTTP for good while it kept leading the log: a deadlock among Jena's class
+  initializers. It ended three runs. `verify` now dumps the threads of a cluster that does not recover.
+- `check` reported replicas that differed in 2 of 11 short runs: a restarted node showed retracted
+  statements after copying a range. No client read caught it, so the final `check` is essential.
