@@ -144,10 +144,6 @@ final class NodeClient {
       return setHeader("Content-Type", mediaType);
     }
 
-    Request setJsonBody(Object value) throws IOException {
-      return setBody("application/json", Json.MAPPER.writeValueAsBytes(value));
-    }
-
     Response send() throws IOException {
       HttpURLConnection connection = openConnection();
       try {

@@ -1,6 +1,5 @@
 package org.nunatak.server.http;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.io.ByteStreams;
 import com.google.common.net.MediaType;
 import io.vertx.core.http.HttpHeaders;
@@ -25,7 +24,6 @@ public final class Exchange {
   static final int SMALL_BODY_BYTES = 64 << 10;
 
   private static final int IDEMPOTENCY_KEY_LENGTH_LIMIT = 256;
-  private static final int JSON_BYTES_LIMIT = 64 << 20;
   private static final List<String> CONTENT_CODINGS = List.of("gzip");
 
   private final HttpServerRequest request;
@@ -189,14 +187,6 @@ public final class Exchange {
     return Parameters.decodeUtf8(bytes, 0, bytes.length);
   }
 
-  public <T> T readJson(Class<T> type) throws IOException {
-    try {
-      return Json.MAPPER.readValue(readBytes(JSON_BYTES_LIMIT), type);
-    } catch (JacksonException e) {
-      throw new HttpException(400, "invalid JSON body: " + e.getOriginalMessage());
-    }
-  }
-
   /** Runs {@code action}, which must not block, if the client disconnects before the response. */
   public void onDisconnect(Runnable action) {
     disconnection.thenRun(action);
@@ -239,11 +229,6 @@ public final class Exchange {
                 ? mediaType + "; charset=utf-8"
                 : mediaType);
     return responseBody;
-  }
-
-  /** Sends the status, the headers and the buffered part of the body now. */
-  public void flushResponse() throws IOException {
-    responseBody.sendChunk();
   }
 
   public void sendText(String mediaType, String text) throws IOException {
