@@ -89,3 +89,10 @@ Faults on real processes found two bugs that need real threads. A flush restored
 compaction was moving their retractions to the history; in the simulation a compaction is one atomic
 task, so nothing can overlap it. And Jena's classes deadlocked when several threads initialized them.
 Splitting a compaction into a planning task and an installing task would expose the first kind.
+
+## The last long run
+
+Seeds 0 to 9,999 ran on commit 2e310b2, split over three machines, and one failed: in seed 9058
+`MinorityRefusal` saw a commit on a node that it took for cut off. A machine added during that
+partition could reach both sides. Added machines now join the larger side, and the seed passes. That
+change to the fault schedule had no independent review, and only seeds 0 to 15 and 9058 ran after it.

@@ -105,6 +105,7 @@ final class FaultSchedule {
     if (addedNodeCount < context.scenario().spareNodeCount()) {
       addedNodeCount++;
       context.recorder().traceEvent("node added", cluster.addMember());
+      transientFaults.extendPartition();
     }
   }
 

@@ -21,6 +21,7 @@ final class TransientFaults {
   private final RandomGenerator random;
   private final MinorityRefusal minorityRefusal;
   private int pendingStopCount;
+  private List<Member> cutOffSide = List.of();
   private long partitionNumber;
   private long lastPauseEndNanos;
 
@@ -70,6 +71,11 @@ final class TransientFaults {
       case 10 -> degradeNetwork();
       default -> restartGracefully(target);
     }
+  }
+
+  /** Puts machines that were added during a partition on its other side. */
+  void extendPartition() {
+    network.partition(cutOffSide.stream().map(Member::getMachine).toList());
   }
 
   /** Ends all faults of the network and all slow disks. */
@@ -152,7 +158,8 @@ final class TransientFaults {
   private void partitionNetwork(List<Member> side, Duration duration, boolean hasFormed) {
     trace("partition", side, duration);
     startPartition(duration);
-    network.partition(side.stream().map(Member::getMachine).toList());
+    cutOffSide = side;
+    extendPartition();
     // Members that join or are lost change the majority, so only a clear minority is checked.
     boolean isMinority =
         2 * side.size() + 1
@@ -195,6 +202,7 @@ final class TransientFaults {
 
   private void healPartitions() {
     partitionNumber++;
+    cutOffSide = List.of();
     network.heal();
     minorityRefusal.setMinority(List.of());
   }
