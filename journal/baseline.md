@@ -15,3 +15,18 @@ a load average of 85, in single runs. They show that it worked, not how fast it 
 | 20 concurrent `load` processes that share new terms | All join counts exact |
 | `kill -9` of all nodes under load, then a restart | 5,603 acknowledged commits all present; serving again after 5.4 s |
 | One node down | No error; query p99 20 ms, commit p99 58 ms |
+
+## Against commit 0527231
+
+Three alternating runs each, 3 nodes and the driver on one 8-core guest, 5 million triples. The mixed rows
+are 1,500 queries/s, 750 commits/s and 4 analytic clients, for 20 s after 35 s of warm-up.
+
+| | `baseline` | 0527231 |
+|---|---|---|
+| Load, s | 9.7, 10.1, 9.4 | 6.4, 6.8, 6.8 |
+| Mixed: query p99, ms | 156, 173, 293 | 32, 18, 26 |
+| Mixed: commit p99, ms | 6,128, a backlog that never cleared, 8,847 | 68, 26, 54 |
+| Mixed: analytic queries/s | 26, 21, 20 | 46, 68, 50 |
+| 32 closed-loop clients alone, queries/s | 8,722, 7,701, 7,611 | 7,747, 10,841, 7,445 |
+
+Peak query throughput alone did not measurably change; the gains are in the mixed load.

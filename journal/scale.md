@@ -50,5 +50,7 @@ reached only 1,470 commits/s. Aggregating progress reports is the next step.
   read. It now counts from the first failure.
 - The guaranteed load rate applied per node, so 201 nodes never throttled a load below millions of
   triples/s.
+- Keeping 36 pages of a remote scan in flight did not speed up analytic queries on 12 machines
+  (1,381 ms before, 1,541 ms after).
 - A first set of "wrong answers" on 48 machines was a mistake of the experiment: a second driver
   committed while the first assumed that nothing changed.
