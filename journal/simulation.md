@@ -96,3 +96,4 @@ Seeds 0 to 9,999 ran on commit 2e310b2, split over three machines, and one faile
 `MinorityRefusal` saw a commit on a node that it took for cut off. A machine added during that
 partition could reach both sides. Added machines now join the other side, and the seed passes. An
 independent reading of that change found the checker as strict as before.
+All 10,000 seeds then ran again on commit b1a7b98, split over eight machines, and passed.
