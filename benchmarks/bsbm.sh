@@ -31,6 +31,7 @@ for ((run = 0; run < RUN_COUNT; run++)); do
   for store in $stores; do
     is_loaded "$store" || load_store "$store" "$work_directory"/data/*.nt
     start_store "$store"
+    warm_cache
     report=$work_directory/reports/$store-$use_case-$(date +%s)
     IFS=, read -ra urls <<<"$query_urls"
     pids=()

@@ -6,8 +6,9 @@
 # PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
 # interactive, analytic, commits, mixed (the working day without a load) and working-day.
 # WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
+# DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES).
 set -euo pipefail
-(($# == 5)) || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
+(($# == 5)) || { sed -n '2,9s/^# \?//p' "$0" >&2; exit 2; }
 readonly peer_scripts=$1 triple_count=$3 stores=$4 scenarios=$5
 readonly RUN_COUNT=${RUN_COUNT:-3} WARMUP_SECONDS=${WARMUP_SECONDS:-20} DURATION_SECONDS=${DURATION_SECONDS:-15}
 work_directory=$(realpath -m "$2")
@@ -16,13 +17,13 @@ mkdir -p "$work_directory/reports"
 source "$(dirname "$0")/stores.sh"
 failure_count=0
 
-# Prints one line per stream. Only the first measurement after a start has the full warm-up.
+# Prints one line per stream and sets report. Only the first measurement after a start has the full warm-up.
 run_driver() {
-  local name=$1 report
+  local name=$1
   shift
   report=$work_directory/reports/$running_store-$name-$(date +%s)
   run_on_client "$nunatak" bench --query-url "$query_urls" --update-url "$update_urls" \
-    --warmup "$warmup_seconds" --duration "$DURATION_SECONDS" --json "$report.json" "$@" \
+    --warmup "$warmup_seconds" --duration "${duration_seconds:-$DURATION_SECONDS}" --json "$report.json" "$@" \
     >"$report.txt" || failure_count=$((failure_count + 1))
   warmup_seconds=$((WARMUP_SECONDS / 4))
   awk -v prefix="$running_store $name" '
@@ -30,6 +31,19 @@ run_driver() {
     /requests\/s/ { print prefix, $1, $2 "/s", latency[$1], "worst-window", $8, "geomean", $13 }
     /^load:/ { print prefix, $1, $2 "/s" }
     /wrong answers/ && ($1 > 0 || $4 > 0) { print prefix, $0 }' "$report.txt"
+}
+
+get_analytic_mean() { awk '/^analytic: / { print $13 }' "$report.txt"; }
+
+# Measures the analytic clients alone, then all streams at once, and prints the analytic slowdown.
+run_mixed_workload() {
+  local name=$1 alone_millis
+  duration_seconds=10 run_driver 4-clients-alone --streams analytic
+  alone_millis=$(get_analytic_mean)
+  warmup_seconds=$WARMUP_SECONDS
+  run_driver "$@"
+  awk -v prefix="$running_store $name" -v alone="$alone_millis" -v mixed="$(get_analytic_mean)" \
+    'BEGIN { printf "%s analytic: %.2f times the time alone\n", prefix, mixed / alone }'
 }
 
 run_scenario() {
@@ -44,11 +58,12 @@ run_scenario() {
       run_driver 2000-per-second --streams commits
       run_driver 1-client --streams commits --commit-rate 0 --commit-clients 1
       ;;
-    mixed) run_driver mixed ;;
+    mixed) run_mixed_workload mixed ;;
     working-day)
       [[ -n $load_urls ]] || { echo "working-day needs an atomic online load, which $running_store lacks" >&2; exit 2; }
       rm "$(get_store_directory "$running_store")/loaded"
-      run_driver working-day --load-url "$load_urls"
+      # The reported rate includes the last publication, so more than the required 300,000 is offered.
+      run_mixed_workload working-day --load-url "$load_urls" --load-rate 320000 --delta-triples "${DELTA_TRIPLES:-0}"
       ;;
     *) echo "unknown scenario $1" >&2; exit 2 ;;
   esac
@@ -66,7 +81,7 @@ for ((run = 0; run < RUN_COUNT; run++)); do
     fi
     warmup_seconds=$WARMUP_SECONDS
     for scenario in ${scenarios/load/}; do
-      [[ -n $running_store ]] || start_store "$store"
+      [[ -n $running_store ]] || { start_store "$store"; warm_cache; }
       run_scenario "$scenario"
     done
     stop_store

@@ -25,6 +25,10 @@ run_peer_script() {
     bash "$peer_scripts/${store%-parallel}.sh" "$subcommand" "$(get_store_directory "$store")" "${@:3}"
 }
 
+run_virtuoso_sql() {
+  "$work_directory/virtuoso/env/bin/isql" "127.0.0.1:$((PORT + 1))" dba dba VERBOSE=OFF BANNER=OFF PROMPT=OFF <<<"$1"
+}
+
 # Sets query_urls, update_urls and, for Nunatak, load_urls to comma-separated lists.
 start_store() {
   local store=$1 node_count=${1#nunatak-} urls
@@ -42,6 +46,15 @@ start_store() {
     update_urls=$(sed -n 's/^update_url=//p' <<<"$urls")
     load_urls=
   fi
+}
+
+# Reads the whole running store into memory, so that no measurement waits for the disk.
+warm_cache() {
+  case $running_store in
+    # A backup passes every used page through the buffer pool.
+    virtuoso*) run_virtuoso_sql "backup '/dev/null';" >>"$work_directory/stores.log" ;;
+    *) find "$(get_store_directory "$running_store")" -type f -exec cat {} + >/dev/null 2>&1 || true ;;
+  esac
 }
 
 stop_store() {
@@ -68,14 +81,35 @@ load_store() {
     wait_until_settled
     stop_store
     printf '%s load: seconds=%d.%03d bytes=%d\n' "$store" $((elapsed_millis / 1000)) \
-      $((elapsed_millis % 1000)) "$(du -sB1 "$directory" | cut -f1)"
+      $((elapsed_millis % 1000)) "$(count_bytes "$directory")"
   else
     [[ -d $directory ]] || run_peer_script "$store" install >>"$work_directory/stores.log"
     rm -rf "$directory/database"
     printf '%s load: ' "$store"
     run_peer_script "$store" load "$@"
   fi
+  print_used_space "$store"
   touch "$directory/loaded"
+}
+
+count_bytes() { du -csB1 "$@" | tail -1 | cut -f1; }
+
+# Prints the bytes of a stopped store without logs and free pages, for all replicas together.
+print_used_space() {
+  local directory
+  directory=$(get_store_directory "$1")
+  case $1 in
+    nunatak-*)
+      echo "$1 space: statements=$(count_bytes "$directory"/node-*/store-*/statements)" \
+        "lexicon=$(count_bytes "$directory"/node-*/store-*/lexicon)"
+      ;;
+    virtuoso*)
+      start_store "$1"
+      run_virtuoso_sql "status('');" |
+        awk -v store="$1" '/File size/ { printf "%s space: used-pages=%.0f\n", store, ($4 - $6) * 8192 }'
+      stop_store
+      ;;
+  esac
 }
 
 is_loaded() { [[ -e $(get_store_directory "$1")/loaded ]]; }
