@@ -131,10 +131,21 @@ public final class Patterns {
 
   /** Passes every triple pattern in {@code pattern} to {@code consumer}. */
   public static void visitQuads(Pattern pattern, Consumer<Quad> consumer) {
+    visitPatterns(
+        pattern,
+        visited -> {
+          if (visited instanceof Quad quad) {
+            consumer.accept(quad);
+          }
+        });
+  }
+
+  /** Visits {@code pattern} and every pattern in it, including those of EXISTS expressions. */
+  public static void visitPatterns(Pattern pattern, Consumer<Pattern> consumer) {
+    consumer.accept(pattern);
     List<@Nullable Pattern> children = new ArrayList<>();
     List<Condition> conditions = List.of();
     switch (pattern) {
-      case Quad quad -> consumer.accept(quad);
       case Join join -> {
         children.addAll(join.items());
         conditions = join.conditions();
@@ -157,7 +168,7 @@ public final class Patterns {
               closure.firstEdge());
       case Pattern.PerGraph perGraph -> children.add(perGraph.input());
       case Pattern.Modifier modifier -> children.add(modifier.input());
-      case Values _, GraphName _, Pattern.Service _ -> {}
+      case Quad _, Values _, GraphName _, Pattern.Service _ -> {}
     }
     for (Condition condition : conditions) {
       switch (condition) {
@@ -168,7 +179,7 @@ public final class Patterns {
     }
     for (Pattern child : children) {
       if (child != null) {
-        visitQuads(child, consumer);
+        visitPatterns(child, consumer);
       }
     }
   }

@@ -23,6 +23,7 @@ public final class Execution {
   private final @Nullable Profile profile;
   private final SharedValues sharedValues = new SharedValues();
   private long accountedTermBytes;
+  private NodeRole role = NodeRole.WHOLE_PLAN;
   private volatile boolean isParallel;
   private volatile @Nullable Throwable failure;
 
@@ -48,6 +49,15 @@ public final class Execution {
 
   public Bindings getBindings() {
     return bindings;
+  }
+
+  public NodeRole getRole() {
+    return role;
+  }
+
+  /** Limits the execution, which must not have started, to one node's part of the plan. */
+  public void setRole(NodeRole role) {
+    this.role = role;
   }
 
   public QueryTerms getTerms() {
@@ -89,7 +99,7 @@ public final class Execution {
     isParallel = true;
   }
 
-  int getBatchRowLimit() {
+  public int getBatchRowLimit() {
     return batchRowLimit;
   }
 

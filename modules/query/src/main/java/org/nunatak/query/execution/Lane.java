@@ -51,7 +51,7 @@ public final class Lane {
   public Operator createChain(Pipeline pipeline, Operator next) {
     Profile profile = getExecution().getProfile();
     Operator operator = next;
-    for (Step step : pipeline.steps().reversed()) {
+    for (Step step : getExecution().getRole().getPipeline(pipeline).steps().reversed()) {
       Operator link = new Link(operator);
       if (profile == null) {
         operator = step.createOperator(this, link);

@@ -21,6 +21,12 @@ public final class Profile {
       return nanos.sum();
     }
 
+    /** Adds the totals of the same step on another node. */
+    public void addTotals(long rowCount, long elapsedNanos) {
+      outputRowCount.add(rowCount);
+      nanos.add(elapsedNanos);
+    }
+
     Operator measureInput(Operator operator) {
       return batch -> measureTime(() -> operator.pushBatch(batch), 1);
     }

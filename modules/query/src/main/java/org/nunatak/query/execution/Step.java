@@ -38,7 +38,7 @@ public abstract class Step {
   }
 
   /** Returns the variables that later steps read. */
-  protected final int[] getLiveSlots() {
+  public final int[] getLiveSlots() {
     return liveSlots;
   }
 

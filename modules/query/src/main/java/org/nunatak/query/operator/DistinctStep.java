@@ -25,6 +25,10 @@ public final class DistinctStep extends Step {
     this.keySlots = keySlots;
   }
 
+  public int[] getKeySlots() {
+    return keySlots;
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     if (demand.slots().contains(Batch.ROW_NUMBER_SLOT)) {

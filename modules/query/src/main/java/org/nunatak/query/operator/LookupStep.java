@@ -10,6 +10,7 @@ import org.nunatak.query.access.MergingReader;
 import org.nunatak.query.access.Morsels;
 import org.nunatak.query.access.RowReader;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.access.ValueRanges;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
@@ -18,6 +19,7 @@ import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
@@ -71,8 +73,24 @@ public final class LookupStep extends Step {
     this.isLargeScan = isLargeScan;
   }
 
-  Pattern.Quad getQuad() {
+  public Pattern.Quad getQuad() {
     return quad;
+  }
+
+  /** Returns the variables that the input is expected to bind. */
+  public SlotSet getBoundSlots() {
+    return boundSlots;
+  }
+
+  /** Returns the keys that this step reads for the unit row, or null if it has no match. */
+  public @Nullable ScanKeys findScanKeys(Bindings bindings, Batch unit) {
+    BoundQuad bound = new BoundQuad(quad, 0, bindings);
+    if (bound.isUnsatisfiable()) {
+      return null;
+    }
+    AccessPath path = bound.choosePath(unit, false, demand.sortSlot());
+    return new ScanKeys(
+        path, ValueRanges.getIntervals(bound.ranges, path, path.createPrefix(bound.values)));
   }
 
   /** Returns whether the subject is expected to be known and the predicate is a constant. */
@@ -150,6 +168,9 @@ public final class LookupStep extends Step {
     private final Operator next;
     private final int entryIndex;
 
+    /** Whether this node stores the keys of the input, but not the rest of the pattern. */
+    private final boolean isOnOwner;
+
     /** The most recently used variant, which links to the others. */
     private @Nullable Variant variants;
 
@@ -161,6 +182,7 @@ public final class LookupStep extends Step {
       this.next = next;
       this.writer = new BatchWriter(lane, getLiveSlots(), next);
       this.entryIndex = lane.addEntryPoint(this);
+      this.isOnOwner = lane.getExecution().getRole().ownerLookups().contains(LookupStep.this);
     }
 
     @Override
@@ -189,16 +211,24 @@ public final class LookupStep extends Step {
 
     @Override
     public boolean acceptRows(int boundMask, Batch batch) {
+      ScanKeys assignedKeys =
+          boundMask == 0 ? lane.getExecution().getRole().scanKeys().get(LookupStep.this) : null;
+      if (assignedKeys != null) {
+        deferMorsels(0, assignedKeys, batch.copyRows());
+        return true;
+      }
       boolean isDense =
           batch.getRowCount() >= DENSE_ROW_COUNT && lane.getBindings().source().isLocal();
       int variantKey = boundMask | (isDense ? DENSE_BIT : 0);
       IndexJoin join = getJoin(variantKey, batch, null);
       join.groupInput(batch);
       if (isLargeScan && join.isSplittable() && lane.acceptsMorsels(batch.getRowCount())) {
-        deferMorsels(variantKey, join, batch.copyRows());
+        deferMorsels(
+            variantKey, new ScanKeys(join.getPath(), join.getIntervals()), batch.copyRows());
         return true;
       }
       if (hashSwitch != null
+          && !isOnOwner
           && batch.getRowCount() >= MIN_COUNTED_ROW_COUNT
           && countSeeks(hashSwitch, join.estimateSeekCount(batch))) {
         return pushBatch(batch);
@@ -206,13 +236,13 @@ public final class LookupStep extends Step {
       return join.joinInput(batch);
     }
 
-    private void deferMorsels(int variantKey, IndexJoin join, Batch input) {
-      AccessPath path = join.getPath();
+    private void deferMorsels(int variantKey, ScanKeys keys, Batch input) {
+      AccessPath path = keys.path();
       for (List<KeyInterval> morsel :
           Morsels.splitIntervals(
               lane.getBindings().source(),
               path.order(),
-              join.getIntervals(),
+              keys.intervals(),
               lane.getBindings().source().isLocal()
                   ? MIN_MORSEL_ROW_COUNT
                   : MIN_REMOTE_MORSEL_ROW_COUNT,
@@ -240,9 +270,11 @@ public final class LookupStep extends Step {
       BoundQuad bound = new BoundQuad(quad, variantKey & ~DENSE_BIT, lane.getBindings());
       AccessPath path =
           requiredPath != null ? requiredPath : bound.choosePath(batch, isDense, demand.sortSlot());
-      IndexJoin join =
-          new IndexJoin(
-              lane, bound, path, openReader(lane.getBindings(), path, isDense), demand, writer);
+      RowReader reader =
+          isOnOwner
+              ? new MergingReader(lane.getBindings().source(), path.order())
+              : openReader(lane.getBindings(), path, isDense);
+      IndexJoin join = new IndexJoin(lane, bound, path, reader, demand, writer);
       variants = new Variant(variantKey, join, variants);
       return join;
     }

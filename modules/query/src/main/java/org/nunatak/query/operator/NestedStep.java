@@ -68,6 +68,11 @@ public final class NestedStep extends Step {
     this.isPerRow = isPerRow;
   }
 
+  /** Returns the variables that the pipeline sees. */
+  public SlotSet getPassedSlots() {
+    return SlotSet.of(passedSlots);
+  }
+
   private boolean isJoin() {
     return kind == Kind.JOIN || kind == Kind.OPTIONAL;
   }

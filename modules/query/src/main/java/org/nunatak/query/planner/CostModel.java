@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
-import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
-import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.HashJoinStep;
@@ -43,8 +41,8 @@ final class CostModel {
   private record JoinKey(
       @Nullable TriplePattern origin, int originPosition, TriplePattern target, int position) {}
 
-  private final Statistics statistics;
-  private final StatementSource source;
+  private final PlanInputs inputs;
+  private final Measurements measurements;
   private final Deadline deadline;
   private final long hashTableRowLimit;
   private final boolean stopsEarly;
@@ -52,17 +50,21 @@ final class CostModel {
   private final Map<JoinKey, Double> selectivities = new HashMap<>();
 
   CostModel(
-      Statistics statistics,
-      Bindings bindings,
+      PlanInputs inputs,
+      Measurements measurements,
+      Deadline deadline,
       IdentityHashMap<Pattern.Quad, QuadEstimate> estimates,
-      long heapByteLimit,
       boolean stopsEarly) {
-    this.hashTableRowLimit = heapByteLimit / HASH_TABLE_BYTES_PER_ROW;
+    this.hashTableRowLimit = inputs.heapByteLimit() / HASH_TABLE_BYTES_PER_ROW;
     this.stopsEarly = stopsEarly;
-    this.statistics = statistics;
-    this.source = bindings.source();
-    this.deadline = bindings.terms().getDeadline();
+    this.inputs = inputs;
+    this.measurements = measurements;
+    this.deadline = deadline;
     this.estimates = estimates;
+  }
+
+  PlanInputs getInputs() {
+    return inputs;
   }
 
   QuadEstimate getEstimate(Pattern.Quad quad) {
@@ -92,8 +94,8 @@ final class CostModel {
     double fanout = estimateFanout(quad, input);
     double rowCount = input.rowCount() * fanout;
     SlotSet boundSlots = input.possible();
-    double seekCost = source.isLocal() ? LOCAL_SEEK_COST : REMOTE_SEEK_COST;
-    double readCost = source.isLocal() ? 1 : REMOTE_ROW_COST;
+    double seekCost = inputs.isLocal() ? LOCAL_SEEK_COST : REMOTE_SEEK_COST;
+    double readCost = inputs.isLocal() ? 1 : REMOTE_ROW_COST;
     boolean hasKeys = quad.scope().certain().intersects(boundSlots);
     double buildCost = estimate.rowCount() * (readCost + HASH_BUILD_COST);
     double breakEvenRowCount =
@@ -203,9 +205,10 @@ final class CostModel {
     return selectivities.computeIfAbsent(
         key,
         _ ->
-            key.origin == null
-                ? 1 / statistics.getDistinctCount(source, key.target, position)
-                : statistics.getJoinSelectivity(
-                    source, key.origin, key.originPosition, key.target, position));
+            measurements.getValue((statistics, source) ->
+                key.origin == null
+                    ? 1 / statistics.getDistinctCount(source, key.target, position)
+                    : statistics.getJoinSelectivity(
+                        source, key.origin, key.originPosition, key.target, position)));
   }
 }

@@ -8,4 +8,10 @@ import org.nunatak.query.execution.Pipeline;
  * @param cost the estimated work, in scanned rows
  * @param batchRowLimit the size of a batch, which is small in a plan with very many columns
  */
-public record Plan(Pipeline pipeline, long offset, long limit, double cost, int batchRowLimit) {}
+public record Plan(
+    Pipeline pipeline,
+    long offset,
+    long limit,
+    double cost,
+    int batchRowLimit,
+    PlanInputs inputs) {}

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
+import org.nunatak.expression.Deadline;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
@@ -85,27 +86,34 @@ public final class PlanCache {
     }
     Entry entry = entries.get(key);
     if (entry == null || now - entry.createdNanos > PLAN_LIFETIME_NANOS) {
-      IdentityHashMap<Pattern.Quad, QuadEstimate> estimatesByQuad = new IdentityHashMap<>();
-      for (int i = 0; i < estimates.length; i++) {
-        estimatesByQuad.put(quads.get(i), estimates[i]);
-      }
-      entry =
-          new Entry(
-              Planner.planQuery(
-                  query,
-                  new CostModel(
-                      statistics,
-                      bindings,
-                      estimatesByQuad,
-                      heapByteLimit,
-                      Planner.stopsEarly(query))),
-              now);
+      PlanInputs inputs =
+          new PlanInputs(
+              List.of(estimates), bindings.source().isLocal(), heapByteLimit, new ArrayList<>());
+      Measurements measurements =
+          Measurements.recordValues(statistics, bindings.source(), inputs.measurements());
+      entry = new Entry(createPlan(inputs, measurements, bindings.terms().getDeadline()), now);
       if (entries.size() >= MAX_PLAN_COUNT) {
         entries.remove(entries.keySet().stream().findAny().orElse(key));
       }
       entries.put(key, entry);
     }
     return entry.plan;
+  }
+
+  /** Returns a plan equal to the one that had {@code inputs} on another node. */
+  public Plan replayPlan(PlanInputs inputs, Deadline deadline) {
+    return createPlan(
+        inputs, Measurements.replayValues(statistics, inputs.measurements()), deadline);
+  }
+
+  private Plan createPlan(PlanInputs inputs, Measurements measurements, Deadline deadline) {
+    IdentityHashMap<Pattern.Quad, QuadEstimate> estimatesByQuad = new IdentityHashMap<>();
+    for (int i = 0; i < quads.size(); i++) {
+      estimatesByQuad.put(quads.get(i), inputs.estimates().get(i));
+    }
+    return Planner.planQuery(
+        query,
+        new CostModel(inputs, measurements, deadline, estimatesByQuad, Planner.stopsEarly(query)));
   }
 
   private QuadEstimate[] estimateQuads(Bindings bindings, long now) {

@@ -86,7 +86,7 @@ final class Planner {
             MIN_BATCH_ROW_LIMIT,
             Batch.MAX_ROW_COUNT);
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
-    return new Plan(pipeline, offset, limit, plan.cost() * share, batchRowLimit);
+    return new Plan(pipeline, offset, limit, plan.cost() * share, batchRowLimit, costs.getInputs());
   }
 
   CostModel getCosts() {

@@ -60,6 +60,13 @@ public final class RunningQuery implements AutoCloseable {
     isRemote = true;
   }
 
+  /** Counts the query as long from now on, however few rows this node processes for it. */
+  public void markLong() {
+    if (!isLong.get() && isLong.compareAndSet(false, true)) {
+      scheduler.admitLongQuery(this);
+    }
+  }
+
   /** Runs {@code task} on a helper thread and returns true, unless none is available. */
   public boolean tryStartHelper(Runnable task) {
     return scheduler.tryStartHelper(task);
@@ -79,9 +86,7 @@ public final class RunningQuery implements AutoCloseable {
       return now;
     }
     lastActiveNanos = now;
-    if (!isLong.get() && isLong.compareAndSet(false, true)) {
-      scheduler.admitLongQuery(this);
-    }
+    markLong();
     return scheduler.yieldSlice(sliceStartNanos, now);
   }
 

@@ -33,6 +33,10 @@ public final class SliceStep extends Step {
     this.slice = slice;
   }
 
+  public Pattern.Slice getSlice() {
+    return slice;
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     int[] keySlots = slice.keys().stream().mapToInt(Pattern.SortKey::slot).toArray();
