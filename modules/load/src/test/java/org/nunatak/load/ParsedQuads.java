@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.jena.sparql.core.Quad;
+import org.nunatak.load.parse.DocumentPart;
+import org.nunatak.load.parse.DocumentSplitter;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
@@ -25,6 +27,23 @@ public final class ParsedQuads {
     try {
       RdfParser.parseDocument(
           new ByteArrayInputStream(bytes), source, batch -> quads.addAll(toQuads(batch)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return quads;
+  }
+
+  /** Parses each part of about {@code targetLength} bytes by itself. */
+  public static List<Quad> parseParts(RdfSource source, byte[] bytes, int targetLength) {
+    DocumentSplitter splitter =
+        DocumentSplitter.create(new ByteArrayInputStream(bytes), source, targetLength);
+    List<Quad> quads = new ArrayList<>();
+    try {
+      for (DocumentPart part = splitter.readPart(null);
+          part != null;
+          part = splitter.readPart(part.data())) {
+        quads.addAll(parse(part.source(), part.openStream().readAllBytes()));
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -7,17 +7,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.load.parse.LineChunker;
-import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.parse.DocumentPart;
+import org.nunatak.load.parse.DocumentSplitter;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.runtime.StoreException;
 
-/**
- * Sends the parts of one document and remembers which session has each. A line-based document is
- * cut into parts; any other is one part.
- */
+/** Sends the parts of one document and remembers which session has each. */
 final class DocumentSender {
   private static final int COPY_BUFFER_BYTES = 64 << 10;
 
@@ -52,12 +49,7 @@ final class DocumentSender {
   /** Starts a request for each part that no session has. Errors go to {@link #getFailure}. */
   void sendMissingParts() throws InterruptedException {
     try (InputStream input = document.openStream()) {
-      if (document.getSource().format().isLineBased()) {
-        sendLines(input);
-      } else {
-        startPart(0, 1, document.getSource(), output -> copyDocument(input, output), () -> {})
-            .join();
-      }
+      sendParts(DocumentSplitter.create(input, document.getSource(), options.partByteCount()));
       wasReadToEnd = true;
     } catch (IOException error) {
       recordFailure(Integer.MAX_VALUE, document.createReadError(error));
@@ -66,26 +58,27 @@ final class DocumentSender {
     }
   }
 
-  private void sendLines(InputStream input) throws IOException, InterruptedException {
-    LineChunker chunker = new LineChunker(input, document.getSource(), options.partByteCount());
-    long lineNumber = 1;
+  private void sendParts(DocumentSplitter splitter) throws IOException, InterruptedException {
     for (int partIndex = 0; !totals.hasFailed(); partIndex++) {
-      LineChunker.Chunk chunk = chunker.readChunk(totals.pollBuffer(), lineNumber);
-      if (chunk == null) {
+      DocumentPart part = splitter.readPart(totals.pollBuffer());
+      if (part == null) {
         return;
       }
-      RdfSource source = document.getSource().withFirstLineNumber(lineNumber);
-      lineNumber += chunk.countLines();
       if (partIndex < partSessions.size() && !partSessions.get(partIndex).isLost()) {
-        totals.offerBuffer(chunk.data());
+        totals.offerBuffer(part.data());
       } else {
-        startPart(
-            partIndex,
-            Math.max(1, chunk.length() / options.partByteCount()),
-            source,
-            output -> output.write(chunk.data(), 0, chunk.length()),
-            () -> totals.offerBuffer(chunk.data()));
+        Thread request = startPart(part);
+        if (part.continuation() != null) {
+          request.join();
+        }
       }
+    }
+  }
+
+  private void writePart(DocumentPart part, OutputStream output) throws IOException {
+    output.write(part.data(), 0, part.length());
+    if (part.continuation() != null) {
+      copyDocument(part.continuation(), output);
     }
   }
 
@@ -106,30 +99,28 @@ final class DocumentSender {
     }
   }
 
-  private Thread startPart(
-      int partIndex,
-      int weight,
-      RdfSource source,
-      LoadConnection.BodyWriter body,
-      Runnable onCompletion)
-      throws InterruptedException {
+  private Thread startPart(DocumentPart part) throws InterruptedException {
+    int partIndex = part.source().partIndex();
+    int weight = Math.max(1, part.length() / options.partByteCount());
     RemoteSession session = sessions.acquireSession(weight);
     if (partIndex == partSessions.size()) {
       partSessions.add(session);
     } else {
       partSessions.set(partIndex, session);
     }
-    Part part = new Part(session.getSessionId(), source, options.invalidLineOutput() != null);
+    Part request =
+        new Part(session.getSessionId(), part.source(), options.invalidLineOutput() != null);
     return Thread.startVirtualThread(() -> {
       try {
-        PartResult result = session.call(LoadMethods.SEND_PART, part, body);
+        PartResult result =
+            session.call(LoadMethods.SEND_PART, request, output -> writePart(part, output));
         if (result != null && markCounted(partIndex)) {
           totals.addResult(result);
         }
       } catch (RuntimeException | Error error) {
         recordFailure(partIndex, StoreException.from(error));
       } finally {
-        onCompletion.run();
+        totals.offerBuffer(part.data());
         sessions.releaseSession(session, weight);
       }
     });

@@ -17,7 +17,7 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
  * @param invalidLineOutput receives skipped lines; if null, an invalid line fails the load
  * @param membership this loader's share of a load by several processes, or null
  * @param spoolDirectory where input that can be read only once is kept for resending, or null
- * @param partByteCount the size at which line-based input is cut
+ * @param partByteCount the size at which input is cut
  */
 public record LoadOptions(
     @Nullable RdfFormat format,

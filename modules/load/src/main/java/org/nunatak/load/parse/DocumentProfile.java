@@ -28,7 +28,7 @@ final class DocumentProfile extends ParserProfileStd {
 
   DocumentProfile(RdfSource source, ErrorHandler errorHandler, Context context) {
     super(
-        new ScopedNodeFactory(source.blankNodeScope()),
+        new ScopedNodeFactory(source),
         errorHandler,
         IRIxResolver.create().base(source.baseIri()).resolve(true).allowRelative(false).build(),
         PrefixMapFactory.create(),
@@ -124,15 +124,17 @@ final class DocumentProfile extends ParserProfileStd {
   /** Derives labels from the document's scope, so that it keeps no table of labels. */
   private static final class ScopedNodeFactory extends FactoryRDFStd {
     private final String scope;
+    private final String anonymousPrefix;
     private long anonymousCount;
 
-    ScopedNodeFactory(String scope) {
-      this.scope = scope;
+    ScopedNodeFactory(RdfSource source) {
+      scope = source.blankNodeScope();
+      anonymousPrefix = scope + "a" + source.partIndex() + "_";
     }
 
     @Override
     public Node createBlankNode() {
-      return NodeFactory.createBlankNode(scope + "a" + anonymousCount++);
+      return NodeFactory.createBlankNode(anonymousPrefix + anonymousCount++);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,7 @@ final class GuardedInput extends InputStream {
 
   private final InputStream input;
   private final RdfSource source;
-
-  private final LargeBufferPermit permit;
+  private final LongConsumer growthListener;
   private final long byteLimit;
   private final String limitDescription;
   private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -40,14 +40,12 @@ final class GuardedInput extends InputStream {
   GuardedInput(
       InputStream input,
       RdfSource source,
-      LargeBufferPermit permit,
+      LongConsumer growthListener,
       long byteLimit,
       String limitDescription) {
-
     this.input = input;
     this.source = source;
-    this.permit = permit;
-
+    this.growthListener = growthListener;
     this.byteLimit = byteLimit;
     this.limitDescription = limitDescription;
   }
@@ -103,7 +101,7 @@ final class GuardedInput extends InputStream {
               0,
               "%s exceeds the limit of %d bytes".formatted(limitDescription, byteLimit)));
     }
-    permit.prepareToBuffer(byteCount);
+    growthListener.accept(byteCount);
     offset = 0;
     scanText(end == buffer.length ? end - LOOKAHEAD_BYTES : end);
     return checkedEnd > 0;

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.riot.Lang;
@@ -53,8 +54,9 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
     defaultGraph = source.getGraphTerm();
   }
 
-  void parseDocument(InputStream rawInput, LargeBufferPermit permit) throws IOException {
-    GuardedInput guardedInput = guardInput(rawInput, permit);
+  /** Calls {@code growthListener} with the number of bytes that the parser may be buffering. */
+  void parseDocument(InputStream rawInput, LongConsumer growthListener) throws IOException {
+    GuardedInput guardedInput = guardInput(rawInput, growthListener);
     input = guardedInput;
     try {
       profile = new DocumentProfile(source, this, context);
@@ -70,7 +72,7 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
     guardedInput.rethrowFailure();
   }
 
-  private GuardedInput guardInput(InputStream rawInput, LargeBufferPermit permit)
+  private GuardedInput guardInput(InputStream rawInput, LongConsumer growthListener)
       throws IOException {
     String statement = "the text of one statement";
     if (source.format() == RdfFormat.RDF_XML) {
@@ -79,14 +81,15 @@ final class JenaParser extends StreamRDFBase implements ErrorHandler {
       return new GuardedInput(
           new SequenceInputStream(new ByteArrayInputStream(prefix), rawInput),
           source,
-          permit,
+          growthListener,
           byteLimit + (32 << 10),
           statement);
     }
     return source.format() == RdfFormat.JSON_LD
         ? new GuardedInput(
-            rawInput, source, permit, ParseLimits.MAX_JSON_LD_BYTES, "the JSON-LD document")
-        : new GuardedInput(rawInput, source, permit, ParseLimits.MAX_STATEMENT_BYTES, statement);
+            rawInput, source, growthListener, ParseLimits.MAX_JSON_LD_BYTES, "the JSON-LD document")
+        : new GuardedInput(
+            rawInput, source, growthListener, ParseLimits.MAX_STATEMENT_BYTES, statement);
   }
 
   private void runParser(InputStream bytes, DocumentProfile documentProfile) {

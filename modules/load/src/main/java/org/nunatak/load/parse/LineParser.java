@@ -23,7 +23,7 @@ final class LineParser {
   private final LineTermScanner scanner;
   private final byte[] defaultGraph;
   private final @Nullable InvalidLineHandler invalidLineHandler;
-  private long lineNumber;
+  private long lineNumber = 1;
 
   LineParser(
       RdfSource source, QuadBatcher batcher, @Nullable InvalidLineHandler invalidLineHandler) {
@@ -33,15 +33,14 @@ final class LineParser {
     terms = batcher.getTerms();
     scanner = new LineTermScanner(terms, source.blankNodeScope());
     defaultGraph = source.getGraphTerm();
-    lineNumber = source.firstLineNumber();
   }
 
   void parseLines(InputStream input, LargeBufferPermit permit) throws IOException {
-    LineChunker chunker = new LineChunker(input, source, CHUNK_BYTES, permit::prepareToBuffer);
-    for (LineChunker.Chunk chunk = chunker.readChunk(null, lineNumber);
-        chunk != null;
-        chunk = chunker.readChunk(chunk.data(), lineNumber)) {
-      parseChunk(chunk.data(), chunk.length());
+    LineSplitter splitter = new LineSplitter(input, source, CHUNK_BYTES, permit::prepareToBuffer);
+    for (DocumentPart part = splitter.readPart(null);
+        part != null;
+        part = splitter.readPart(part.data())) {
+      parseChunk(part.data(), part.length());
       batcher.flushIfFull();
     }
   }

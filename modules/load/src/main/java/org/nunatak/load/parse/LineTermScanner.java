@@ -17,7 +17,7 @@ import org.nunatak.term.TermBytes;
 /**
  * Converts the terms of N-Triples to {@link TermBytes}, with no object per term. Each method takes
  * the index of a term's first byte and returns the index after it. The line must have a line end,
- * followed by {@link LineChunker#PADDING} readable bytes.
+ * followed by {@link LineSplitter#PADDING} readable bytes.
  */
 final class LineTermScanner {
   private static final String ESCAPE_LETTERS = "tbnrf\"'\\";

@@ -57,8 +57,7 @@ public enum RdfFormat {
     return this == TURTLE || this == TRIG;
   }
 
-  /** Returns whether every line is independent, so that a document can be cut between lines. */
-  public boolean isLineBased() {
+  boolean isLineBased() {
     return this == NTRIPLES || this == NQUADS;
   }
 }

@@ -2,6 +2,7 @@ package org.nunatak.load.parse;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.jena.sys.JenaSystem;
@@ -19,18 +20,31 @@ public final class RdfParser {
   }
 
   private static final int PIECE_BYTES = 1 << 20;
+
+  /** Turtle holds several times as many statements per byte. */
+  private static final int TURTLE_PIECE_BYTES = 256 << 10;
+
   private static final int OVERSIZED_PIECE_BYTES = 3 << 20;
 
-  private record Lines(RdfSource source, LineChunker.Chunk chunk) implements DocumentPiece {
+  private record UnparsedText(DocumentPart part) implements DocumentPiece {
     @Override
     public boolean isOversized() {
-      return chunk.length() > OVERSIZED_PIECE_BYTES;
+      return part.length() > OVERSIZED_PIECE_BYTES;
     }
 
     @Override
     public void parsePiece(Consumer<TermBatch> consumer) {
       QuadBatcher batcher = new QuadBatcher(consumer);
-      new LineParser(source, batcher, null).parseChunk(chunk.data(), chunk.length());
+      if (part.source().format().isLineBased()) {
+        new LineParser(part.source(), batcher, null).parseChunk(part.data(), part.length());
+      } else {
+        // Waiting for a permit could deadlock with the splitting thread, and the piece is small.
+        try {
+          new JenaParser(part.source(), batcher).parseDocument(part.openStream(), _ -> {});
+        } catch (IOException impossible) {
+          throw new UncheckedIOException(impossible);
+        }
+      }
       batcher.flush();
     }
   }
@@ -49,32 +63,30 @@ public final class RdfParser {
 
   private RdfParser() {}
 
-  /** Cuts a document into pieces of about a megabyte. Only lines are left to be parsed later. */
+  /** Cuts a document into pieces. Text that cannot be cut is parsed on the calling thread. */
   public static void splitDocument(
       InputStream input, RdfSource source, Consumer<DocumentPiece> consumer) throws IOException {
-    if (!source.format().isLineBased()) {
-      parseDocument(
-          input,
-          source,
-          batch ->
-              consumer.accept(
-                  new ParsedQuads(
-                      new TermBatch(
-                          Arrays.copyOf(batch.data(), batch.getStart(batch.getCount())),
-                          batch.offsets()))));
-      return;
-    }
+    int pieceBytes = source.format().isLineBased() ? PIECE_BYTES : TURTLE_PIECE_BYTES;
     try (LargeBufferPermit permit = new LargeBufferPermit(source.format())) {
-      LineChunker chunker = new LineChunker(input, source, PIECE_BYTES, permit::prepareToBuffer);
-      long lineNumber = source.firstLineNumber();
-      for (LineChunker.Chunk chunk = chunker.readChunk(null, lineNumber);
-          chunk != null;
-          chunk = chunker.readChunk(null, lineNumber)) {
-        Lines lines = new Lines(source.withFirstLineNumber(lineNumber), chunk);
-        lineNumber += chunk.countLines();
-        consumer.accept(lines);
+      DocumentSplitter splitter =
+          DocumentSplitter.create(input, source, pieceBytes, permit::prepareToBuffer);
+      for (DocumentPart part = splitter.readPart(null);
+          part != null;
+          part = splitter.readPart(null)) {
+        if (part.continuation() == null) {
+          consumer.accept(new UnparsedText(part));
+        } else {
+          parseDocument(
+              part.openStream(), part.source(), batch -> consumer.accept(copyQuads(batch)));
+        }
       }
     }
+  }
+
+  private static ParsedQuads copyQuads(TermBatch batch) {
+    return new ParsedQuads(
+        new TermBatch(
+            Arrays.copyOf(batch.data(), batch.getStart(batch.getCount())), batch.offsets()));
   }
 
   /**
@@ -98,7 +110,7 @@ public final class RdfParser {
       if (source.format().isLineBased()) {
         new LineParser(source, batcher, invalidLineHandler).parseLines(input, permit);
       } else {
-        new JenaParser(source, batcher).parseDocument(input, permit);
+        new JenaParser(source, batcher).parseDocument(input, permit::prepareToBuffer);
       }
       batcher.flush();
     }

@@ -8,13 +8,14 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermNodes;
 
 /**
- * How to read one document, or one part of a line-based document.
+ * How to read one document, or one part of it.
  *
  * @param name names the document in error messages
  * @param baseIri resolves relative IRIs, which are errors without one
  * @param graphIri the graph of the statements that name none; null for the default graph
  * @param blankNodeScope prefixes blank node labels; the same for all parts of a document
- * @param firstLineNumber the number of the first line of this part in its document
+ * @param partIndex distinguishes the unlabelled blank nodes of the parts of a document
+ * @param lineOffset converts a line number of this part into one of its document
  */
 public record RdfSource(
     String name,
@@ -22,7 +23,8 @@ public record RdfSource(
     @Nullable String baseIri,
     @Nullable String graphIri,
     String blankNodeScope,
-    long firstLineNumber) {
+    int partIndex,
+    long lineOffset) {
   private static final int SCOPE_BYTES = 12;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -36,11 +38,13 @@ public record RdfSource(
       String name, RdfFormat format, @Nullable String baseIri, @Nullable String graphIri) {
     byte[] scope = new byte[SCOPE_BYTES];
     RANDOM.nextBytes(scope);
-    return new RdfSource(name, format, baseIri, graphIri, HexFormat.of().formatHex(scope), 1);
+    return new RdfSource(name, format, baseIri, graphIri, HexFormat.of().formatHex(scope), 0, 0);
   }
 
-  public RdfSource withFirstLineNumber(long lineNumber) {
-    return new RdfSource(name, format, baseIri, graphIri, blankNodeScope, lineNumber);
+  /** Describes a part of this text that starts at its line {@code firstLineNumber}. */
+  RdfSource forPart(int index, long firstLineNumber) {
+    return new RdfSource(
+        name, format, baseIri, graphIri, blankNodeScope, index, lineOffset + firstLineNumber - 1);
   }
 
   /** Throws {@code INVALID_INPUT} unless {@code iri} is null or absolute. */
@@ -59,8 +63,9 @@ public record RdfSource(
       return name + ": " + message;
     }
     return columnNumber < 1
-        ? "%s, line %d: %s".formatted(name, lineNumber, message)
-        : "%s, line %d, column %d: %s".formatted(name, lineNumber, columnNumber, message);
+        ? "%s, line %d: %s".formatted(name, lineOffset + lineNumber, message)
+        : "%s, line %d, column %d: %s"
+            .formatted(name, lineOffset + lineNumber, columnNumber, message);
   }
 
   /** Returns the term of {@link #graphIri}, which is empty for the default graph. */

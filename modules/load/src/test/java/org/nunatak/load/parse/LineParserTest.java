@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nunatak.load.ParsedQuads.parse;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -24,12 +23,13 @@ import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.load.ParsedQuads;
 import org.nunatak.runtime.StoreException;
 
 class LineParserTest {
   /** An empty scope keeps labels as written. */
   private static final RdfSource SOURCE =
-      new RdfSource("input", RdfFormat.NQUADS, null, null, "", 1);
+      new RdfSource("input", RdfFormat.NQUADS, null, null, "", 0, 0);
 
   private static final String[] IRI_PIECES = {
     "a", "/b", "#", "%zz", "é", "𝄞", "\\u00E9", "\\U0001D11E", "|", "{", "0123456789"
@@ -92,22 +92,16 @@ class LineParserTest {
   }
 
   @Property(tries = 200, seed = "3")
-  void chunksKeepEveryByteAndLineNumber(@ForAll long seed) throws IOException {
+  void partsKeepEveryByteAndLineNumber(@ForAll long seed) {
     Random random = new Random(seed);
     byte[] document = generateDocument(random);
-    LineChunker chunker =
-        new LineChunker(new ByteArrayInputStream(document), SOURCE, random.nextInt(1, 200));
-    List<Quad> quads = new ArrayList<>();
-    int lineCount = 0;
-    for (LineChunker.Chunk chunk = chunker.readChunk(null, 1);
-        chunk != null;
-        chunk = chunker.readChunk(chunk.data(), 1)) {
-      quads.addAll(parse(SOURCE, Arrays.copyOf(chunk.data(), chunk.length())));
-      lineCount += chunk.countLines();
-    }
-    assertThat(quads).isEqualTo(parse(SOURCE, document));
-    assertThat(lineCount)
-        .isEqualTo((new String(document, StandardCharsets.UTF_8) + "#").lines().count() - 1);
+    int targetLength = random.nextInt(1, 200);
+    assertThat(ParsedQuads.parseParts(SOURCE, document, targetLength))
+        .isEqualTo(parse(SOURCE, document));
+    byte[] invalid = Bytes.concat(document, "\n?".getBytes(StandardCharsets.UTF_8));
+    assertThatThrownBy(() -> ParsedQuads.parseParts(SOURCE, invalid, targetLength))
+        .hasMessageStartingWith(
+            "input, line %d,", new String(invalid, StandardCharsets.UTF_8).lines().count());
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.nunatak.load.parse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -68,12 +69,15 @@ class W3cSyntaxTest {
     if (test.getPropertyResourceValue(RDF.type).getLocalName().contains("Negative")) {
       assertThatThrownBy(() -> ParsedQuads.parse(source, bytes), name)
           .isInstanceOf(StoreException.class)
-          .hasMessageStartingWith(name + ", line ");
+          .hasMessageStartingWith(name + ", line ")
+          .hasMessage(catchThrowable(() -> ParsedQuads.parseParts(source, bytes, 1)).getMessage());
       return;
     }
     List<Quad> quads = ParsedQuads.parse(source, bytes);
     if (test.hasProperty(RESULT) || source.format().isLineBased()) {
-      assertIsomorphic(quads, test.hasProperty(RESULT) ? getFile(test, RESULT) : action);
+      Path expectedFile = test.hasProperty(RESULT) ? getFile(test, RESULT) : action;
+      assertIsomorphic(quads, expectedFile);
+      assertIsomorphic(ParsedQuads.parseParts(source, bytes, 1), expectedFile);
     }
   }
 
@@ -91,10 +95,11 @@ class W3cSyntaxTest {
                 () -> {
                   Path file = root.resolve(name);
                   List<Quad> quads =
-                      ParsedQuads.parse(
+                      ParsedQuads.parseParts(
                           RdfSource.of(
                               name, RdfFormat.findByFileName(name), file.toUri().toString(), null),
-                          Files.readAllBytes(file));
+                          Files.readAllBytes(file),
+                          4096);
                   DatasetGraph expected = RDFDataMgr.loadDatasetGraph(file.toString());
                   assertThat(
                           toDataset(quads)

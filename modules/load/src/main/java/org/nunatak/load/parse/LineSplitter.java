@@ -7,48 +7,32 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
-/** Cuts a stream into chunks of whole lines. Equal streams give equal chunks. */
-public final class LineChunker {
-  /** The bytes after a chunk that a parser may read or overwrite. */
+/** Cuts N-Triples and N-Quads between lines. Only the last line may lack a line end. */
+final class LineSplitter implements DocumentSplitter {
+  /** The bytes after a part that a parser may read or overwrite. */
   static final int PADDING = 16;
 
   private static final int INITIAL_BYTE_COUNT = 16 << 10;
 
-  /** The lines in {@code data[0, length)}. Only the last line of a stream may lack a line end. */
-  public record Chunk(byte[] data, int length) {
-    public int countLines() {
-      return TextScanner.countLines(data, length);
-    }
-  }
-
   private final RdfSource source;
-
   private final InputStream input;
   private final int targetLength;
   private final LongConsumer growthListener;
   private byte[] remainder = new byte[0];
   private boolean isAtEnd;
-
-  public LineChunker(InputStream input, RdfSource source, int targetLength) {
-    this(input, source, targetLength, _ -> {});
-  }
+  private int partCount;
+  private long lineNumber = 1;
 
   /** Calls {@code growthListener} with the new size before it buffers a longer line. */
-  LineChunker(InputStream input, RdfSource source, int targetLength, LongConsumer growthListener) {
+  LineSplitter(InputStream input, RdfSource source, int targetLength, LongConsumer growthListener) {
     this.growthListener = growthListener;
     this.input = input;
     this.source = source;
     this.targetLength = targetLength;
   }
 
-  /**
-   * Returns the next chunk, or null at the end.
-   *
-   * @param spareBuffer the data of an earlier chunk, to be overwritten
-   * @param lineNumber the number of the chunk's first line, for errors
-   */
-  public @Nullable Chunk readChunk(byte @Nullable [] spareBuffer, long lineNumber)
-      throws IOException {
+  @Override
+  public @Nullable DocumentPart readPart(byte @Nullable [] spareBuffer) throws IOException {
     int length = remainder.length;
     byte[] data =
         spareBuffer != null && spareBuffer.length >= length + PADDING
@@ -70,7 +54,7 @@ public final class LineChunker {
         int end = findLastLineEnd(data, length);
         if (end > 0) {
           remainder = Arrays.copyOfRange(data, end, length);
-          return new Chunk(data, end);
+          return createPart(data, end);
         }
         if (length > ParseLimits.MAX_STATEMENT_BYTES) {
           throw new StoreException(
@@ -88,7 +72,14 @@ public final class LineChunker {
       }
     }
     remainder = new byte[0];
-    return length == 0 ? null : new Chunk(data, length);
+    return length == 0 ? null : createPart(data, length);
+  }
+
+  private DocumentPart createPart(byte[] data, int length) {
+    DocumentPart part =
+        new DocumentPart(source.forPart(partCount++, lineNumber), data, length, null);
+    lineNumber += TextScanner.countLines(data, length);
+    return part;
   }
 
   /** Returns the end of the last complete line. A final CR may be the first half of a CRLF. */
