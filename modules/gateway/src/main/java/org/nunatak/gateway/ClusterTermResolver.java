@@ -1,22 +1,50 @@
 package org.nunatak.gateway;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.term.TermBatch;
 
 /** The {@link TermResolver} of a node. */
 final class ClusterTermResolver implements TermResolver {
+  /** A query's deadline does not apply to its prefetch, so the wait for that is short. */
+  private static final Duration PREFETCH_TIMEOUT = Duration.ofMillis(200);
+
+  private final GatewayContext context;
   private final TermEncoder encoder;
   private final TermDecoder decoder;
+  private final RowTerms rowTerms;
 
   ClusterTermResolver(GatewayContext context, RangeReader reader, long cacheBytes) {
+    this.context = context;
     MintedTermReader mintedTerms = new MintedTermReader(context, reader, cacheBytes);
     encoder = new TermEncoder(context, mintedTerms);
     decoder = new TermDecoder(mintedTerms);
+    rowTerms = mintedTerms.createRowTerms();
+  }
+
+  @Override
+  public RowTerms getRowTerms() {
+    return rowTerms;
   }
 
   @Override
   public CompletableFuture<long[]> findIds(TermBatch terms, long snapshot) {
     return encoder.findIds(terms, snapshot);
+  }
+
+  @Override
+  public CompletableFuture<Void> prefetchIds(TermBatch terms) {
+    if (terms.getCount() > ShardedRead.SMALL_BATCH_SIZE
+        || context.replica().getServedSpans().containsAll(Keyspace.LEXICON)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // As a stage, an exception that the lookup throws at once becomes its failure.
+    CompletableFuture<long[]> ids =
+        CompletableFuture.completedFuture(terms)
+            .thenCompose(_ -> encoder.findIds(terms, RangeReader.ANY_SNAPSHOT));
+    return Futures.waitAtMost(context.loop(), ids, PREFETCH_TIMEOUT);
   }
 
   @Override

@@ -3,13 +3,11 @@ package org.nunatak.gateway;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
@@ -27,6 +25,7 @@ import org.nunatak.term.TermIds;
  */
 final class MintedTermReader {
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 150;
+  private static final int EXPECTED_TERM_BYTES = 64;
 
   /** Larger lookups come from loads, which would only displace what queries use. */
   private static final int CACHED_LOOKUP_SIZE = 1_000;
@@ -34,7 +33,8 @@ final class MintedTermReader {
   private final GatewayContext context;
   private final Lexicon lexicon;
   private final Cache<ByteBuffer, Long> idsByTerm;
-  private final Cache<Long, byte[]> termsById;
+  private final TermCache storedRowTerms;
+  private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
   private final ShardedRead<long[], TermBatch> termRead;
 
@@ -44,15 +44,11 @@ final class MintedTermReader {
     idsByTerm =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(cacheBytes / 4)
+            .maximumWeight(cacheBytes / 16)
             .<ByteBuffer, Long>weigher((term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES)
             .build();
-    termsById =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(cacheBytes - cacheBytes / 4)
-            .<Long, byte[]>weigher((_, term) -> term.length + CACHE_ENTRY_OVERHEAD_BYTES)
-            .build();
+    receivedTerms = new TermCache(cacheBytes / 8);
+    storedRowTerms = new TermCache(cacheBytes - cacheBytes / 16 - cacheBytes / 8);
     idRead =
         new ShardedRead<>(
             context,
@@ -65,6 +61,10 @@ final class MintedTermReader {
             reader,
             RpcMethod.of("lexicon.getTerms", long[].class, TermBatch.class),
             (read, _, ids) -> readKnownTerms(read.getLexicon(), ids));
+  }
+
+  RowTerms createRowTerms() {
+    return new RowTerms(context.replica(), this, storedRowTerms, receivedTerms);
   }
 
   /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
@@ -129,55 +129,80 @@ final class MintedTermReader {
     if (firstMissing == count) {
       return CompletableFuture.completedFuture(localTerms);
     }
-    byte[][] otherTerms = new byte[count][];
-    LongOpenHashSet remoteIdSet = new LongOpenHashSet();
-    for (int index = firstMissing; index < count; index++) {
-      if (localTerms.isUnbound(index)) {
-        byte[] cached = termsById.getIfPresent(ids[index]);
-        if (cached != null) {
-          otherTerms[index] = cached;
-        } else {
-          remoteIdSet.add(ids[index]);
-        }
+    TermBatchBuilder known = new TermBatchBuilder(count, EXPECTED_TERM_BYTES * count);
+    LongOpenHashSet missingIds = new LongOpenHashSet(0);
+    for (int index = 0; index < count; index++) {
+      if (!localTerms.isUnbound(index)) {
+        known.addTerm(localTerms, index);
+        continue;
       }
+      if (receivedTerms.copyTerm(ids[index], known) <= 0
+          && storedRowTerms.copyTerm(ids[index], known) <= 0) {
+        missingIds.add(ids[index]);
+      }
+      known.finishTerm();
     }
-    return fetchTerms(remoteIdSet.toLongArray())
-        .thenApply(remoteTerms -> {
-          TermBatchBuilder builder = new TermBatchBuilder(count, 64 * count);
+    return missingIds.isEmpty()
+        ? CompletableFuture.completedFuture(known.buildView())
+        : fetchMissingTerms(ids, known.buildView(), missingIds.toLongArray());
+  }
+
+  /** Passes each replica's part of the terms of the distinct {@code ids} to {@code consumer}. */
+  CompletableFuture<Void> fetchTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
+    if (ids.length == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int[] indexes = new int[ids.length];
+    int[] shards = new int[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      indexes[index] = index;
+      shards[index] = TermIds.getShard(ids[index]);
+    }
+    return termRead.read(
+        indexes,
+        shards,
+        RangeReader.ANY_SNAPSHOT,
+        selected -> selectIds(ids, selected),
+        (selected, terms) -> consumer.accept(selectIds(ids, selected), terms));
+  }
+
+  private CompletableFuture<TermBatch> fetchMissingTerms(
+      long[] ids, TermBatch known, long[] missingIds) {
+    Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap(missingIds.length);
+    TermBatchBuilder fetched =
+        new TermBatchBuilder(missingIds.length, EXPECTED_TERM_BYTES * missingIds.length);
+    return fetchTerms(
+            missingIds,
+            (fetchedIds, terms) -> {
+              for (int index = 0; index < fetchedIds.length; index++) {
+                indexesById.put(fetchedIds[index], fetched.addTerm(terms, index));
+              }
+              if (missingIds.length <= CACHED_LOOKUP_SIZE) {
+                receivedTerms.addTerms(fetchedIds, terms);
+              }
+            })
+        .thenApply(_ -> {
+          int count = known.getCount();
+          TermBatch fetchedTerms = fetched.buildView();
+          TermBatchBuilder merged =
+              new TermBatchBuilder(count, known.getStart(count) + fetched.getSizeInBytes());
           for (int index = 0; index < count; index++) {
-            if (localTerms.isUnbound(index)) {
-              byte[] term =
-                  otherTerms[index] != null ? otherTerms[index] : remoteTerms.get(ids[index]);
-              builder.addTerm(term, 0, term.length);
+            if (known.isUnbound(index)) {
+              merged.addTerm(fetchedTerms, indexesById.get(ids[index]));
             } else {
-              builder.addTerm(localTerms, index);
+              merged.addTerm(known, index);
             }
           }
-          return builder.buildView();
+          return merged.buildView();
         });
   }
 
-  private CompletableFuture<Long2ObjectMap<byte[]>> fetchTerms(long[] ids) {
-    Long2ObjectMap<byte[]> fetched = new Long2ObjectOpenHashMap<>(ids.length);
-    if (ids.length == 0) {
-      return CompletableFuture.completedFuture(fetched);
+  private static long[] selectIds(long[] ids, int[] indexes) {
+    long[] selected = new long[indexes.length];
+    for (int element = 0; element < indexes.length; element++) {
+      selected[element] = ids[indexes[element]];
     }
-    return termRead
-        .read(
-            IntStream.range(0, ids.length).toArray(),
-            Arrays.stream(ids).mapToInt(TermIds::getShard).toArray(),
-            RangeReader.ANY_SNAPSHOT,
-            selected -> Arrays.stream(selected).mapToLong(index -> ids[index]).toArray(),
-            (selected, terms) -> {
-              for (int element = 0; element < selected.length; element++) {
-                byte[] term = terms.copyTerm(element);
-                fetched.put(ids[selected[element]], term);
-                if (ids.length <= CACHED_LOOKUP_SIZE) {
-                  termsById.put(ids[selected[element]], term);
-                }
-              }
-            })
-        .thenApply(_ -> fetched);
+    return selected;
   }
 
   /** A replica that lacks an ID is behind the one that revealed it. */

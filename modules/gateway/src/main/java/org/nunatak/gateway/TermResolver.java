@@ -7,7 +7,14 @@ import org.nunatak.term.TermBatch;
 public interface TermResolver {
   CompletableFuture<long[]> findIds(TermBatch terms, long snapshot);
 
+  /**
+   * Lets a later {@link #findIds} answer the present ones of {@code terms} at once. Never fails.
+   */
+  CompletableFuture<Void> prefetchIds(TermBatch terms);
+
   CompletableFuture<long[]> internTerms(TermBatch terms);
 
   CompletableFuture<TermBatch> getTerms(long[] ids, int count);
+
+  RowTerms getRowTerms();
 }

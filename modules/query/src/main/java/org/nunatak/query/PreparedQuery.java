@@ -29,6 +29,11 @@ public final class PreparedQuery {
     return query;
   }
 
+  /** Returns false if a parameter may have an ID from {@link QueryTerms#registerTerms}. */
+  public boolean needsStoreId(int parameterIndex) {
+    return query.symbols().isComparedConstant(parameterIndex);
+  }
+
   PlanCache getPlans() {
     return plans;
   }

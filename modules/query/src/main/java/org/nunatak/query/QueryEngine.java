@@ -79,7 +79,7 @@ public final class QueryEngine implements AutoCloseable {
             Math.max(1, coreCount / 2),
             ThreadClass.BACKGROUND.createFactory(
                 Thread.ofPlatform().name("query-read-", 0).daemon()));
-    this.spanOperations = new SpanOperations(gateway.getRangeReader(), bulkReadExecutor);
+    this.spanOperations = new SpanOperations(gateway, bulkReadExecutor);
   }
 
   /**
@@ -239,6 +239,7 @@ public final class QueryEngine implements AutoCloseable {
   @Override
   public void close() {
     scheduler.close();
+    spanOperations.close();
 
     bulkReadExecutor.shutdown();
   }

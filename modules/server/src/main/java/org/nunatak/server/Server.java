@@ -238,7 +238,7 @@ public final class Server implements AutoCloseable {
         addresses.seeds(),
         memtableBytes / 2,
         memtableBytes / 2,
-        budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() / 2,
+        budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() * 7 / 8,
         settings.shared.toClusterSettings());
   }
 

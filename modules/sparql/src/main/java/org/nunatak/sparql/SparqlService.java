@@ -46,7 +46,8 @@ public final class SparqlService {
   public void executeQuery(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
-    try (Snapshot snapshot = runner.openSnapshot(options)) {
+    try (Snapshot snapshot =
+        runner.openSnapshot(options, query.shape.selectResolvedParameters(query.parameters))) {
       sink.setSnapshot(snapshot.getTimestamp());
       Nesting.guardStack(() -> {
         query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
@@ -73,9 +74,10 @@ public final class SparqlService {
 
   private Evaluation createEvaluation(
       ParsedQuery query, RequestOptions options, Snapshot snapshot) {
-    return runner
-        .createEvaluation(query.text, snapshot, options)
-        .setDataset(DatasetClause.fromOptions(options, query.shape.getDataset()))
-        .setParameters(query.parameters);
+    return query.shape.bindParameters(
+        runner
+            .createEvaluation(query.text, snapshot, options)
+            .setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
+        query.parameters);
   }
 }

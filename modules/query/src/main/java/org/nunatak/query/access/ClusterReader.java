@@ -4,12 +4,12 @@ import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.query.access.ClusterSource.SpanResult;
 import org.nunatak.query.access.SpanMessages.Page;
-import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
@@ -35,6 +35,7 @@ final class ClusterReader implements RowReader {
   private final ClusterSource source;
   private final IndexOrder order;
   private final Keyspace keyspace;
+  private final Star star;
   private @Nullable RowReader localReader;
   private @Nullable RowReader delegate;
   private ArrayDeque<Piece> pieces = new ArrayDeque<>();
@@ -42,7 +43,8 @@ final class ClusterReader implements RowReader {
   private int pageOffset;
   private int pageRowLimit = FIRST_PAGE_ROW_COUNT;
 
-  ClusterReader(ClusterSource source, IndexOrder order) {
+  ClusterReader(ClusterSource source, IndexOrder order, Star star) {
+    this.star = star;
     this.source = source;
     this.order = order;
     this.keyspace = Keyspace.of(order);
@@ -118,7 +120,8 @@ final class ClusterReader implements RowReader {
     for (int column = 0; column < columns.length; column++) {
       columnMask |= columns[column] == null ? 0 : 1 << column;
     }
-    List<SpanResult<Page>> results = requestPages(prefixes, selectSpans(), columnMask);
+    List<SpanResult<Page>> results =
+        requestPages(prefixes, selectSpans(), columnMask, star.withoutPath(), _ -> {});
     ArrayDeque<Piece> newPieces = new ArrayDeque<>();
     int next = 0;
     for (Piece piece : pieces) {
@@ -141,11 +144,12 @@ final class ClusterReader implements RowReader {
   }
 
   /** Returns all columns after {@code probes} in one round, or null if that does not suffice. */
-  @Nullable List<Page> readInOneRound(Prefixes probes) {
+  @Nullable List<Page> readInOneRound(Prefixes probes, Consumer<SpanMessages.Level> levelConsumer) {
     int columnMask = (1 << IndexOrder.COLUMN_COUNT) - (1 << probes.length());
     List<Page> pages =
         Lists.transform(
-            requestPages(probes, source.coverPrefixes(keyspace, probes, 0), columnMask),
+            requestPages(
+                probes, source.coverPrefixes(keyspace, probes, 0), columnMask, star, levelConsumer),
             SpanResult::value);
     for (Page page : pages) {
       if (page.resumeKey() != null) {
@@ -155,7 +159,12 @@ final class ClusterReader implements RowReader {
     return pages;
   }
 
-  private List<SpanResult<Page>> requestPages(Prefixes probes, List<Span> spans, int columnMask) {
+  private List<SpanResult<Page>> requestPages(
+      Prefixes probes,
+      List<Span> spans,
+      int columnMask,
+      Star requestedStar,
+      Consumer<SpanMessages.Level> levelConsumer) {
     int limit = pageRowLimit + ROWS_PER_PREFIX * probes.count();
     boolean isShort =
         pageRowLimit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
@@ -163,8 +172,12 @@ final class ClusterReader implements RowReader {
         isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
         SpanHandlers::readPages,
         spans,
-        group -> Request.create(probes, group, columnMask, limit),
-        Pages::pages);
+        group -> Request.create(probes, group, columnMask, limit, requestedStar),
+        reply -> {
+          source.getOperations().rowTerms.acceptAttachment(reply.terms());
+          reply.levels().forEach(levelConsumer);
+          return reply.pages();
+        });
   }
 
   /** Returns the unread spans to request: only the first while many later rows are buffered. */

@@ -31,7 +31,8 @@ public final class ClusterSource implements StatementSource {
   private final LocalSource localSource;
   private final RangeMap rangeMap;
   private final Deadline deadline;
-  private final StarCache stars = new StarCache();
+  private final StarCache subjectStars = new StarCache();
+  private final StarCache objectStars = new StarCache();
   private final AtomicLong messageCount = new AtomicLong();
 
   /** The answer for one span. */
@@ -58,26 +59,55 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public RowReader openReader(IndexOrder order) {
-    return servesOrder(order) ? localSource.openReader(order) : new ClusterReader(this, order);
+    return servesOrder(order)
+        ? localSource.openReader(order)
+        : new ClusterReader(this, order, Star.NONE);
   }
 
   @Override
-  public RowReader openStarReader(long[] predicates) {
-    return new StarReader(new ClusterReader(this, IndexOrder.SPO), stars, predicates);
+  public RowReader openStarReader(IndexOrder order, Star star) {
+    return servesOrder(order)
+        ? localSource.openReader(order)
+        : new StarReader(
+            new ClusterReader(this, order, star),
+            order == IndexOrder.SPO ? subjectStars : objectStars,
+            order,
+            star);
   }
 
   @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
     return servesOrder(order)
         ? localSource.estimateRowCounts(order, prefixes)
-        : estimateRowCounts(prefixes, coverPrefixes(Keyspace.of(order), prefixes, 0));
+        : estimateRemoteRowCounts(order, prefixes);
   }
 
   @Override
   public long estimateRowCount(IndexOrder order, List<KeyInterval> intervals) {
-    return servesOrder(order)
-        ? localSource.estimateRowCount(order, intervals)
-        : estimateRowCounts(Prefixes.EMPTY_PREFIX, cutIntervals(Keyspace.of(order), intervals))[0];
+    return Futures.await(requestRowCount(order, intervals));
+  }
+
+  @Override
+  public CompletableFuture<Long> requestRowCount(IndexOrder order, List<KeyInterval> intervals) {
+    List<Span> spans = cutIntervals(Keyspace.of(order), intervals);
+    if (servesSpans(spans)) {
+      return localSource.requestRowCount(order, intervals);
+    }
+    deadline.checkActive();
+    return operations
+        .estimate
+        .read(
+            read.getTimestamp(),
+            spans,
+            group -> Request.create(Prefixes.EMPTY_PREFIX, group, 0, 0, Star.NONE),
+            deadline.getRemaining())
+        .thenApply(parts -> {
+          messageCount.addAndGet(parts.size());
+          return parts.stream()
+              .flatMap(part -> part.response().counts().stream())
+              .mapToLong(counts -> counts.rowCounts()[0])
+              .sum();
+        });
   }
 
   @Override
@@ -87,19 +117,19 @@ public final class ClusterSource implements StatementSource {
             operations.sample,
             SpanHandlers::sampleKeys,
             cutIntervals(Keyspace.of(order), intervals),
-            _ -> new Request(List.of(), 0, count),
+            _ -> new Request(List.of(), 0, count, Star.NONE),
             Samples::samples);
     return KeySample.mergeSamples(Lists.transform(results, SpanResult::value), count);
   }
 
-  private long[] estimateRowCounts(Prefixes prefixes, List<Span> spans) {
+  private long[] estimateRemoteRowCounts(IndexOrder order, Prefixes prefixes) {
     long[] rowCounts = new long[prefixes.count()];
     for (SpanResult<Counts> result :
         readSpans(
             operations.estimate,
             SpanHandlers::estimateRowCounts,
-            spans,
-            group -> Request.create(prefixes, group, 0, 0),
+            coverPrefixes(Keyspace.of(order), prefixes, 0),
+            group -> Request.create(prefixes, group, 0, 0, Star.NONE),
             Estimates::counts)) {
       Counts counts = result.value();
       for (int i = 0; i < counts.rowCounts().length; i++) {

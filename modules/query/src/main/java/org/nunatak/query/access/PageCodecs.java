@@ -3,6 +3,8 @@ package org.nunatak.query.access;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.nunatak.gateway.RowTerms;
+import org.nunatak.query.access.SpanMessages.Level;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Probe;
@@ -13,6 +15,7 @@ import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Codec;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
+import org.nunatak.term.TermBatch;
 
 /**
  * The wire format of page reads. Most messages of a cluster are these, and the derived codecs would
@@ -48,6 +51,7 @@ final class PageCodecs {
   private static void writeRequest(Request request, ByteWriter output) {
     output.writeVarLong(request.columnMask());
     output.writeVarLong(request.limit());
+    writeStar(request.star(), output);
     output.writeVarLong(request.probes().size());
     for (Probe probe : request.probes()) {
       Prefixes prefixes = probe.prefixes();
@@ -65,6 +69,7 @@ final class PageCodecs {
   private static Request readRequest(ByteReader input) {
     int columnMask = (int) input.readVarLong();
     int limit = (int) input.readVarLong();
+    Star star = readStar(input);
     Probe[] probes = new Probe[input.readCount(1)];
     for (int index = 0; index < probes.length; index++) {
       int firstIndex = (int) input.readVarLong();
@@ -80,38 +85,75 @@ final class PageCodecs {
       }
       probes[index] = new Probe(firstIndex, new Prefixes(columns, length, count));
     }
-    return new Request(Arrays.asList(probes), columnMask, limit);
+    return new Request(Arrays.asList(probes), columnMask, limit, star);
+  }
+
+  private static void writeStar(Star star, ByteWriter output) {
+    output.writeLongs(star.predicates());
+    output.writeVarLong(star.followedPredicate());
+    output.writeByte(star.decodesNodes() ? 1 : 0);
+    output.writeLongs(star.decodedPredicates());
+  }
+
+  private static Star readStar(ByteReader input) {
+    return new Star(
+        input.readLongs(), input.readVarLong(), input.readByte() != 0, input.readLongs());
   }
 
   private static void writePages(Pages pages, ByteWriter output) {
     output.writeVarLong(pages.pages().size());
     for (Page page : pages.pages()) {
-      output.writeVarLong(page.rowCount());
-      output.writeVarLong(page.firstIndex());
-      output.writeInts(page.prefixIndexes());
-      for (PackedIds column : page.columns()) {
-        column.writeIds(output);
-      }
-      Key resumeKey = page.resumeKey();
-      output.writeLongs(resumeKey == null ? Buffers.NO_LONGS : Keys.toArray(resumeKey));
+      writePage(page, output);
     }
+    output.writeVarLong(pages.levels().size());
+    for (Level level : pages.levels()) {
+      output.writeLongs(level.nodes());
+      writePage(level.page(), output);
+    }
+    TermBatch terms = pages.terms().terms();
+    output.writeLongs(pages.terms().ids());
+    output.writeInts(terms.offsets());
+    output.writeBytes(terms.data());
   }
 
   private static Pages readPages(ByteReader input) {
     Page[] pages = new Page[input.readCount(1)];
     for (int index = 0; index < pages.length; index++) {
-      int rowCount = (int) input.readVarLong();
-      int firstIndex = (int) input.readVarLong();
-      int[] prefixIndexes = input.readInts();
-      PackedIds[] columns = new PackedIds[IndexOrder.COLUMN_COUNT];
-      for (int column = 0; column < columns.length; column++) {
-        columns[column] = PackedIds.readIds(input);
-      }
-      long[] key = input.readLongs();
-      Key resumeKey = key.length == 0 ? null : Keys.fromArray(key);
-      pages[index] =
-          new Page(rowCount, firstIndex, prefixIndexes, Arrays.asList(columns), resumeKey);
+      pages[index] = readPage(input);
     }
-    return new Pages(Arrays.asList(pages));
+    Level[] levels = new Level[input.readCount(1)];
+    for (int index = 0; index < levels.length; index++) {
+      levels[index] = new Level(input.readLongs(), readPage(input));
+    }
+    long[] termIds = input.readLongs();
+    int[] termOffsets = input.readInts();
+    return new Pages(
+        Arrays.asList(pages),
+        Arrays.asList(levels),
+        new RowTerms.Attachment(termIds, new TermBatch(input.readBytes(), termOffsets)));
+  }
+
+  private static void writePage(Page page, ByteWriter output) {
+    output.writeVarLong(page.rowCount());
+    output.writeVarLong(page.firstIndex());
+    output.writeInts(page.prefixIndexes());
+    for (PackedIds column : page.columns()) {
+      column.writeIds(output);
+    }
+    Key resumeKey = page.resumeKey();
+    output.writeLongs(resumeKey == null ? Buffers.NO_LONGS : Keys.toArray(resumeKey));
+  }
+
+  private static Page readPage(ByteReader input) {
+    int rowCount = (int) input.readVarLong();
+    int firstIndex = (int) input.readVarLong();
+    int[] prefixIndexes = input.readInts();
+    PackedIds[] columns = new PackedIds[IndexOrder.COLUMN_COUNT];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = PackedIds.readIds(input);
+    }
+    long[] key = input.readLongs();
+    Key resumeKey = key.length == 0 ? null : Keys.fromArray(key);
+    return new Page(rowCount, firstIndex, prefixIndexes, Arrays.asList(columns), resumeKey);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Span;
+import org.nunatak.gateway.RowTerms;
 import org.nunatak.storage.Key;
 
 /** The messages that read statements from the replicas of spans. */
@@ -25,13 +26,14 @@ final class SpanMessages {
    * @param columnMask the bit set of the key columns to return
    * @param limit the most rows in all pages together, or the most sample keys per span
    */
-  record Request(List<Probe> probes, int columnMask, int limit) {
-    static Request create(Prefixes prefixes, List<Span> spans, int columnMask, int limit) {
+  record Request(List<Probe> probes, int columnMask, int limit, Star star) {
+    static Request create(
+        Prefixes prefixes, List<Span> spans, int columnMask, int limit, Star star) {
       List<Probe> probes = new ArrayList<>(spans.size());
       for (Span span : spans) {
         probes.add(Probe.selectPrefixes(prefixes, span));
       }
-      return new Request(probes, columnMask, limit);
+      return new Request(probes, columnMask, limit, star);
     }
   }
 
@@ -65,8 +67,11 @@ final class SpanMessages {
     }
   }
 
-  /** One page per span. */
-  record Pages(List<Page> pages) {}
+  /** All rows of the prefixes that the request's star creates for {@code nodes}. */
+  record Level(long[] nodes, Page page) {}
+
+  /** One page per span, the levels of a path that follow from them, and the terms of those rows. */
+  record Pages(List<Page> pages, List<Level> levels, RowTerms.Attachment terms) {}
 
   /** The estimated row counts in one span of the prefixes from {@code firstIndex} on. */
   record Counts(int firstIndex, long[] rowCounts) {}

@@ -1,15 +1,24 @@
 package org.nunatak.query.access;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.List;
 import java.util.concurrent.Executor;
+import org.nunatak.cluster.Span;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RangeReader;
+import org.nunatak.gateway.RowTerms;
 import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.query.access.SpanMessages.Samples;
+import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 
 /** The kinds of range reads that queries send and that this node answers. */
-public final class SpanOperations {
+public final class SpanOperations implements AutoCloseable {
+  final RowTerms rowTerms;
+  private final RowTermLoader termLoader;
   final RangeReader.Operation<Request, Pages> shortRead;
   final RangeReader.Operation<Request, Pages> bulkRead;
   final RangeReader.Operation<Request, Estimates> estimate;
@@ -19,13 +28,16 @@ public final class SpanOperations {
    * Registers the handlers. Bulk reads run on {@code bulkExecutor}. The others cost less than a
    * hand-off to another thread, so they run on the thread that received them.
    */
-  public SpanOperations(RangeReader reader, Executor bulkExecutor) {
+  public SpanOperations(Gateway gateway, Executor bulkExecutor) {
+    RangeReader reader = gateway.getRangeReader();
+    rowTerms = gateway.getTermResolver().getRowTerms();
+    termLoader = new RowTermLoader(rowTerms);
     Executor shortExecutor = Runnable::run;
     shortRead =
         reader.register(
             new RpcMethod<>("query.read", PageCodecs.REQUEST, PageCodecs.PAGES, false),
             shortExecutor,
-            SpanHandlers::readPages);
+            this::readPagesWithTerms);
     bulkRead =
         reader.register(
             new RpcMethod<>("query.readBulk", PageCodecs.REQUEST, PageCodecs.PAGES, true),
@@ -41,5 +53,28 @@ public final class SpanOperations {
             RpcMethod.of("query.sample", Request.class, Samples.class),
             shortExecutor,
             SpanHandlers::sampleKeys);
+  }
+
+  @Override
+  public void close() {
+    termLoader.close();
+  }
+
+  private Pages readPagesWithTerms(LocalRead read, List<Span> spans, Request request) {
+    PageRead pageRead = new PageRead(read, spans.getFirst().keyspace(), request, true);
+    return new Pages(
+        pageRead.readPages(spans), pageRead.readLevels(), attachTerms(pageRead.getTermIds()));
+  }
+
+  private RowTerms.Attachment attachTerms(LongCollection ids) {
+    if (ids.isEmpty()) {
+      return RowTerms.Attachment.EMPTY;
+    }
+    LongArrayList missingIds = new LongArrayList();
+    RowTerms.Attachment attachment = rowTerms.createAttachment(ids, missingIds);
+    if (!missingIds.isEmpty()) {
+      termLoader.requestTerms(missingIds);
+    }
+    return attachment;
   }
 }

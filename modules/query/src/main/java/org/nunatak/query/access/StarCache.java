@@ -1,40 +1,78 @@
 package org.nunatak.query.access;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.storage.IndexOrder;
 
-/** The statements of remote subjects that one query has fetched, by subject and predicate. */
+/**
+ * The statements of remote nodes that one query has fetched in one order, by node and predicate.
+ */
 final class StarCache {
   private static final int MAX_ROW_COUNT = 65_536;
 
   /**
-   * All statements of a subject that have one of {@code predicates}: rows {@code start} to {@code
-   * end} of key columns in SPO order.
+   * All statements of a node that have one of {@code predicates}: rows {@code start} to {@code end}
+   * of key columns, of which the node's is null.
+   *
+   * @param next the rows of the same node with other predicates
    */
-  record Star(long[] predicates, long[][] columns, int start, int end) {}
+  record Rows(long[] predicates, long[][] columns, int start, int end, @Nullable Rows next) {}
 
-  private final Long2ObjectOpenHashMap<List<Star>> starsBySubject = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Rows> rowsByNode = new Long2ObjectOpenHashMap<>();
   private int rowCount;
 
-  synchronized @Nullable Star findStar(long subject, long predicate) {
-    for (Star star : starsBySubject.getOrDefault(subject, List.of())) {
-      if (Arrays.binarySearch(star.predicates, predicate) >= 0) {
-        return star;
-      }
+  synchronized @Nullable Rows findRows(long node, long predicate) {
+    Rows rows = rowsByNode.get(node);
+    while (rows != null && Arrays.binarySearch(rows.predicates, predicate) < 0) {
+      rows = rows.next;
     }
-    return null;
+    return rows;
   }
 
-  /** Adds a star, after discarding all others if the cache is full. */
-  synchronized void addStar(long subject, Star star) {
+  /**
+   * Adds the complete {@code pages} of the prefixes that {@code star} creates for {@code nodes},
+   * after discarding all others if the cache is full. Returns the rows of each node.
+   */
+  Rows[] addPages(IndexOrder order, Star star, long[] nodes, List<SpanMessages.Page> pages) {
+    int pageRowCount = 0;
+    for (SpanMessages.Page page : pages) {
+      pageRowCount += page.rowCount();
+    }
+    int[] prefixIndexes = new int[pageRowCount];
+    long[][] columns = {null, null, new long[pageRowCount], new long[pageRowCount]};
+    int offset = 0;
+    for (SpanMessages.Page page : pages) {
+      page.copyRows(0, page.rowCount(), columns, prefixIndexes, offset);
+      offset += page.rowCount();
+    }
+    long[] predicates = star.predicates();
+    long[] predicateColumn = new long[pageRowCount];
+    for (int row = 0; row < pageRowCount; row++) {
+      predicateColumn[row] = predicates[prefixIndexes[row] % predicates.length];
+    }
+    columns[Star.getPredicateColumn(order)] = predicateColumn;
+    return addRows(nodes, predicates, columns, prefixIndexes);
+  }
+
+  private synchronized Rows[] addRows(
+      long[] nodes, long[] predicates, long[][] columns, int[] prefixIndexes) {
     if (rowCount > MAX_ROW_COUNT) {
-      starsBySubject.clear();
+      rowsByNode.clear();
       rowCount = 0;
     }
-    rowCount += 1 + star.end - star.start;
-    starsBySubject.computeIfAbsent(subject, _ -> new ArrayList<>(1)).add(star);
+    rowCount += nodes.length + prefixIndexes.length;
+    rowsByNode.ensureCapacity(rowsByNode.size() + nodes.length);
+    Rows[] added = new Rows[nodes.length];
+    for (int index = 0, row = 0; index < nodes.length; index++) {
+      int start = row;
+      while (row < prefixIndexes.length && prefixIndexes[row] < (index + 1) * predicates.length) {
+        row++;
+      }
+      added[index] = new Rows(predicates, columns, start, row, rowsByNode.get(nodes[index]));
+      rowsByNode.put(nodes[index], added[index]);
+    }
+    return added;
   }
 }

@@ -1,6 +1,7 @@
 package org.nunatak.query.access;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
@@ -12,12 +13,9 @@ public interface StatementSource {
 
   RowReader openReader(IndexOrder order);
 
-  /**
-   * Opens a reader of the SPO order for subjects from which the query reads all of {@code
-   * predicates}, which are sorted and distinct and include the predicate of every prefix.
-   */
-  default RowReader openStarReader(long[] predicates) {
-    return openReader(IndexOrder.SPO);
+  /** Opens a reader of the SPO or POS order whose prefixes have the predicates of {@code star}. */
+  default RowReader openStarReader(IndexOrder order, Star star) {
+    return openReader(order);
   }
 
   /** Estimates the number of statements that have each of {@code prefixes}. */
@@ -25,6 +23,13 @@ public interface StatementSource {
 
   /** Estimates the number of statements in sorted, disjoint {@code intervals}. */
   long estimateRowCount(IndexOrder order, List<KeyInterval> intervals);
+
+  /**
+   * Like {@link #estimateRowCount}, but need not wait for other nodes, and may outlast the query.
+   */
+  default CompletableFuture<Long> requestRowCount(IndexOrder order, List<KeyInterval> intervals) {
+    return CompletableFuture.completedFuture(estimateRowCount(order, intervals));
+  }
 
   /** Returns up to {@code count} sorted keys, evenly spaced over sorted, disjoint intervals. */
   List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count);

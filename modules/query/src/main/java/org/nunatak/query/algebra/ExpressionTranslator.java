@@ -78,7 +78,7 @@ final class ExpressionTranslator {
     SlotSet slots = SlotSet.EMPTY;
     for (int i = 0; i < operands.length; i++) {
       PatternTest test = tests.get(variables.get(i));
-      operands[i] = test == null ? names.getOperand(variables.get(i)) : test.resultSlot();
+      operands[i] = test == null ? getOperand(variables.get(i), source) : test.resultSlot();
       slots = test == null ? slots.add(operands[i]) : slots.union(test.correlatedSlots());
     }
     return new Formula(
@@ -91,13 +91,42 @@ final class ExpressionTranslator {
         readsText(source) ? TEXT_ROW_COST : ID_ROW_COST);
   }
 
-  private static boolean readsText(Expr expression) {
+  private int getOperand(Var variable, Expr source) {
+    Symbols symbols = names.symbols();
+    return symbols.isConstant(variable) && !usesId(source, variable)
+        ? symbols.getTextOperand(variable)
+        : names.getOperand(variable);
+  }
+
+  /**
+   * Returns whether {@code variable} occurs other than in, or in a comparison with, a text
+   * function.
+   */
+  private static boolean usesId(Expr expression, Var variable) {
     if (!(expression instanceof ExprFunction function)) {
-      return false;
+      return expression.isVariable() && expression.asVar().equals(variable);
     }
-    String name = function.getFunctionSymbol().getSymbol().toLowerCase(Locale.ROOT);
-    return (function.getOpName() == null && !ID_FUNCTIONS.contains(name))
-        || function.getArgs().stream().anyMatch(ExpressionTranslator::readsText);
+    boolean readsArguments =
+        isTextFunction(function)
+            || (function instanceof ExprFunction2
+                && function.getOpName() != null
+                && function.getArgs().stream().anyMatch(ExpressionTranslator::isTextFunction));
+    return function.getArgs().stream()
+        .anyMatch(
+            argument -> !(readsArguments && argument.isVariable()) && usesId(argument, variable));
+  }
+
+  private static boolean isTextFunction(Expr expression) {
+    return expression instanceof ExprFunction function
+        && function.getOpName() == null
+        && !ID_FUNCTIONS.contains(
+            function.getFunctionSymbol().getSymbol().toLowerCase(Locale.ROOT));
+  }
+
+  private static boolean readsText(Expr expression) {
+    return isTextFunction(expression)
+        || (expression instanceof ExprFunction function
+            && function.getArgs().stream().anyMatch(ExpressionTranslator::readsText));
   }
 
   private void addConjuncts(Expr expression, List<Condition> conditions) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +18,11 @@ public final class Symbols {
   private final Map<Node, Integer> constantIndexes = new HashMap<>();
   private final List<String> slotNames = new ArrayList<>();
   private final IntArrayList useCounts = new IntArrayList();
+  private final BitSet comparedConstants = new BitSet();
   private final int parameterCount;
 
   Symbols(List<Var> parameters) {
-    parameters.forEach(this::getConstantOperand);
+    parameters.forEach(this::getTextOperand);
     parameterCount = parameters.size();
     checkState(createHiddenSlot() == Batch.ROW_NUMBER_SLOT);
     checkState(createHiddenSlot() == Batch.WEIGHT_SLOT);
@@ -48,11 +50,23 @@ public final class Symbols {
     return useCounts.getInt(slot) > 1;
   }
 
+  /** Returns whether the query does more with a constant than to read its text. */
+  public boolean isComparedConstant(int constantIndex) {
+    return comparedConstants.get(constantIndex);
+  }
+
   boolean isConstant(Node node) {
     return !node.isVariable() || constantIndexes.containsKey(Var.alloc(node));
   }
 
   int getConstantOperand(Node node) {
+    int operand = getTextOperand(node);
+    comparedConstants.set(Operands.getConstantIndex(operand));
+    return operand;
+  }
+
+  /** Returns the operand of a constant for a use that does not need its ID in the store. */
+  int getTextOperand(Node node) {
     return Operands.ofConstant(
         constantIndexes.computeIfAbsent(
             node.isVariable() ? Var.alloc(node) : node,

@@ -52,6 +52,15 @@ public final class ClosureStep extends Step {
     this.prefersForward = prefersForward;
   }
 
+  boolean allowsRepetition() {
+    return closure.allowsRepetition();
+  }
+
+  /** Returns the end at which the preferred search arrives. */
+  int getReachedOperand() {
+    return prefersForward ? closure.end() : closure.start();
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     forwardEdges.applyDemand(Demand.of(SlotSet.of(Batch.ROW_NUMBER_SLOT, closure.toSlot()), true));

@@ -1,6 +1,5 @@
 package org.nunatak.query.operator;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -9,6 +8,7 @@ import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.MergingReader;
 import org.nunatak.query.access.Morsels;
 import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.Star;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.access.ValueRanges;
 import org.nunatak.query.algebra.Operands;
@@ -22,7 +22,6 @@ import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
-import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.KeyInterval;
@@ -56,7 +55,8 @@ public final class LookupStep extends Step {
   private final SlotSet boundSlots;
   private final boolean isLargeScan;
   private boolean filtersDuplicates;
-  private int[] starPredicates = Buffers.NO_INTS;
+  private IndexOrder starOrder = IndexOrder.SPO;
+  private @Nullable Star star;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
 
   /**
@@ -93,15 +93,16 @@ public final class LookupStep extends Step {
         path, ValueRanges.getIntervals(bound.ranges, path, path.createPrefix(bound.values)));
   }
 
-  /** Returns whether the subject is expected to be known and the predicate is a constant. */
-  boolean isBySubjectAndPredicate() {
-    int subject = quad.operands()[Pattern.Quad.SUBJECT];
-    return (Operands.isConstant(subject) || boundSlots.contains(subject))
+  /** Returns whether {@code position} is expected to be known and the predicate is a constant. */
+  boolean hasPrefix(int position) {
+    int operand = quad.operands()[position];
+    return (Operands.isConstant(operand) || boundSlots.contains(operand))
         && Operands.isConstant(quad.operands()[Pattern.Quad.PREDICATE]);
   }
 
-  void setStarPredicates(int[] operands) {
-    starPredicates = operands;
+  void setStar(IndexOrder order, Star operands) {
+    starOrder = order;
+    star = operands;
   }
 
   private RowReader openReader(Bindings bindings, AccessPath path, boolean isDense) {
@@ -109,21 +110,9 @@ public final class LookupStep extends Step {
     if (source.isLocal()) {
       return isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
     }
-    if (path.order() != IndexOrder.SPO || starPredicates.length == 0) {
-      return source.openReader(path.order());
-    }
-    long[] predicates = new long[starPredicates.length];
-    for (int i = 0; i < predicates.length; i++) {
-      predicates[i] = bindings.getConstant(starPredicates[i]);
-    }
-    Arrays.sort(predicates);
-    int distinctCount = 1;
-    for (long predicate : predicates) {
-      if (predicate != predicates[distinctCount - 1]) {
-        predicates[distinctCount++] = predicate;
-      }
-    }
-    return source.openStarReader(Arrays.copyOf(predicates, distinctCount));
+    return star == null || path.order() != starOrder
+        ? source.openReader(path.order())
+        : source.openStarReader(starOrder, star.resolveOperands(bindings::getConstant));
   }
 
   @Override

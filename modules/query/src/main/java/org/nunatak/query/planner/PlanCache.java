@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Deadline;
@@ -121,6 +122,9 @@ public final class PlanCache {
     QuadEstimate[] estimates = new QuadEstimate[quads.size()];
     long minRowCount = Long.MAX_VALUE;
     boolean mayPredict = !bindings.source().isLocal() && hasOneParameterValue(bindings);
+    if (!bindings.source().isLocal() && !mayPredict) {
+      prefetchRowCounts(bindings, true);
+    }
     for (int i = 0; i < estimates.length; i++) {
       QuadEstimate known = fixed[i];
       estimates[i] =
@@ -133,7 +137,7 @@ public final class PlanCache {
       Pattern.Quad quad = quads.get(i);
       if (!quad.restrictions().isEmpty()
           && (minRowCount > SELECTIVE_ROW_COUNT || hasEquality(quad))) {
-        estimates[i] = restrictEstimate(bindings, quad, estimates[i]);
+        estimates[i] = restrictEstimate(bindings, quad, parameterMasks[i], estimates[i]);
       }
     }
     return estimates;
@@ -143,6 +147,9 @@ public final class PlanCache {
     FixedEstimates current = fixedEstimates;
     if (current != null && now - current.createdNanos < FIXED_ESTIMATE_LIFETIME_NANOS) {
       return current.estimates;
+    }
+    if (!bindings.source().isLocal()) {
+      prefetchRowCounts(bindings, false);
     }
     @Nullable QuadEstimate[] estimates = new QuadEstimate[quads.size()];
     for (int i = 0; i < estimates.length; i++) {
@@ -155,6 +162,15 @@ public final class PlanCache {
     }
     fixedEstimates = new FixedEstimates(estimates, now);
     return estimates;
+  }
+
+  private void prefetchRowCounts(Bindings bindings, boolean hasParameter) {
+    statistics.prefetchRowCounts(
+        bindings.source(),
+        IntStream.range(0, quads.size())
+            .filter(i -> (parameterMasks[i] != 0) == hasParameter)
+            .mapToObj(i -> TriplePattern.of(quads.get(i), bindings.constants()))
+            .toList());
   }
 
   /** Returns whether no two constants compete to start the plan, so exact sizes matter little. */
@@ -207,8 +223,8 @@ public final class PlanCache {
     return new QuadEstimate(rowCount, isHub ? pattern : general, false);
   }
 
-  private static QuadEstimate restrictEstimate(
-      Bindings bindings, Pattern.Quad quad, QuadEstimate estimate) {
+  private QuadEstimate restrictEstimate(
+      Bindings bindings, Pattern.Quad quad, int parameterMask, QuadEstimate estimate) {
     ValueRanges ranges = ValueRanges.findRanges(quad, bindings.constants(), bindings.terms());
     if (ranges == null) {
       return estimate;
@@ -220,7 +236,11 @@ public final class PlanCache {
     }
     List<KeyInterval> intervals =
         ValueRanges.getIntervals(ranges, path, path.createPrefix(pattern.getValues()));
-    long rowCount = bindings.source().estimateRowCount(path.order(), intervals);
+    StatementSource source = bindings.source();
+    long rowCount =
+        source.isLocal() || parameterMask != 0
+            ? source.estimateRowCount(path.order(), intervals)
+            : statistics.predictRowCount(source, pattern, path, intervals);
     return new QuadEstimate(
         Math.min(rowCount, estimate.rowCount()), estimate.sampledPattern(), true);
   }

@@ -79,7 +79,7 @@ final class Planner {
     PartialPlan plan = planner.joinPattern(planner.unit, pattern);
     Pipeline pipeline = plan.buildPipeline();
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
-    SubjectStars.assignPredicates(pipeline);
+    SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
     int batchRowLimit =
         Math.clamp(
             THREAD_BUFFER_BYTES / Long.BYTES / (pipeline.countColumns() + 1),

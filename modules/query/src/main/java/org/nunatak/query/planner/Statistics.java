@@ -2,16 +2,22 @@ package org.nunatak.query.planner;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.nunatak.cluster.Futures;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.KeyInterval;
 
 /**
  * Counts and join sizes of triple patterns, measured on the live indexes and cached for all
@@ -23,6 +29,11 @@ public final class Statistics {
 
   private static final int MIN_EFFECTIVE_SAMPLE_SIZE = 16;
 
+  private static final int MIN_PREDICTING_MATCH_COUNT = 2;
+
+  private static final Duration MIN_LIFETIME = Duration.ofMinutes(10);
+  private static final int LIFETIME_SPREAD = 6;
+
   /** The matches assumed in a sample that has none. */
   private static final double MIN_SAMPLE_MATCH_COUNT = 0.3;
 
@@ -31,23 +42,54 @@ public final class Statistics {
 
   private record JoinKey(Column smaller, Column larger) {}
 
-  private final Cache<TriplePattern, Long> rowCounts = createCache(Duration.ofSeconds(5), 65_536);
-  private final Cache<Column, long[]> samples = createCache(Duration.ofMinutes(10), 4096);
-  private final Cache<JoinKey, Double> selectivities = createCache(Duration.ofMinutes(10), 32_768);
-  private final Cache<Column, Double> distinctCounts = createCache(Duration.ofMinutes(10), 8192);
+  private final RowCounts rowCounts = new RowCounts();
+  private final Cache<Column, long[]> samples = createCache(4096);
+  private final Cache<JoinKey, Double> selectivities = createCache(32_768);
+  private final Cache<Column, Double> distinctCounts = createCache(8192);
 
   /** Returns a recent estimate of the statements that match {@code pattern}. */
   long getRowCount(StatementSource source, TriplePattern pattern) {
-    Long cached = rowCounts.getIfPresent(pattern);
-    if (cached != null) {
-      return cached;
+    return Futures.await(requestRowCount(source, pattern));
+  }
+
+  /** Measures those of {@code patterns} that have no recent count, in one round trip. */
+  void prefetchRowCounts(StatementSource source, List<TriplePattern> patterns) {
+    patterns.stream()
+        .map(pattern -> requestRowCount(source, pattern))
+        .toList()
+        .forEach(Futures::await);
+  }
+
+  /**
+   * Estimates the statements of {@code pattern} in {@code intervals}, which restrict its first
+   * variable in key order. Only a selective restriction costs a message.
+   */
+  long predictRowCount(
+      StatementSource source, TriplePattern pattern, AccessPath path, List<KeyInterval> intervals) {
+    long rowCount = getRowCount(source, pattern);
+    long[] sample =
+        getSample(source, new Column(pattern, getSizeClass(rowCount), path.getNextPosition()));
+    Prefixes prefix = path.createPrefix(pattern.getValues());
+    int matchCount = 0;
+    for (long value : sample) {
+      matchCount +=
+          intervals.stream().anyMatch(prefix.getInterval(value, value + 1)::overlaps) ? 1 : 0;
     }
-    long rowCount = measureRowCount(source, pattern);
+    return matchCount >= MIN_PREDICTING_MATCH_COUNT
+        ? rowCount * matchCount / sample.length
+        : Futures.await(
+            rowCounts.requestRowCount(source, new RowCounts.KeySet(path.order(), intervals), true));
+  }
+
+  private CompletableFuture<Long> requestRowCount(StatementSource source, TriplePattern pattern) {
     // An empty pattern may be one whose load is about to commit.
-    if (rowCount > 0 || (pattern.subject() | pattern.object()) != 0) {
-      rowCounts.put(pattern, rowCount);
-    }
-    return rowCount;
+    boolean cachesZero = (pattern.subject() | pattern.object()) != 0;
+    return pattern.isUnsatisfiable()
+        ? CompletableFuture.completedFuture(0L)
+        : rowCounts.requestRowCount(
+            source,
+            new RowCounts.KeySet(pattern.getPath().order(), pattern.getIntervals()),
+            cachesZero);
   }
 
   /**
@@ -190,10 +232,16 @@ public final class Statistics {
     return value;
   }
 
-  private static <K, V> Cache<K, V> createCache(Duration lifetime, int entryLimit) {
+  /** Lifetimes are random, so that the queries that measure again do not come all at once. */
+  private static <K, V> Cache<K, V> createCache(int entryLimit) {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
-        .expireAfterWrite(lifetime)
+        .expireAfter(
+            Expiry.<K, V>creating((_, _) ->
+                Duration.ofSeconds(
+                    ThreadLocalRandom.current()
+                        .nextLong(
+                            MIN_LIFETIME.toSeconds(), LIFETIME_SPREAD * MIN_LIFETIME.toSeconds()))))
         .maximumSize(entryLimit)
         .build();
   }

@@ -8,6 +8,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.sparql.RequestOptions;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 
 /** Opens snapshots and evaluations on one node. Thread-safe. */
@@ -35,6 +36,13 @@ public final class QueryRunner {
   /** Opens the requested snapshot, or else the current one. */
   public Snapshot openSnapshot(RequestOptions options) {
     return Futures.await(requestSnapshot(options));
+  }
+
+  /** Opens a snapshot, and during its round trip gets the IDs of {@code terms} into the cache. */
+  public Snapshot openSnapshot(RequestOptions options, TermBatch terms) {
+    CompletableFuture<Snapshot> snapshot = requestSnapshot(options);
+    CompletableFuture<Void> ids = gateway.getTermResolver().prefetchIds(terms);
+    return Futures.await(ids.isDone() ? snapshot : ids.thenCompose(_ -> snapshot));
   }
 
   public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {

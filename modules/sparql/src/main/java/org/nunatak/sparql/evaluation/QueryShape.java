@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
+import org.nunatak.cluster.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.sparql.QueryForm;
@@ -30,6 +32,9 @@ public final class QueryShape {
   private final PreparedQuery plan;
   private final ResultProducer producer;
 
+  /** The parameters that are looked up in the store. Only the text of the others is read. */
+  private final int[] resolvedParameterIndexes;
+
   public QueryShape(QuerySyntax syntax, QueryEngine engine) {
     Query query = syntax.query();
     form = QueryForm.valueOf(query.queryType().name());
@@ -48,6 +53,10 @@ public final class QueryShape {
             form == QueryForm.ASK ? new OpSlice(pattern, 0, 1) : pattern,
             variables,
             syntax.parameters());
+    resolvedParameterIndexes =
+        IntStream.range(0, syntax.parameters().size())
+            .filter(index -> form != QueryForm.SELECT || plan.needsStoreId(index))
+            .toArray();
     producer =
         switch (form) {
           case SELECT -> compileSelect(plan, requireNonNull(projection), query.getResultVars());
@@ -63,6 +72,19 @@ public final class QueryShape {
 
   public QueryForm getForm() {
     return form;
+  }
+
+  /** Returns those of {@code parameters} that {@link #bindParameters} looks up in the store. */
+  public TermBatch selectResolvedParameters(TermBatch parameters) {
+    return TermShards.select(parameters, resolvedParameterIndexes);
+  }
+
+  public Evaluation bindParameters(Evaluation evaluation, TermBatch parameters) {
+    if (resolvedParameterIndexes.length == parameters.getCount()) {
+      return evaluation.setParameters(parameters);
+    }
+    evaluation.getTerms().resolveTerms(selectResolvedParameters(parameters));
+    return evaluation.setParameterIds(evaluation.getTerms().registerTerms(parameters));
   }
 
   /** Returns the dataset that the query's text gives. */

@@ -1,0 +1,80 @@
+package org.nunatak.gateway;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.replica.Replica;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+
+/**
+ * Lets terms travel with the rows that hold their IDs. The lexicon is partitioned by hash, so
+ * decoding a result there takes a message to nearly every replica group. Instead, each node caches
+ * the terms of the rows that it stores, and attaches them to its replies. Thread-safe.
+ */
+public final class RowTerms {
+  /** Minted IDs and their terms. */
+  public record Attachment(long[] ids, TermBatch terms) {
+    public static final Attachment EMPTY = new Attachment(new long[0], TermBatch.EMPTY);
+  }
+
+  private static final int EXPECTED_TERM_BYTES = 64;
+  private static final int MAX_ATTACHMENT_BYTES = 256 << 10;
+
+  private final Replica replica;
+  private final MintedTermReader reader;
+  private final TermCache storedRowTerms;
+  private final TermCache receivedTerms;
+
+  RowTerms(
+      Replica replica, MintedTermReader reader, TermCache storedRowTerms, TermCache receivedTerms) {
+    this.replica = replica;
+    this.reader = reader;
+    this.storedRowTerms = storedRowTerms;
+    this.receivedTerms = receivedTerms;
+  }
+
+  /**
+   * Returns the cached terms of the minted {@code ids}, and adds the others to {@code missingIds}.
+   */
+  public Attachment createAttachment(LongCollection ids, LongCollection missingIds) {
+    LongArrayList foundIds = new LongArrayList(ids.size());
+    TermBatchBuilder terms = new TermBatchBuilder(ids.size(), EXPECTED_TERM_BYTES * ids.size());
+    for (LongIterator iterator = ids.iterator();
+        iterator.hasNext() && terms.getSizeInBytes() < MAX_ATTACHMENT_BYTES; ) {
+      long id = iterator.nextLong();
+      int length = storedRowTerms.copyTerm(id, terms);
+      if (length > 0) {
+        foundIds.add(id);
+        terms.finishTerm();
+      } else if (length < 0) {
+        missingIds.add(id);
+      }
+    }
+    return new Attachment(foundIds.toLongArray(), terms.build());
+  }
+
+  /** Keeps the terms of a reply for the dictionary. */
+  public void acceptAttachment(Attachment attachment) {
+    receivedTerms.addTerms(attachment.ids, attachment.terms);
+  }
+
+  /** Opens the rows whose terms are worth loading. */
+  public LocalRead openStoredRows() {
+    return replica.openLatestRead();
+  }
+
+  /** Fetches the terms of those minted {@code ids} that attachments would lack. */
+  public CompletableFuture<Void> loadTerms(LongCollection ids) {
+    long[] missingIds =
+        ids.longStream().filter(id -> storedRowTerms.copyTerm(id, null) < 0).toArray();
+    return reader.fetchTerms(missingIds, storedRowTerms::addTerms);
+  }
+
+  /** Returns whether {@link #loadTerms} displaces other terms. */
+  public boolean isFull() {
+    return storedRowTerms.isFull();
+  }
+}
