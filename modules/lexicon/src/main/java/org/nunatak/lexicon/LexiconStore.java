@@ -16,6 +16,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
@@ -25,7 +26,7 @@ import org.nunatak.term.TermIds;
 /**
  * A log-structured {@link Lexicon}. New terms go to a {@link MemoryRun} per shard, a checkpoint
  * writes those of all shards to one compressed {@link LexiconSegment}, and segments are merged in
- * the background. Reads of damaged data throw {@link CorruptDataException}.
+ * the background. Reads of damaged data halt the node and throw {@link CorruptDataException}.
  */
 public final class LexiconStore implements Lexicon {
   private final Environment environment;
@@ -177,6 +178,9 @@ public final class LexiconStore implements Lexicon {
         throw new StoreException(StoreException.Code.UNAVAILABLE, "the lexicon is closed");
       }
       return operation.apply(new TermLookup(shards));
+    } catch (CorruptDataException failure) {
+      environment.halt(failure);
+      throw failure;
     }
   }
 

@@ -112,7 +112,17 @@ final class MemoryRun implements TermRun {
   }
 
   @Override
-  public int prefetchSlot(int hash) {
+  public boolean mayContain(int hash) {
+    return true;
+  }
+
+  @Override
+  public int prefetchFilter(int hash) {
+    return 0;
+  }
+
+  @Override
+  public int prefetchSlots(int hash) {
     long[] table = slots;
     return (int) table[hash & (table.length - 1)];
   }

@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Chooses consecutive segments to merge. A lookup of a new term probes every segment, so their
- * number is kept logarithmic in the size of the lexicon, up to {@link #MAX_OUTPUT_BYTES} each.
+ * Chooses consecutive segments to merge. A lookup of a new term probes the filter of every segment,
+ * so their number is kept logarithmic in the size of the lexicon, up to {@link #MAX_OUTPUT_BYTES}
+ * each.
  */
 final class MergePolicy {
-  private static final long MAX_OUTPUT_BYTES = 4L << 30;
+  private static final long MAX_OUTPUT_BYTES = 2L << 30;
 
   /** Smaller segments count as this size, so that they merge promptly. */
   private static final long MIN_TIER_BYTES = 1 << 20;

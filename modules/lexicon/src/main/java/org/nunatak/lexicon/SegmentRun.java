@@ -5,20 +5,34 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.nunatak.runtime.BloomFilter;
+import org.nunatak.runtime.CheckedLines;
+import org.nunatak.runtime.MappedFile;
 
 /**
  * The terms of one shard in a {@link LexiconSegment}.
  *
  * <pre>
- * terms      each either raw or encoded by one of the segment's tables; padded to 4 bytes
- * addresses  termCount + 1 integers: the start of each term, RAW_FLAG and LITERAL_FLAG
- * slots      a linear probing table: low hash bits above (offset + 1); 0 is an empty slot
+ * terms      {@link TermBlock}s, padded to 4 bytes
+ * addresses  the end of each block, relative to the terms:4; padded to 64 bytes in the file
+ * filter     a {@link BloomFilter} of the terms' hashes
+ * slots      a {@link SlotTable}
  * </pre>
+ *
+ * The addresses and the filter take 2 bytes per term. While they are in the page cache, reading a
+ * term costs one disk read, finding one costs two, and an absent term usually none. A damaged
+ * address fails the checksum of the block.
  */
 final class SegmentRun implements TermRun {
-  static final int RAW_FLAG = Integer.MIN_VALUE;
-  static final int LITERAL_FLAG = 1 << 30;
-  static final int ADDRESS_MASK = LITERAL_FLAG - 1;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** About the size of a block of typical terms. */
+  private static final int TOUCHED_LINE_COUNT = 5;
+
+  /** A scan requests this many terms at a time, one step before it needs them. */
+  private static final int SCAN_STEP_TERM_COUNT = 4096;
+
+  private static final int MAX_SCAN_PREFETCH_BYTES = 8 << 20;
 
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -43,6 +57,7 @@ final class SegmentRun implements TermRun {
   }
 
   private final LexiconSegment segment;
+  private final MappedFile file;
   private final MemorySegment memory;
   private final int shard;
   private final long firstIndex;
@@ -50,48 +65,35 @@ final class SegmentRun implements TermRun {
   private final long termsOffset;
   private final long addressesOffset;
   private final long slotsOffset;
-  private final int slotCount;
-  private final int offsetBits;
+  private final BloomFilter filter;
+  private final SlotTable slots;
 
-  SegmentRun(LexiconSegment segment, MemorySegment memory, Layout layout) {
+  SegmentRun(LexiconSegment segment, Layout layout) {
     this.segment = segment;
-    this.memory = memory;
+    file = segment.getFile();
+    memory = file.getMemory();
     shard = layout.shard();
     firstIndex = layout.firstIndex();
     termCount = layout.termCount();
     termsOffset = layout.fileOffset();
     addressesOffset = termsOffset + layout.termByteCount();
-    slotsOffset = addressesOffset + Integer.BYTES * (termCount + 1L);
-    slotCount = getSlotCount(termCount);
-    offsetBits = getOffsetBits(termCount);
+    long addressesEnd = getAddressOffset(Math.ceilDiv(termCount, TermBlock.TERM_COUNT));
+    long filterOffset = addressesEnd + (-addressesEnd & (CheckedLines.LINE_BYTES - 1));
+    int filterLineCount = BloomFilter.getLineCount(termCount);
+    filter =
+        new BloomFilter(new CheckedLines(file, filterOffset, filterLineCount, segment.getName()));
+    slotsOffset = filterOffset + (long) filterLineCount * CheckedLines.LINE_BYTES;
+    slots =
+        new SlotTable(
+            new CheckedLines(
+                file, slotsOffset, SlotTable.getLineCount(termCount), segment.getName()),
+            termCount);
   }
 
-  /** Returns the slots for the terms with {@code hashes}. */
-  static int[] buildSlots(int[] hashes) {
-    int[] slots = new int[getSlotCount(hashes.length)];
-    int offsetBits = getOffsetBits(hashes.length);
-    for (int offset = 0; offset < hashes.length; offset++) {
-      int index = getHomeSlot(hashes[offset], slots.length);
-      while (slots[index] != 0) {
-        index = index + 1 == slots.length ? 0 : index + 1;
-      }
-      slots[index] = hashes[offset] << offsetBits | (offset + 1);
-    }
-    return slots;
-  }
-
-  /** At a load factor of 2/3, a miss probes 5 slots on average. */
-  private static int getSlotCount(int termCount) {
-    return termCount + termCount / 2 + 1;
-  }
-
-  private static int getOffsetBits(int termCount) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(termCount);
-  }
-
-  /** Uses the high hash bits, which are independent of the low ones that a slot stores. */
-  private static int getHomeSlot(int hash, int slotCount) {
-    return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+  /** Spreads a term's hash over the 64 bits that a {@link BloomFilter} uses. */
+  static long getFilterHash(int hash) {
+    long product = Integer.toUnsignedLong(hash) * 0x9e3779b97f4a7c15L;
+    return (product ^ (product >>> 32)) * 0xbf58476d1ce4e5b9L;
   }
 
   LexiconSegment getSegment() {
@@ -114,78 +116,117 @@ final class SegmentRun implements TermRun {
 
   @Override
   public long getByteCount() {
-    return slotsOffset + (long) Integer.BYTES * slotCount - termsOffset;
+    return slotsOffset
+        + (long) SlotTable.getLineCount(termCount) * CheckedLines.LINE_BYTES
+        - termsOffset;
+  }
+
+  @Override
+  public boolean mayContain(int hash) {
+    return filter.mayContain(getFilterHash(hash));
   }
 
   @Override
   public int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers) {
-    int tag = hash << offsetBits;
-    for (int index = getHomeSlot(hash, slotCount);
-        ;
-        index = index + 1 == slotCount ? 0 : index + 1) {
-      int slot = readInt(slotsOffset, index);
-      if (slot == 0) {
-        return -1;
-      }
-      if ((slot ^ tag) >>> offsetBits == 0) {
-        int offset = (slot ^ tag) - 1;
-        ByteSink term = buffers.term;
-        term.length = 0;
-        readTerm(offset, term, buffers);
-        if (Arrays.equals(term.bytes, 0, term.length, bytes, start, end)) {
-          return offset;
-        }
-      }
-    }
+    return slots.findOffset(
+        hash,
+        buffers.slotWords,
+        offset -> {
+          ByteSink term = buffers.term;
+          term.length = 0;
+          readTerm(offset, term, buffers);
+          return Arrays.equals(term.bytes, 0, term.length, bytes, start, end);
+        });
   }
 
   @Override
   public void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
-    int address = readInt(addressesOffset, offset);
-    int start = address & ADDRESS_MASK;
-    int byteCount = (readInt(addressesOffset, offset + 1) & ADDRESS_MASK) - start;
-    if (address < 0) {
-      copyBytes(start, byteCount, target);
+    TermBlock block = buffers.block;
+    block.load(
+        segment, readBlockEnd(offset >>> TermBlock.TERM_SHIFT), offset >>> TermBlock.TERM_SHIFT);
+    int index = offset & (TermBlock.TERM_COUNT - 1);
+    if (block.isRaw(index)) {
+      block.copyTerm(index, target);
     } else {
-      buffers.codes.length = 0;
-      copyBytes(start, byteCount, buffers.codes);
+      ByteSink codes = buffers.codes;
+      codes.length = 0;
+      block.copyTerm(index, codes);
       segment
           .getSymbolTables()
-          .getTable((address & LITERAL_FLAG) != 0)
-          .decode(buffers.codes.bytes, byteCount, target);
+          .getTable(block.isLiteral(index))
+          .decode(codes.bytes, codes.length, target);
     }
   }
 
-  private void copyBytes(int start, int byteCount, ByteSink target) {
-    segment.verifyBytes(termsOffset + start, byteCount);
-    target.reserve(byteCount);
-    MemorySegment.copy(
-        memory, ValueLayout.JAVA_BYTE, termsOffset + start, target.bytes, target.length, byteCount);
-    target.length += byteCount;
-  }
-
-  private int readInt(long arrayOffset, int index) {
-    long fileOffset = arrayOffset + (long) Integer.BYTES * index;
-    segment.verifyPageAt(fileOffset);
-    return memory.get(INT, fileOffset);
+  /** Starts to read the addresses and the filter, which nearly every lookup needs. */
+  void prefetchIndexes() {
+    file.prefetch(addressesOffset, slotsOffset - addressesOffset);
   }
 
   @Override
-  public int prefetchSlot(int hash) {
-    return memory.get(INT, slotsOffset + (long) Integer.BYTES * getHomeSlot(hash, slotCount));
+  public int prefetchFilter(int hash) {
+    return filter.touchLine(getFilterHash(hash));
+  }
+
+  @Override
+  public int prefetchSlots(int hash) {
+    if (file.isCacheCold()) {
+      slots.prefetchSlots(hash);
+      return 0;
+    }
+    return slots.touchSlots(hash);
   }
 
   @Override
   public int prefetchAddress(int offset) {
-    return memory.get(INT, addressesOffset + (long) Integer.BYTES * offset);
+    return (int) readBlockEnd(offset >>> TermBlock.TERM_SHIFT);
   }
 
   @Override
   public int prefetchTerm(int offset) {
-    long start = termsOffset + (prefetchAddress(offset) & ADDRESS_MASK);
-    long end = termsOffset + (prefetchAddress(offset + 1) & ADDRESS_MASK);
-    // The addresses are not verified yet, so they may be anywhere.
-    return memory.get(ValueLayout.JAVA_BYTE, Math.min(start, addressesOffset))
-        + memory.get(ValueLayout.JAVA_BYTE, Math.min(end, addressesOffset));
+    int block = offset >>> TermBlock.TERM_SHIFT;
+    // The address is not verified yet, so it may be anywhere.
+    long end = Math.min(readBlockEnd(block), addressesOffset) - 1;
+    if (file.isCacheCold()) {
+      long start =
+          Math.max(
+              readBlockEnd(block - 1), end - TermBlock.TERM_COUNT * TermBlock.REFERENCE_LENGTH);
+      file.prefetch(start, end + 1 - start);
+      return 0;
+    }
+    int sum = 0;
+    for (long line = 0; line < TOUCHED_LINE_COUNT; line++) {
+      sum += memory.get(ValueLayout.JAVA_BYTE, Math.max(0, end - line * CACHE_LINE_BYTES));
+    }
+    return sum;
+  }
+
+  @Override
+  public void prefetchCandidate(int hash, ReadBuffers buffers) {
+    if (file.isCacheCold()) {
+      int offset = slots.findOffset(hash, buffers.slotWords, _ -> true);
+      buffers.prefetchSum += offset < 0 ? 0 : prefetchTerm(offset);
+    }
+  }
+
+  @Override
+  public void prefetchScan(int firstOffset, int offset) {
+    if ((offset - firstOffset) % SCAN_STEP_TERM_COUNT == 0 && file.isCacheCold()) {
+      int firstBlock = offset >>> TermBlock.TERM_SHIFT;
+      int lastBlock =
+          (Math.min(offset + 2 * SCAN_STEP_TERM_COUNT, termCount) - 1) >>> TermBlock.TERM_SHIFT;
+      long start = readBlockEnd(firstBlock - 1);
+      file.prefetch(start, Math.min(readBlockEnd(lastBlock) - start, MAX_SCAN_PREFETCH_BYTES));
+    }
+  }
+
+  /** Returns the unverified end of {@code block} in the file, or for -1 the start of the terms. */
+  private long readBlockEnd(int block) {
+    return termsOffset
+        + (block < 0 ? 0 : Integer.toUnsignedLong(memory.get(INT, getAddressOffset(block))));
+  }
+
+  private long getAddressOffset(int block) {
+    return addressesOffset + (long) Integer.BYTES * block;
   }
 }

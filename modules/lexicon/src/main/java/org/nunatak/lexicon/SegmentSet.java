@@ -91,6 +91,7 @@ final class SegmentSet {
                       entry.number(),
                       shards.getTermCount(run.getShard())));
         }
+        run.prefetchIndexes();
         shards.appendRun(run.getShard(), run);
         durableShards.appendRun(run.getShard(), run);
       }

@@ -1,7 +1,5 @@
 package org.nunatak.lexicon;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.BloomFilter;
+import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
@@ -27,7 +27,8 @@ final class SegmentWriter {
 
   private static final int MAX_RUN_BYTE_COUNT = 1 << 29;
 
-  private final PagedOutput output;
+  private final BufferedOutput output;
+  private final TermBlockWriter blocks;
   private final SymbolTables tables;
   private final SymbolTable.@Nullable Encoder resourceEncoder;
   private final SymbolTable.@Nullable Encoder literalEncoder;
@@ -37,8 +38,9 @@ final class SegmentWriter {
   private final IntArrayList hashes = new IntArrayList();
   private long runOffset;
 
-  private SegmentWriter(PagedOutput output, SymbolTables tables) {
+  private SegmentWriter(BufferedOutput output, SymbolTables tables) {
     this.output = output;
+    blocks = new TermBlockWriter(output);
     this.tables = tables;
     resourceEncoder = tables.resources().isEmpty() ? null : tables.resources().createEncoder();
     literalEncoder = tables.literals().isEmpty() ? null : tables.literals().createEncoder();
@@ -62,7 +64,7 @@ final class SegmentWriter {
         inputByteCount < MIN_COMPRESSED_INPUT_BYTES
             ? SymbolTables.EMPTY
             : preferredTables.adaptTo(sampleTerms(runs));
-    SegmentWriter writer = new SegmentWriter(new PagedOutput(file, inputByteCount), tables);
+    SegmentWriter writer = new SegmentWriter(new BufferedOutput(file, inputByteCount), tables);
     writer.output.writeBytes(LexiconSegment.FORMAT.createHeader(), FileFormat.HEADER_BYTES);
     for (Map.Entry<Integer, List<TermRun>> entry : runsByShard.entrySet()) {
       if (isCancelled.getAsBoolean()) {
@@ -110,6 +112,7 @@ final class SegmentWriter {
         }
         buffers.term.length = 0;
         buffers.codes.length = 0;
+        run.prefetchScan(0, offset);
         run.readTerm(offset, buffers.term, buffers);
         boolean isLiteral = SymbolTables.isLiteral(buffers.term.bytes[0]);
         writeTerm(
@@ -130,29 +133,35 @@ final class SegmentWriter {
       encoder.encode(term.bytes, 0, term.length, codes);
     }
     boolean isRaw = encoder == null || codes.length >= term.length;
-    addresses.add(
-        getAddress()
-            | (isRaw ? SegmentRun.RAW_FLAG : 0)
-            | (isLiteral ? SegmentRun.LITERAL_FLAG : 0));
-    ByteSink stored = isRaw ? term : codes;
-    output.writeBytes(stored.bytes, stored.length);
+    blocks.addTerm(isRaw ? term : codes, isRaw, isLiteral);
+    if (blocks.getTermCount() == TermBlock.TERM_COUNT) {
+      writeBlock();
+    }
+  }
+
+  private void writeBlock() {
+    blocks.writeBlock(addresses.size());
+    addresses.add(getAddress());
   }
 
   private int getAddress() {
-    long address = output.getOffset() - runOffset;
-    checkState(address <= SegmentRun.ADDRESS_MASK, "a run of %s bytes is too large", address);
-    return (int) address;
+    return Math.toIntExact(output.getOffset() - runOffset);
   }
 
   /** Writes the indexes of the current run and returns its term count. */
   private int finishRun(int shard, long firstIndex) {
     int termCount = hashes.size();
-    addresses.add(getAddress());
-    output.alignToInt();
+    if (blocks.getTermCount() > 0) {
+      writeBlock();
+    }
+    output.alignTo(Integer.BYTES);
     layouts.add(new SegmentRun.Layout(shard, firstIndex, termCount, runOffset, getAddress()));
-    output.writeInts(addresses.elements(), addresses.size());
-    int[] slots = SegmentRun.buildSlots(hashes.toIntArray());
-    output.writeInts(slots, slots.length);
+    output.writeInts(addresses);
+    output.alignTo(CheckedLines.LINE_BYTES);
+    output.writeLongs(
+        BloomFilter.createLines(
+            termCount, offset -> SegmentRun.getFilterHash(hashes.getInt(offset))));
+    output.writeLongs(SlotTable.createLines(hashes));
     addresses.clear();
     hashes.clear();
     runOffset = output.getOffset();
@@ -161,18 +170,18 @@ final class SegmentWriter {
 
   private void writeFooter() {
     int metadataLength =
-        Long.BYTES
-            + tables.getSerializedSize()
+        tables.getSerializedSize()
             + Integer.BYTES
             + layouts.size() * SegmentRun.Layout.SERIALIZED_SIZE;
     ByteBuffer footer = ByteBuffer.allocate(metadataLength + LexiconSegment.TRAILER_SIZE);
-    footer.putLong(output.getOffset());
+
     tables.write(footer);
     footer.putInt(layouts.size());
     layouts.forEach(layout -> layout.write(footer));
     footer
         .putInt(metadataLength)
         .putInt(Checksums.computeChecksum(footer.array(), 0, metadataLength));
-    output.finish(footer.flip());
+    output.writeBytes(footer.array(), footer.capacity());
+    output.finish();
   }
 }

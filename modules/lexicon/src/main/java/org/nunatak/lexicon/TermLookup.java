@@ -25,6 +25,16 @@ final class TermLookup {
     long handleTerm(byte[] bytes, int start, int end, int shard, int hash);
   }
 
+  /** The state of one term of a group. */
+  private static final class Probe {
+    int hash;
+    int shard;
+    TermRun[] runs = {};
+
+    /** One bit for each of the first runs, set if its filter rules the term out. */
+    long excludedRuns;
+  }
+
   private final ShardTable shards;
   private final ReadBuffers buffers = new ReadBuffers();
 
@@ -33,47 +43,81 @@ final class TermLookup {
   }
 
   long[] findIds(TermBatch terms, AbsentTermHandler absentTermHandler) {
-    byte[] data = terms.data();
     long[] ids = new long[terms.getCount()];
-    long[] hashes = new long[Math.min(GROUP_SIZE, ids.length)];
+    Probe[] probes = new Probe[Math.min(GROUP_SIZE, ids.length)];
+    Arrays.setAll(probes, _ -> new Probe());
     for (int groupStart = 0; groupStart < ids.length; groupStart += GROUP_SIZE) {
-      int groupEnd = Math.min(ids.length, groupStart + GROUP_SIZE);
-      for (int index = groupStart; index < groupEnd; index++) {
-        checkArgument(!terms.isUnbound(index), "term %s of the batch is empty", index);
-        hashes[index - groupStart] =
-            TermBytes.computeHash(data, terms.getStart(index), terms.getEnd(index));
+      int groupSize = Math.min(GROUP_SIZE, ids.length - groupStart);
+      for (int index = 0; index < groupSize; index++) {
+        prepareProbe(terms, groupStart + index, probes[index]);
       }
-      int prefetchSum = 0;
-      for (int index = groupStart; index < groupEnd; index++) {
-        long hash = hashes[index - groupStart];
-        for (TermRun run : shards.getRuns(TermBytes.getShard(data[terms.getStart(index)], hash))) {
-          prefetchSum += run.prefetchSlot((int) hash);
-        }
-      }
-      buffers.prefetchSum += prefetchSum;
-      for (int index = groupStart; index < groupEnd; index++) {
-        ids[index] =
-            findId(
-                data,
-                terms.getStart(index),
-                terms.getEnd(index),
-                hashes[index - groupStart],
-                absentTermHandler);
+      selectCandidates(probes, groupSize);
+      for (int index = 0; index < groupSize; index++) {
+        ids[groupStart + index] =
+            findId(terms, groupStart + index, probes[index], absentTermHandler);
       }
     }
     return ids;
   }
 
-  private long findId(
-      byte[] data, int start, int end, long hash, AbsentTermHandler absentTermHandler) {
-    int shard = TermBytes.getShard(data[start], hash);
-    for (TermRun run : shards.getRuns(shard)) {
-      int offset = run.findTerm(data, start, end, (int) hash, buffers);
-      if (offset >= 0) {
-        return TermIds.createMintedId(data[start], run.getFirstIndex() + offset, shard);
+  private void prepareProbe(TermBatch terms, int index, Probe probe) {
+    checkArgument(!terms.isUnbound(index), "term %s of the batch is empty", index);
+    long hash = TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
+    probe.hash = (int) hash;
+    probe.shard = TermBytes.getShard(terms.data()[terms.getStart(index)], hash);
+    probe.runs = shards.getRuns(probe.shard);
+    probe.excludedRuns = 0;
+  }
+
+  /** Applies the filters, and prefetches what the remaining runs will read. */
+  private void selectCandidates(Probe[] probes, int probeCount) {
+    int prefetchSum = 0;
+    for (int index = 0; index < probeCount; index++) {
+      for (TermRun run : probes[index].runs) {
+        prefetchSum += run.prefetchFilter(probes[index].hash);
       }
     }
-    return absentTermHandler.handleTerm(data, start, end, shard, (int) hash);
+    for (int index = 0; index < probeCount; index++) {
+      Probe probe = probes[index];
+      for (int runIndex = 0; runIndex < Math.min(probe.runs.length, Long.SIZE); runIndex++) {
+        if (probe.runs[runIndex].mayContain(probe.hash)) {
+          prefetchSum += probe.runs[runIndex].prefetchSlots(probe.hash);
+        } else {
+          probe.excludedRuns |= 1L << runIndex;
+        }
+      }
+    }
+    buffers.prefetchSum += prefetchSum;
+    for (int index = 0; index < probeCount; index++) {
+      Probe probe = probes[index];
+      for (int runIndex = 0; runIndex < Math.min(probe.runs.length, Long.SIZE); runIndex++) {
+        if ((probe.excludedRuns & 1L << runIndex) == 0) {
+          probe.runs[runIndex].prefetchCandidate(probe.hash, buffers);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Runs have identity.
+  private long findId(
+      TermBatch terms, int index, Probe probe, AbsentTermHandler absentTermHandler) {
+    byte[] data = terms.data();
+    int start = terms.getStart(index);
+    int end = terms.getEnd(index);
+    // An earlier term of the group may have added a run.
+    TermRun[] runs = shards.getRuns(probe.shard);
+    for (int runIndex = 0; runIndex < runs.length; runIndex++) {
+      TermRun run = runs[runIndex];
+      boolean isCandidate =
+          (runIndex < Math.min(probe.runs.length, Long.SIZE) && run == probe.runs[runIndex])
+              ? (probe.excludedRuns & 1L << runIndex) == 0
+              : run.mayContain(probe.hash);
+      int offset = isCandidate ? run.findTerm(data, start, end, probe.hash, buffers) : -1;
+      if (offset >= 0) {
+        return TermIds.createMintedId(data[start], run.getFirstIndex() + offset, probe.shard);
+      }
+    }
+    return absentTermHandler.handleTerm(data, start, end, probe.shard, probe.hash);
   }
 
   TermBatch getTerms(long[] ids, int count) {
@@ -143,10 +187,13 @@ final class TermLookup {
     IntArrayList ends = IntArrayList.of(0);
     long index = firstIndex;
     for (TermRun run : shards.getRuns(shard)) {
+      long runStart = index - run.getFirstIndex();
       for (;
           index < run.getEndIndex() && (data.length < byteLimit || index == firstIndex);
           index++) {
-        run.readTerm((int) (index - run.getFirstIndex()), data, buffers);
+        int offset = (int) (index - run.getFirstIndex());
+        run.prefetchScan((int) runStart, offset);
+        run.readTerm(offset, data, buffers);
         ends.add(data.length);
       }
     }

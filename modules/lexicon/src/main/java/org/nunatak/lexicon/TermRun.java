@@ -2,9 +2,7 @@ package org.nunatak.lexicon;
 
 /** Consecutive terms of one shard, addressed by their offset from {@link #getFirstIndex}. */
 sealed interface TermRun permits MemoryRun, SegmentRun {
-  /**
-   * The most terms in a run. It leaves 10 hash bits in the 32-bit slots of a {@link SegmentRun}.
-   */
+  /** The most terms in a run. It leaves 10 hash bits in the 32-bit slots of a {@link SlotTable}. */
   int MAX_TERM_COUNT = (1 << 22) - 1;
 
   long getFirstIndex();
@@ -17,6 +15,9 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
     return getFirstIndex() + getTermCount();
   }
 
+  /** Returns false only if no term has {@code hash}. */
+  boolean mayContain(int hash);
+
   /** Returns the offset of the term in {@code bytes[start, end)}, or -1. */
   int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers);
 
@@ -26,14 +27,23 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   void readTerm(int offset, ByteSink target, ReadBuffers buffers);
 
   /**
-   * Loads the first slot that {@link #findTerm} will probe and returns an arbitrary value. A loop
-   * of these calls overlaps their cache misses.
+   * Loads the memory that {@link #mayContain} will read and returns an arbitrary value. A loop of
+   * these calls overlaps their cache misses, and their disk reads if the page cache is cold.
    */
-  int prefetchSlot(int hash);
+  int prefetchFilter(int hash);
 
-  /** Like {@link #prefetchSlot}, for the address that {@link #readTerm} will read. */
+  /** Like {@link #prefetchFilter}, for the first slots that {@link #findTerm} will probe. */
+  int prefetchSlots(int hash);
+
+  /** Like {@link #prefetchFilter}, for the address that {@link #readTerm} will read. */
   int prefetchAddress(int offset);
 
-  /** Like {@link #prefetchSlot}, for the bytes that {@link #readTerm} will read. */
+  /** Like {@link #prefetchFilter}, for the bytes that {@link #readTerm} will read. */
   int prefetchTerm(int offset);
+
+  /** Starts the disk read of the term that {@link #findTerm} will compare, if there is one. */
+  default void prefetchCandidate(int hash, ReadBuffers buffers) {}
+
+  /** Reads ahead for a reader that began at {@code firstOffset} and is now at {@code offset}. */
+  default void prefetchScan(int firstOffset, int offset) {}
 }

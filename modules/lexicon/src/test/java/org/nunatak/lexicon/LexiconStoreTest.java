@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nunatak.lexicon.TestTerms.createBatch;
 import static org.nunatak.lexicon.TestTerms.toList;
 
-import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.SystemEnvironment;
@@ -137,18 +138,38 @@ class LexiconStoreTest {
   }
 
   @Test
-  void detectsCorruptTerms() throws IOException {
-    TermBatch terms = createBatch(LongStream.range(0, 1000));
+  void damageOfAnOpenSegmentNeverChangesAResult() {
+    TermBatchBuilder builder = new TermBatchBuilder();
+    byte[] longText = "x".repeat(300).getBytes(StandardCharsets.UTF_8);
+    builder.addText(TermBytes.STRING, longText, 0, longText.length);
+    LongStream.range(0, 5000)
+        .mapToObj(TestTerms::createTerm)
+        .filter(term -> TermBytes.getShard(term, 0, term.length) == 7)
+        .forEach(term -> builder.addTerm(term, 0, term.length));
+    TermBatch terms = builder.build();
     long[] ids = lexicon.intern(terms);
     lexicon.checkpoint().join();
-    closeLexicon();
-    Path file = path.resolve(LexiconSegment.getFileName(0));
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length / 2] ^= 1;
-    Files.write(file, bytes);
-    openLexicon();
-    assertThatThrownBy(() -> lexicon.getTerms(ids, ids.length))
-        .isInstanceOf(CorruptDataException.class);
+    int detectionCount = 0;
+    try (DiskFile file = environment.getDisk().openFile(LexiconSegment.getFileName(0))) {
+      ByteBuffer original = ByteBuffer.allocate((int) file.getSize());
+      file.read(0, original);
+      for (int offset = 0; offset < original.capacity() - 64; offset++) {
+        byte[] damage =
+            offset % 3 == 0
+                ? new byte[64]
+                : new byte[] {(byte) (original.get(offset) ^ 1 << offset % 8)};
+        file.write(offset, ByteBuffer.wrap(damage));
+        try {
+          assertThat(lexicon.findIds(terms)).isEqualTo(ids);
+          assertThat(toList(lexicon.getTerms(ids, ids.length))).isEqualTo(toList(terms));
+        } catch (CorruptDataException _) {
+          detectionCount++;
+        }
+        file.write(0, original.clear());
+      }
+      assertThat(detectionCount).isGreaterThan(original.capacity() / 2);
+    }
+    assertThat(haltCause.getAndSet(null)).isInstanceOf(CorruptDataException.class);
   }
 
   @Test

@@ -120,6 +120,21 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void disableReadAhead() {
+      PageCache.disableReadAhead(memory);
+    }
+
+    @Override
+    public boolean isCacheCold() {
+      return PageCache.isCold();
+    }
+
+    @Override
+    public void prefetch(long offset, long byteCount) {
+      PageCache.prefetch(memory, offset, byteCount);
+    }
+
+    @Override
     public void close() {
       if (arena.scope().isAlive()) {
         arena.close();

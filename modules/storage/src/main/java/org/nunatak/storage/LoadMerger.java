@@ -100,7 +100,7 @@ final class LoadMerger {
   }
 
   private static List<SegmentFile> keepSegment(Slice slice) {
-    slice.getSegment().verifyRows(0, slice.rowLimit());
+    slice.getSegment().verifyBlocks();
     slice.file().retain();
     return List.of(slice.file());
   }

@@ -93,7 +93,6 @@ public final class LsmStore implements StatementStore {
     compactor = new Compactor(states, directory, eventLoop, segmentRowCount);
     checkpointer = new Checkpointer(states, loads, directory, eventLoop, segmentRowCount);
     compactor.requestCompactionAfter(WATERMARK_DELAY);
-    new Scrubber(states, directory, eventLoop).scheduleScrub();
   }
 
   @Override

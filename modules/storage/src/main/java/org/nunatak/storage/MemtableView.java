@@ -35,10 +35,7 @@ record MemtableView(LongBuffer[] runs, long[] filter, long minTimestamp) {
   }
 
   boolean mayContainPrefix(long prefixHash) {
-    return prefixHash == PrefixFilter.NO_PREFIX
-        || (PrefixFilter.getBits(prefixHash)
-                & ~filter[PrefixFilter.getWordIndex(prefixHash, filter.length)])
-            == 0;
+    return PrefixFilter.mayContainPrefix(filter, prefixHash);
   }
 
   MemtableView withRuns(LongBuffer[] newRuns) {

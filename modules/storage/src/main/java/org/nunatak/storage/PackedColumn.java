@@ -1,10 +1,12 @@
 package org.nunatak.storage;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Reads one column of a block in place.
+ * Reads one column of a block without unpacking the rest.
  *
  * <p>Each row has a fixed-width code: a selector in the high bits and a delta in the low bits. Its
  * value is {@code bases[selector] + delta}. One base gives frame-of-reference coding, no delta bits
@@ -17,14 +19,21 @@ final class PackedColumn {
   /** The widest code that one unaligned 8-byte read always contains, apart from 64 bits. */
   static final int MAX_UNALIGNED_WIDTH = 57;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private PackedColumn() {}
+
+  static long readLong(byte[] data, int offset) {
+    return (long) LONGS.get(data, offset);
+  }
 
   static int createDescriptor(int codesOffset, int codeWidth, int deltaWidth) {
     return (codesOffset << 16) | (codeWidth << 8) | deltaWidth;
   }
 
-  static long readValue(ByteBuffer data, int blockOffset, int descriptor, int row) {
-    int codesOffset = blockOffset + (descriptor >>> 16);
+  static long readValue(byte[] data, int descriptor, int row) {
+    int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
     long code = readBits(data, codesOffset, row * codeWidth) & getMask(codeWidth);
     return decodeCode(data, codesOffset, code, descriptor & 0xff);
@@ -32,14 +41,9 @@ final class PackedColumn {
 
   /** Decodes {@code count} rows to {@code target[offset...]}. */
   static void decodeValues(
-      ByteBuffer data,
-      int blockOffset,
-      int descriptor,
-      int firstRow,
-      int count,
-      long[] target,
-      int offset) {
-    int codesOffset = blockOffset + (descriptor >>> 16);
+      byte[] data, int descriptor, int firstRow, int count, long[] target, int offset) {
+
+    int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
     int deltaWidth = descriptor & 0xff;
     if (codeWidth == 0) {
@@ -60,8 +64,7 @@ final class PackedColumn {
    * {@code to}. The rows must be sorted by those columns.
    */
   static int findPair(
-      ByteBuffer data,
-      int blockOffset,
+      byte[] data,
       int majorDescriptor,
       int minorDescriptor,
       long majorValue,
@@ -73,9 +76,9 @@ final class PackedColumn {
     for (int length = to - from + 1; length > 1; ) {
       int half = length >>> 1;
       int row = low + half - 1;
-      long difference = readValue(data, blockOffset, majorDescriptor, row) - majorValue;
+      long difference = readValue(data, majorDescriptor, row) - majorValue;
       if (minorValue != 0) {
-        difference += (readValue(data, blockOffset, minorDescriptor, row) - minorValue) >> 63;
+        difference += (readValue(data, minorDescriptor, row) - minorValue) >> 63;
       }
       low += half & (int) (difference >> 63);
       length -= half;
@@ -85,7 +88,7 @@ final class PackedColumn {
 
   /** Writes {@code base} plus each code, taking as many codes from one read as it contains. */
   private static void unpackCodes(
-      ByteBuffer data,
+      byte[] data,
       int codesOffset,
       int width,
       int firstRow,
@@ -116,7 +119,7 @@ final class PackedColumn {
     }
   }
 
-  private static long decodeCode(ByteBuffer data, int codesOffset, long code, int deltaWidth) {
+  private static long decodeCode(byte[] data, int codesOffset, long code, int deltaWidth) {
     return readBase(data, codesOffset, (int) (code >>> deltaWidth))
         + (code & ((1L << deltaWidth) - 1));
   }
@@ -125,12 +128,12 @@ final class PackedColumn {
     return (descriptor >>> 8) & 0xff;
   }
 
-  private static long readBits(ByteBuffer data, int codesOffset, int bit) {
-    return data.getLong(codesOffset + (bit >>> 3)) >>> (bit & 7);
+  private static long readBits(byte[] data, int codesOffset, int bit) {
+    return readLong(data, codesOffset + (bit >>> 3)) >>> (bit & 7);
   }
 
-  private static long readBase(ByteBuffer data, int codesOffset, int selector) {
-    return data.getLong(codesOffset - Long.BYTES - selector * Long.BYTES);
+  private static long readBase(byte[] data, int codesOffset, int selector) {
+    return readLong(data, codesOffset - Long.BYTES - selector * Long.BYTES);
   }
 
   private static long getMask(int width) {

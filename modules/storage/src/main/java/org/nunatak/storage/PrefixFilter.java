@@ -1,20 +1,16 @@
 package org.nunatak.storage;
 
-/**
- * Arithmetic of a Bloom filter over the key prefixes of one and two columns. All bits of a prefix
- * are in one word, so a test costs one cache miss.
- */
+import org.nunatak.runtime.BloomFilter;
+
+/** Hashes key prefixes of one and two columns for Bloom filters, and builds those on the heap. */
 final class PrefixFilter {
   /** Stands for a key range whose keys share no prefix. No prefix has this hash. */
   static final long NO_PREFIX = 0;
 
-  /** Gives a false positive rate of about 1%. */
-  private static final int PREFIXES_PER_WORD = 5;
-
   private PrefixFilter() {}
 
   static int getWordCount(long prefixCount) {
-    return Math.toIntExact(prefixCount / PREFIXES_PER_WORD + 1);
+    return Math.toIntExact(prefixCount / BloomFilter.HASHES_PER_WORD + 1);
   }
 
   static long hashPrefix(long first) {
@@ -41,19 +37,12 @@ final class PrefixFilter {
         : NO_PREFIX;
   }
 
-  static int getWordIndex(long hash, int wordCount) {
-    return (int) (((hash >>> 32) * wordCount) >>> 32);
-  }
-
   static void addPrefix(long[] words, long hash) {
-    words[getWordIndex(hash, words.length)] |= getBits(hash);
+    words[BloomFilter.getWordIndex(hash, words.length)] |= BloomFilter.getBits(hash);
   }
 
-  static long getBits(long hash) {
-    return 1L << (hash >>> 1)
-        | 1L << (hash >>> 7)
-        | 1L << (hash >>> 13)
-        | 1L << (hash >>> 19)
-        | 1L << (hash >>> 25);
+  static boolean mayContainPrefix(long[] words, long hash) {
+    return hash == NO_PREFIX
+        || (BloomFilter.getBits(hash) & ~words[BloomFilter.getWordIndex(hash, words.length)]) == 0;
   }
 }

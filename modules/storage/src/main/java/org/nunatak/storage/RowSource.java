@@ -27,11 +27,15 @@ abstract class RowSource {
   abstract boolean fillBuffer();
 
   /**
-   * Copies further rows to {@code columns} without buffering them, while they are certainly visible
-   * and below the current row of {@code bound}. Requires an empty buffer. Returns the row count.
+   * Copies further rows to {@code columns} without buffering them, while they are certainly
+   * visible. Requires an empty buffer. Returns the row count.
    */
-  int readUnbuffered(
-      long[] @Nullable [] columns, int columnOffset, int rowLimit, @Nullable RowSource bound) {
+  int readUnbuffered(long[] @Nullable [] columns, int columnOffset, int rowLimit) {
+    return 0;
+  }
+
+  /** Returns the number of unbuffered rows if they are all visible statements, or else 0. */
+  int countCleanRows() {
     return 0;
   }
 
@@ -52,11 +56,6 @@ abstract class RowSource {
     if (lastKey != null) {
       lastKey[0] = -1;
     }
-  }
-
-  /** Makes the next fill minimal, because the rows after it can probably bypass the buffer. */
-  final void shortenNextFill() {
-    fillRowCount = 1;
   }
 
   /** Empties the buffer and returns how many rows, up to {@code rowLimit}, to write into it. */

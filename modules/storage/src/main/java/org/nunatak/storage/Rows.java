@@ -38,6 +38,23 @@ final class Rows {
     return 0;
   }
 
+  static boolean hasEqualKeys(long[] left, int leftOffset, long[] right, int rightOffset) {
+    return ((left[leftOffset] ^ right[rightOffset])
+            | (left[leftOffset + 1] ^ right[rightOffset + 1])
+            | (left[leftOffset + 2] ^ right[rightOffset + 2])
+            | (left[leftOffset + 3] ^ right[rightOffset + 3]))
+        == 0;
+  }
+
+  /** Returns whether the left row precedes the right one, by a subtraction without branches. */
+  static boolean isRowBefore(long[] left, int leftOffset, long[] right, int rightOffset) {
+    long difference = right[rightOffset + VERSION_COLUMN] - left[leftOffset + VERSION_COLUMN];
+    difference = left[leftOffset + 3] - right[rightOffset + 3] + (difference >> 63);
+    difference = left[leftOffset + 2] - right[rightOffset + 2] + (difference >> 63);
+    difference = left[leftOffset + 1] - right[rightOffset + 1] + (difference >> 63);
+    return left[leftOffset] - right[rightOffset] + (difference >> 63) < 0;
+  }
+
   static int compareRows(long[] left, int leftOffset, long[] right, int rightOffset) {
     int comparison = compareKeys(left, leftOffset, right, rightOffset);
     return comparison != 0

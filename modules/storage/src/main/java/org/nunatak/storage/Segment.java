@@ -1,96 +1,104 @@
 package org.nunatak.storage;
 
-import static org.nunatak.storage.SegmentFormat.BLOCK_MASK;
-import static org.nunatak.storage.SegmentFormat.BLOCK_SHIFT;
 import static org.nunatak.storage.SegmentFormat.ENTRY_BYTES;
 import static org.nunatak.storage.SegmentFormat.FOOTER_BYTES;
+import static org.nunatak.storage.SegmentFormat.LOCATION_BYTES;
 import static org.nunatak.storage.SegmentFormat.PREFIX_BYTES;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.BloomFilter;
+import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.MappedFile;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
 
 /**
- * Reads a segment in place. The index is verified on construction and each block on its first
- * access. Thread-safe.
+ * The metadata, index and filter of a segment. The footer is verified once and kept on the heap.
+ * Blocks and filter lines are verified on every read. The index is verified once, and can change
+ * afterwards, so {@link SegmentSearch} treats it as a hint. Thread-safe.
  */
 final class Segment {
   /** The heap holds the key prefix of the first block in each group of 2^{@value} blocks. */
   static final int GROUP_SHIFT = 4;
 
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int MAX_PREFETCH_BYTES = 32 * CACHE_LINE_BYTES;
 
+  private final MappedFile file;
   private final ByteBuffer data;
+  private final @Nullable BloomFilter filter;
   private final int rowCount;
   private final int retractionCount;
   private final int shadowedRowCount;
-  private final int filterWordCount;
   private final int prefixesOffset;
-  private final int offsetsOffset;
+  private final int locationsOffset;
   private final int entriesOffset;
-  private final int filterOffset;
   private final long minTimestamp;
   private final long maxTimestamp;
+  private final long collectedTimestamp;
+  private final long[] firstKey = new long[Rows.KEY_WIDTH];
+  private final long[] lastKey = new long[Rows.KEY_WIDTH];
   private final long[] groupPrefixes;
-
-  /** One bit per block. A racing update can lose a bit, which only repeats a verification. */
-  private final int[] verifiedBlocks;
-
   private final String name;
   private final Consumer<CorruptDataException> corruptionHandler;
 
-  /** Opens a segment that passes the failure of a block to the handler before it throws it. */
-  Segment(MemorySegment memory, String name, Consumer<CorruptDataException> corruptionHandler) {
-    data = ByteBuffers.wrapMemory(memory);
+  /** Opens a segment that passes damage found by a later read to the handler before it throws. */
+  Segment(MappedFile file, String name, Consumer<CorruptDataException> corruptionHandler) {
+    this.file = file;
+    data = ByteBuffers.wrapMemory(file.getMemory());
     this.name = name;
     this.corruptionHandler = corruptionHandler;
     int footerOffset = data.limit() - FOOTER_BYTES;
     if (footerOffset < FileFormat.HEADER_BYTES) {
       throw new CorruptDataException("%s has only %d bytes".formatted(name, data.limit()));
     }
-    byte[] header = new byte[FileFormat.HEADER_BYTES];
-    data.get(0, header);
-    SegmentFormat.FORMAT.checkHeader(header, name);
-    minTimestamp = data.getLong(footerOffset + 32);
-    maxTimestamp = data.getLong(footerOffset + 40);
-    rowCount = data.getInt(footerOffset + 56);
-    retractionCount = data.getInt(footerOffset + 60);
-    shadowedRowCount = data.getInt(footerOffset + 64);
-    filterWordCount = data.getInt(footerOffset + 68);
+    SegmentFormat.FORMAT.checkHeader(copyBytes(0, FileFormat.HEADER_BYTES), name);
+    ByteBuffer footer = copyVerifiedBytes(footerOffset, data.limit());
+    Arrays.setAll(firstKey, _ -> footer.getLong());
+    Arrays.setAll(lastKey, _ -> footer.getLong());
+    minTimestamp = footer.getLong();
+    maxTimestamp = footer.getLong();
+    collectedTimestamp = footer.getLong();
+    rowCount = footer.getInt();
+    retractionCount = footer.getInt();
+    shadowedRowCount = footer.getInt();
+    int filterLineCount = footer.getInt();
+    prefixesOffset = footer.getInt();
     int blockCount = SegmentFormat.getBlockCount(rowCount);
-    filterOffset = footerOffset - Math.clamp(filterWordCount, 0, footerOffset / 8) * Long.BYTES;
-    entriesOffset = filterOffset - (blockCount + 1) * ENTRY_BYTES;
-    offsetsOffset = entriesOffset - (blockCount + 1) * Integer.BYTES;
-    prefixesOffset = offsetsOffset - blockCount * PREFIX_BYTES;
-    if (prefixesOffset < FileFormat.HEADER_BYTES) {
-      throw new CorruptDataException(
-          "%s cannot hold %d rows and %d filter words".formatted(name, rowCount, filterWordCount));
+    locationsOffset = prefixesOffset + blockCount * PREFIX_BYTES;
+    entriesOffset = locationsOffset + (blockCount + 1) * LOCATION_BYTES;
+    int filterOffset = footerOffset - filterLineCount * CheckedLines.LINE_BYTES;
+    filter =
+        filterLineCount == 0
+            ? null
+            : new BloomFilter(new CheckedLines(file, filterOffset, filterLineCount, name));
+    if (file.isCacheCold()) {
+      file.prefetch(prefixesOffset, filterOffset - prefixesOffset);
     }
-    verifyIndex();
-    verifiedBlocks = new int[blockCount / Integer.SIZE + 1];
+    ByteBuffer index = copyVerifiedBytes(prefixesOffset, filterOffset);
     groupPrefixes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
-    for (int i = 0; i < groupPrefixes.length; i++) {
-      groupPrefixes[i] = readFirstKey((i / 2) << GROUP_SHIFT, i % 2);
-    }
+    Arrays.setAll(
+        groupPrefixes,
+        i -> index.getLong(((i / 2) << GROUP_SHIFT) * PREFIX_BYTES + i % 2 * Long.BYTES));
   }
 
   /** Opens a segment whose corruption is reported only by the exception. */
   Segment(MemorySegment memory, String name) {
-    this(memory, name, _ -> {});
+    this(MappedFile.wrap(memory), name, _ -> {});
   }
 
   /** Opens a segment from another node and verifies all its blocks. */
   static Segment verifyReceivedBytes(byte[] bytes) {
     try {
       Segment segment = new Segment(MemorySegment.ofArray(bytes), "received segment");
-      segment.verifyRows(0, segment.rowCount);
+      segment.verifyBlocks();
       return segment;
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw new StoreException(StoreException.Code.INVALID_INPUT, failure.toString());
@@ -119,47 +127,52 @@ final class Segment {
   }
 
   long getCollectedTimestamp() {
-    return data.getLong(data.limit() - FOOTER_BYTES + 48);
+    return collectedTimestamp;
   }
 
   long getByteCount() {
     return data.limit();
   }
 
+  boolean hasFilter() {
+    return filter != null;
+  }
+
   /** Returns false only if no key has the prefix that {@link PrefixFilter} hashed. */
   boolean mayContainPrefix(long prefixHash) {
-    if (filterWordCount == 0 || prefixHash == PrefixFilter.NO_PREFIX) {
-      return true;
+    try {
+      return filter == null
+          || prefixHash == PrefixFilter.NO_PREFIX
+          || filter.mayContain(prefixHash);
+    } catch (CorruptDataException failure) {
+      throw handleCorruption(failure);
     }
-    return (PrefixFilter.getBits(prefixHash) & ~readFilterWord(prefixHash)) == 0;
   }
 
-  /** Returns the key of {@code row}, which for the first and last row reads only the index. */
+  /** Returns the key of {@code row}, which for the first and last row reads nothing. */
   Key getKey(int row) {
-    long[] key = new long[Rows.KEY_WIDTH];
-    for (int column = 0; column < key.length; column++) {
-      if (row == rowCount - 1) {
-        key[column] = data.getLong(data.limit() - FOOTER_BYTES + column * Long.BYTES);
-      } else if ((row & BLOCK_MASK) == 0) {
-        key[column] = readFirstKey(row >>> BLOCK_SHIFT, column);
-      } else {
-        key[column] = readValue(openBlock(row >>> BLOCK_SHIFT), column, row & BLOCK_MASK);
-      }
+    if (row == 0 || row == rowCount - 1) {
+      return Key.of(row == 0 ? firstKey : lastKey, 0);
     }
-    return Key.of(key, 0);
+    Block block = new Block();
+    return block.readKey(block.loadRow(this, row));
   }
 
-  /** Returns whether the first key of {@code block} is less than {@code key}. */
-  boolean isFirstKeyBelow(int block, long[] key) {
-    return compareFirstKey(block, key) < 0;
+  boolean isLastKeyBelow(long[] key) {
+    return Rows.compareKeys(lastKey, 0, key, 0) < 0;
   }
 
-  /** Returns -1 if {@link #isFirstKeyBelow} and otherwise 0, without an unpredictable branch. */
+  /**
+   * Returns -1 if the index has a first key of {@code block} below {@code key} and otherwise 0,
+   * without an unpredictable branch.
+   */
   int compareFirstKey(int block, long[] key) {
-    long first = readFirstKey(block, 0);
-    long second = readFirstKey(block, 1);
+    int offset = prefixesOffset + block * PREFIX_BYTES;
+    long first = data.getLong(offset);
+    long second = data.getLong(offset + Long.BYTES);
     if ((key[2] | key[3]) != 0 && first == key[0] && second == key[1]) {
-      return comparePairs(readFirstKey(block, 2), readFirstKey(block, 3), key[2], key[3]);
+      int entry = entriesOffset + block * ENTRY_BYTES;
+      return comparePairs(data.getLong(entry), data.getLong(entry + Long.BYTES), key[2], key[3]);
     }
     return comparePairs(first, second, key[0], key[1]);
   }
@@ -178,80 +191,83 @@ final class Segment {
    * Reads the index entries of some blocks with independent loads, so that their cache misses
    * overlap. The caller must store the result, or the compiler removes the loads.
    */
-  int prefetchIndex(int firstBlock, int lastBlock) {
-    return prefetchBytes(
-            prefixesOffset + firstBlock * PREFIX_BYTES,
-            prefixesOffset + (lastBlock + 1) * PREFIX_BYTES)
-        + getBlockOffset(firstBlock)
-        + getBlockOffset(lastBlock + 1)
-        + verifiedBlocks[firstBlock >>> 5];
+  int touchIndex(int firstBlock, int lastBlock) {
+    int endOffset = prefixesOffset + (lastBlock + 1) * PREFIX_BYTES;
+    int sum =
+        data.get(endOffset - 1)
+            + getBlockOffset(firstBlock)
+            + getBlockOffset((firstBlock + lastBlock) >>> 1)
+            + getBlockOffset(lastBlock + 1);
+    for (int offset = prefixesOffset + firstBlock * PREFIX_BYTES;
+        offset < endOffset;
+        offset += CACHE_LINE_BYTES) {
+      sum += data.get(offset);
+    }
+    return sum;
   }
 
-  /** Like {@link #prefetchIndex}, for the contents of {@code block}. */
-  int prefetchBlock(int block) {
+  boolean isCacheCold() {
+    return file.isCacheCold();
+  }
+
+  /** Starts to read the blocks in [firstBlock, blockLimit) from the disk. */
+  void prefetchBlocks(int firstBlock, int blockLimit) {
+    int offset = getBlockOffset(firstBlock);
+    file.prefetch(offset, (long) getBlockOffset(blockLimit) - offset);
+  }
+
+  /** Returns a verified copy of {@code block}, in {@code buffer} if that is large enough. */
+  byte[] copyBlock(int block, byte[] buffer) {
     int offset = getBlockOffset(block);
-    return prefetchBytes(offset, Math.min(getBlockOffset(block + 1), offset + MAX_PREFETCH_BYTES));
-  }
-
-  /** Returns the offset of {@code block}, which it verifies on the first call. */
-  int openBlock(int block) {
-    if ((verifiedBlocks[block >>> 5] & (1 << block)) == 0) {
-      verifyBlock(block);
+    int length = getBlockOffset(block + 1) - offset;
+    if (offset < 0
+        || length <= 0
+        || length > Math.min(SegmentFormat.MAX_BLOCK_BYTES, prefixesOffset - offset)) {
+      throw reportCorruption("block %d has offset %d, length %d".formatted(block, offset, length));
     }
-    return getBlockOffset(block);
+    // Codes are read 8 bytes at a time. The rest of the slack is for the following blocks.
+    byte[] copy =
+        buffer.length >= length + Long.BYTES ? buffer : new byte[length + length / 8 + Long.BYTES];
+    data.get(offset, copy, 0, length);
+    try {
+      Checksums.verifyChecksum(
+          data.getInt(locationsOffset + block * LOCATION_BYTES + Integer.BYTES) ^ block,
+          Checksums.computeChecksum(copy, 0, length),
+          name,
+          offset);
+    } catch (CorruptDataException failure) {
+      throw handleCorruption(failure);
+    }
+    return copy;
   }
 
-  void verifyIndex() {
-    int checksumOffset = data.limit() - Integer.BYTES;
-    verifyChecksum(prefixesOffset, checksumOffset, data.getInt(checksumOffset));
-  }
-
-  /** Makes the next access to each block verify it again. */
-  void forgetVerifications() {
-    Arrays.fill(verifiedBlocks, 0);
-  }
-
-  /** Verifies the blocks of the rows [fromRow, toRow), which also brings them into memory. */
-  void verifyRows(int fromRow, int toRow) {
-    for (int block = fromRow >>> BLOCK_SHIFT; block < SegmentFormat.getBlockCount(toRow); block++) {
-      verifyBlock(block);
+  /** Verifies all blocks, which also brings them into memory. */
+  void verifyBlocks() {
+    int blockCount = SegmentFormat.getBlockCount(rowCount);
+    prefetchBlocks(0, blockCount);
+    Block block = new Block();
+    for (int index = 0; index < blockCount; index++) {
+      block.load(this, index);
     }
   }
 
-  long getBlockMaxTimestamp(int blockOffset) {
-    return data.getLong(blockOffset) >>> 1;
-  }
-
-  boolean hasBlockRetraction(int blockOffset) {
-    return (data.getLong(blockOffset) & 1) != 0;
-  }
-
-  long readValue(int blockOffset, int column, int blockRow) {
-    return PackedColumn.readValue(data, blockOffset, readDescriptor(blockOffset, column), blockRow);
-  }
-
-  void decodeColumn(
-      int blockOffset, int column, int blockRow, int count, long[] target, int offset) {
-    int descriptor = readDescriptor(blockOffset, column);
-    PackedColumn.decodeValues(data, blockOffset, descriptor, blockRow, count, target, offset);
-  }
-
-  /** Searches {@code column} and the next one as {@link PackedColumn#findPair} does. */
-  int findPair(int blockOffset, int column, long majorValue, long minorValue, int from, int to) {
-    return PackedColumn.findPair(
-        data,
-        blockOffset,
-        readDescriptor(blockOffset, column),
-        readDescriptor(blockOffset, column + 1),
-        majorValue,
-        minorValue,
-        from,
-        to);
-  }
-
-  /** Returns the number of distinct prefixes of one or two columns in the preceding blocks. */
+  /** Returns the unverified number of distinct prefixes of 1 or 2 columns before {@code block}. */
   int getPrefixCountBefore(int block, int prefixLength) {
-    return readEntry(block, SegmentFormat.ENTRY_PREFIX_COUNTS + (prefixLength - 1) * Integer.BYTES);
+    return data.getInt(
+        entriesOffset
+            + block * ENTRY_BYTES
+            + SegmentFormat.ENTRY_PREFIX_COUNTS
+            + (prefixLength - 1) * Integer.BYTES);
+  }
+
+  /** Reports damage to the handler, and returns the exception to throw. */
+  CorruptDataException reportCorruption(String description) {
+    return handleCorruption(new CorruptDataException("%s: %s".formatted(name, description)));
+  }
+
+  private CorruptDataException handleCorruption(CorruptDataException failure) {
+    corruptionHandler.accept(failure);
+    return failure;
   }
 
   private static int comparePairs(
@@ -259,60 +275,27 @@ final class Segment {
     return (int) ((leftMajor - rightMajor + ((leftMinor - rightMinor) >> 63)) >> 63);
   }
 
-  private int prefetchBytes(int startOffset, int endOffset) {
-    int sum = data.get(endOffset - 1);
-    for (int offset = startOffset; offset < endOffset; offset += CACHE_LINE_BYTES) {
-      sum += data.get(offset);
-    }
-    return sum;
-  }
-
-  private long readFilterWord(long prefixHash) {
-    return data.getLong(
-        filterOffset + PrefixFilter.getWordIndex(prefixHash, filterWordCount) * Long.BYTES);
-  }
-
-  private long readFirstKey(int block, int column) {
-    return data.getLong(
-        column < 2
-            ? prefixesOffset + block * PREFIX_BYTES + column * Long.BYTES
-            : entriesOffset + block * ENTRY_BYTES + (column - 2) * Long.BYTES);
-  }
-
   private int getBlockOffset(int block) {
-    return data.getInt(offsetsOffset + block * Integer.BYTES);
+    return data.getInt(locationsOffset + block * LOCATION_BYTES);
   }
 
-  private int readEntry(int block, int field) {
-    return data.getInt(entriesOffset + block * ENTRY_BYTES + field);
+  /** Copies a range that ends with the checksum of its other bytes. */
+  private ByteBuffer copyVerifiedBytes(int startOffset, int endOffset) {
+    byte[] bytes = copyBytes(startOffset, endOffset);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int length = bytes.length - Integer.BYTES;
+    Checksums.verifyChecksum(
+        buffer.getInt(length), Checksums.computeChecksum(bytes, 0, length), name, startOffset);
+    return buffer;
   }
 
-  private int readDescriptor(int blockOffset, int column) {
-    return data.getInt(blockOffset + SegmentFormat.BLOCK_DESCRIPTORS + column * Integer.BYTES);
-  }
-
-  private void verifyBlock(int block) {
-    try {
-      verifyChecksum(
-          getBlockOffset(block),
-          getBlockOffset(block + 1),
-          readEntry(block, SegmentFormat.ENTRY_CHECKSUM));
-    } catch (CorruptDataException failure) {
-      corruptionHandler.accept(failure);
-      throw failure;
-    }
-    verifiedBlocks[block >>> 5] |= 1 << block;
-  }
-
-  private void verifyChecksum(int startOffset, int endOffset, int expectedChecksum) {
-    if (startOffset < 0 || endOffset < startOffset || endOffset > data.limit()) {
+  private byte[] copyBytes(int startOffset, int endOffset) {
+    if (startOffset < 0 || endOffset < startOffset + Integer.BYTES || endOffset > data.limit()) {
       throw new CorruptDataException(
           "%s has no bytes from offset %d to %d".formatted(name, startOffset, endOffset));
     }
-    // A checksum over mapped memory would lock its arena, which all threads share.
     byte[] bytes = new byte[endOffset - startOffset];
     data.get(startOffset, bytes);
-    Checksums.verifyChecksum(
-        expectedChecksum, Checksums.computeChecksum(bytes, 0, bytes.length), name, startOffset);
+    return bytes;
   }
 }

@@ -74,7 +74,8 @@ final class SegmentDirectory {
     }
     MappedFile mappedFile = disk.mapFile(name);
     try {
-      Segment segment = new Segment(mappedFile.getMemory(), name, environment::halt);
+      mappedFile.disableReadAhead();
+      Segment segment = new Segment(mappedFile, name, environment::halt);
       return new SegmentFile(this, name, mappedFile, segment);
     } catch (RuntimeException failure) {
       mappedFile.close();

@@ -1,12 +1,15 @@
 package org.nunatak.storage;
 
 import static org.nunatak.storage.SegmentFormat.BLOCK_ROW_COUNT;
+import static org.nunatak.storage.SegmentFormat.MAX_BLOCK_BYTES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.BloomFilter;
+import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
 
 /** Encodes sorted rows into segments, as {@link SegmentFormat} describes. Not thread-safe. */
@@ -14,9 +17,6 @@ import org.nunatak.runtime.Checksums;
 public final class SegmentEncoder {
   /** The row count at which a segment should be cut. */
   public static final int TARGET_ROW_COUNT = 1 << 19;
-
-  private static final int MAX_BLOCK_BYTES =
-      SegmentFormat.BLOCK_HEADER_BYTES + Rows.WIDTH * (BLOCK_ROW_COUNT + 2) * Long.BYTES;
 
   private final ColumnEncoder[] columns = new ColumnEncoder[Rows.WIDTH];
   private final long[] firstValues;
@@ -27,9 +27,10 @@ public final class SegmentEncoder {
   private final @Nullable LongArrayList prefixHashes;
   private ByteBuffer output = allocateBuffer(2 * MAX_BLOCK_BYTES);
   private ByteBuffer prefixes = allocateBuffer(SegmentFormat.PREFIX_BYTES);
-  private ByteBuffer offsets = allocateBuffer(Integer.BYTES);
+  private ByteBuffer locations = allocateBuffer(SegmentFormat.LOCATION_BYTES);
   private ByteBuffer entries = allocateBuffer(SegmentFormat.ENTRY_BYTES);
 
+  private final long[] firstKey = new long[Rows.KEY_WIDTH];
   private final long[] lastKey = new long[Rows.KEY_WIDTH];
   private long lastVersion;
   private int rowCount;
@@ -84,20 +85,25 @@ public final class SegmentEncoder {
     appendEntry(0, 0, output.position(), 0);
     long[] filter = createFilter();
     int indexOffset = output.position();
-    int indexBytes =
-        prefixes.position() + offsets.position() + entries.position() + filter.length * Long.BYTES;
-    ByteBuffer segment = allocateBuffer(indexOffset + indexBytes + SegmentFormat.FOOTER_BYTES);
-    segment.put(output.flip()).put(prefixes.flip()).put(offsets.flip()).put(entries.flip());
-    for (long word : filter) {
-      segment.putLong(word);
+    int filterOffset =
+        indexOffset
+            + prefixes.position()
+            + locations.position()
+            + entries.position()
+            + Integer.BYTES;
+    if (filter.length > 0) {
+      filterOffset += -filterOffset & (CheckedLines.LINE_BYTES - 1);
     }
-    for (long value : lastKey) {
-      segment.putLong(value);
-    }
+    int footerOffset = filterOffset + filter.length * Long.BYTES;
+    ByteBuffer segment = allocateBuffer(footerOffset + SegmentFormat.FOOTER_BYTES);
+    segment.put(output.flip()).put(prefixes.flip()).put(locations.flip()).put(entries.flip());
+    appendChecksum(segment.position(filterOffset - Integer.BYTES), indexOffset);
+    segment.asLongBuffer().put(filter).put(firstKey).put(lastKey);
+    segment.position(footerOffset + 2 * Rows.KEY_WIDTH * Long.BYTES);
     segment.putLong(minTimestamp).putLong(maxTimestamp).putLong(collectedTimestamp);
-    segment.putInt(rowCount).putInt(retractionCount).putInt(shadowedRowCount).putInt(filter.length);
-    segment.putInt(
-        Checksums.computeChecksum(segment.array(), indexOffset, segment.position() - indexOffset));
+    segment.putInt(rowCount).putInt(retractionCount).putInt(shadowedRowCount);
+    segment.putInt(filter.length / CheckedLines.STRIDE).putInt(indexOffset);
+    appendChecksum(segment, footerOffset);
     resetState();
     return segment.array();
   }
@@ -178,19 +184,24 @@ public final class SegmentEncoder {
           blockOffset + SegmentFormat.BLOCK_DESCRIPTORS + column * Integer.BYTES,
           columns[column].encodeBlock(count, output, blockOffset));
     }
+    if (rowCount <= BLOCK_ROW_COUNT) {
+      Arrays.setAll(firstKey, column -> columns[column].values[0]);
+    }
     prefixes = reserveBytes(prefixes, SegmentFormat.PREFIX_BYTES);
     prefixes.putLong(firstValues[0]).putLong(secondValues[0]);
     appendEntry(
         thirdValues[0],
         fourthValues[0],
         blockOffset,
-        Checksums.computeChecksum(output.array(), blockOffset, output.position() - blockOffset));
+        Checksums.computeChecksum(output.array(), blockOffset, output.position() - blockOffset)
+            ^ ((rowCount - 1) >>> SegmentFormat.BLOCK_SHIFT));
   }
 
   private void appendEntry(long third, long fourth, int blockOffset, int checksum) {
     entries = reserveBytes(entries, SegmentFormat.ENTRY_BYTES);
-    entries.putLong(third).putLong(fourth).putInt(checksum);
-    offsets = reserveBytes(offsets, Integer.BYTES).putInt(blockOffset);
+    entries.putLong(third).putLong(fourth);
+    locations =
+        reserveBytes(locations, SegmentFormat.LOCATION_BYTES).putInt(blockOffset).putInt(checksum);
     entries.putInt(encodedFirstPrefixCount).putInt(encodedSecondPrefixCount);
     encodedFirstPrefixCount = firstPrefixCount;
     encodedSecondPrefixCount = secondPrefixCount;
@@ -200,10 +211,7 @@ public final class SegmentEncoder {
     if (prefixHashes == null) {
       return new long[0];
     }
-    long[] words = new long[PrefixFilter.getWordCount(prefixHashes.size())];
-    for (int i = 0; i < prefixHashes.size(); i++) {
-      PrefixFilter.addPrefix(words, prefixHashes.getLong(i));
-    }
+    long[] words = BloomFilter.createLines(prefixHashes.size(), prefixHashes::getLong);
     prefixHashes.clear();
     return words;
   }
@@ -211,7 +219,8 @@ public final class SegmentEncoder {
   private void resetState() {
     output.clear().put(SegmentFormat.FORMAT.createHeader());
     prefixes.clear();
-    offsets.clear();
+    locations.clear();
+    Arrays.fill(firstKey, -1);
     entries.clear();
     Arrays.fill(lastKey, -1);
     rowCount = 0;
@@ -233,5 +242,10 @@ public final class SegmentEncoder {
 
   private static ByteBuffer allocateBuffer(int capacity) {
     return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static void appendChecksum(ByteBuffer buffer, int startOffset) {
+    buffer.putInt(
+        Checksums.computeChecksum(buffer.array(), startOffset, buffer.position() - startOffset));
   }
 }

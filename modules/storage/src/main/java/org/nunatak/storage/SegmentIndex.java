@@ -51,6 +51,12 @@ final class SegmentIndex {
     return slicesByPartition[partitionIndex];
   }
 
+  /** Returns whether the page cache is missing data, which all files of a process report alike. */
+  boolean isCacheCold() {
+    Slice[] slices = slicesByPartition[0];
+    return slices.length > 0 && slices[0].getSegment().isCacheCold();
+  }
+
   long[] getBoundaries() {
     return boundaries;
   }

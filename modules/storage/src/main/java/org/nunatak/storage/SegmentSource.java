@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions in a key range of some consecutive rows of a segment. */
 final class SegmentSource extends RowSource {
-  /** From this length on, searching for the end of a span is cheaper than buffering its rows. */
-  private static final int LONG_SPAN_ROW_COUNT = 24;
+  /** The read-ahead window of a scan doubles from the first size to the second, about 0.5 MB. */
+  private static final int MIN_PREFETCH_BLOCK_COUNT = 32;
+
+  private static final int MAX_PREFETCH_BLOCK_COUNT = 512;
 
   private final SegmentSearch search = new SegmentSearch();
+  private final Block block = search.block;
   private Segment segment;
   private long[] values = Rows.NONE;
-  private long @Nullable [] boundKey;
   private int firstRow;
   private int rowLimit;
 
@@ -24,11 +26,14 @@ final class SegmentSource extends RowSource {
   /** Whether every row passes the filter and is the only version of its key. */
   private boolean isUnfiltered;
 
-  /** The first row of the last range. */
+  /** The first row of the last range, or -1. */
   private int startRow;
 
   private int nextRow;
   private int endRow;
+
+  /** The end of the blocks that were prefetched for the current range. */
+  private int prefetchLimit;
 
   SegmentSource(VersionFilter filter, Segment segment) {
     super(filter);
@@ -61,35 +66,62 @@ final class SegmentSource extends RowSource {
    * @param isAhead whether the range starts at or after the previous one
    */
   boolean seek(KeyRange range, boolean isAhead) {
-    if (!isAhead) {
-      startRow = -1;
-    }
-    if (!segment.mayContainPrefix(range.prefixHash)) {
-      return false;
-    }
     startRow =
-        startRow < 0
-            ? search.findRow(segment, range.start, firstRow, rowLimit)
-            : search.findRowAhead(segment, range.start, startRow, rowLimit);
+        isAhead && startRow >= 0
+            ? search.findRowAhead(segment, range.start, startRow, rowLimit)
+            : search.findRow(segment, range.start, firstRow, rowLimit);
     nextRow = startRow;
     endRow = search.findAdjacentRow(segment, range.end, startRow, rowLimit);
+    prefetchLimit = 0;
     resetBuffer();
     return nextRow < endRow;
   }
 
   @Override
+  int countCleanRows() {
+    return isClean() ? endRow - nextRow : 0;
+  }
+
+  /** Returns the unread rows of the range in the current block. */
+  int getBlockRowCount() {
+    return Math.min(BLOCK_ROW_COUNT - getBlockRow(), endRow - nextRow);
+  }
+
+  /** Returns the number of the next row within its block. */
+  int getBlockRow() {
+    return nextRow & BLOCK_MASK;
+  }
+
+  /** Returns the version of a row in the block that {@link #loadBlock} returned last. */
+  long readVersion(int blockRow) {
+    return block.readValue(Rows.VERSION_COLUMN, blockRow) + (loadTimestamp << 1);
+  }
+
+  void skipRows(int rowCount) {
+    nextRow += rowCount;
+  }
+
+  /** Returns the block of the next row. */
+  Block loadBlock() {
+    int index = nextRow >>> BLOCK_SHIFT;
+    if (endRow - nextRow > 2 * BLOCK_ROW_COUNT && segment.isCacheCold()) {
+      prefetchAfter(index);
+    }
+    block.load(segment, index);
+    return block;
+  }
+
+  @Override
   boolean fillBuffer() {
     while (nextRow < endRow) {
-      int blockOffset = segment.openBlock(nextRow >>> BLOCK_SHIFT);
-      int blockRowCount = getRemainingBlockRowCount(endRow);
-      if (!isUnfiltered
-          && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.afterTimestamp()) {
-        nextRow += blockRowCount;
+      loadBlock();
+      if (!isUnfiltered && block.getMaxTimestamp() + loadTimestamp <= filter.afterTimestamp()) {
+        nextRow += getBlockRowCount();
         continue;
       }
-      int rowCount = prepareBuffer(blockRowCount);
+      int rowCount = prepareBuffer(getBlockRowCount());
       int decodedLimit = rowCount * Rows.WIDTH;
-      decodeRows(blockOffset, rowCount);
+      decodeRows(rowCount);
       nextRow += rowCount;
       if (loadTimestamp != 0) {
         for (int i = Rows.VERSION_COLUMN; i < decodedLimit; i += Rows.WIDTH) {
@@ -108,46 +140,57 @@ final class SegmentSource extends RowSource {
   }
 
   @Override
-  int readUnbuffered(
-      long[] @Nullable [] columns, int columnOffset, int maxRowCount, @Nullable RowSource bound) {
-    int spanEnd = bound == null ? endRow : findSpanEnd(bound);
+  int readUnbuffered(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    if (columns.length == 0 && isClean()) {
+      int rowCount = Math.min(endRow - nextRow, maxRowCount);
+      nextRow += rowCount;
+      return rowCount;
+    }
     int readCount = 0;
-    while (nextRow < spanEnd && readCount < maxRowCount) {
-      int block = nextRow >>> BLOCK_SHIFT;
-      boolean isSegmentVisible = isUnfiltered && segment.getRetractionCount() == 0;
-      int blockOffset = isSegmentVisible && columns.length == 0 ? -1 : segment.openBlock(block);
-      if (!isSegmentVisible && !isBlockVisible(blockOffset)) {
+    while (nextRow < endRow && readCount < maxRowCount) {
+      loadBlock();
+      if (!isClean() && !isBlockVisible()) {
         break;
       }
-      int rowCount = Math.min(getRemainingBlockRowCount(spanEnd), maxRowCount - readCount);
-      int blockRow = nextRow & BLOCK_MASK;
+      int rowCount = Math.min(getBlockRowCount(), maxRowCount - readCount);
       int targetOffset = columnOffset + readCount;
       for (int column = 0; column < columns.length; column++) {
         long[] target = columns[column];
         if (target != null && rowCount == 1) {
-          target[targetOffset] = segment.readValue(blockOffset, column, blockRow);
+          target[targetOffset] = block.readValue(column, getBlockRow());
         } else if (target != null) {
-          segment.decodeColumn(blockOffset, column, blockRow, rowCount, target, targetOffset);
+          block.decodeColumn(column, getBlockRow(), rowCount, target, targetOffset);
         }
       }
       nextRow += rowCount;
       readCount += rowCount;
     }
-    if (readCount >= LONG_SPAN_ROW_COUNT) {
-      shortenNextFill();
-    }
     return readCount;
   }
 
-  private void decodeRows(int blockOffset, int rowCount) {
+  /** Keeps between half a window and a whole one ahead of the reader. */
+  private void prefetchAfter(int index) {
+    int windowSize =
+        Math.clamp(
+            4L * (index - (startRow >>> BLOCK_SHIFT)),
+            MIN_PREFETCH_BLOCK_COUNT,
+            MAX_PREFETCH_BLOCK_COUNT);
+    int blockLimit = Math.min(index + windowSize, SegmentFormat.getBlockCount(endRow));
+    if (prefetchLimit < Math.min(index + windowSize / 2, blockLimit)) {
+      segment.prefetchBlocks(Math.max(index, prefetchLimit), blockLimit);
+      prefetchLimit = blockLimit;
+    }
+  }
+
+  private void decodeRows(int rowCount) {
     if (rowCount > 1 && values.length < rowCount) {
       values = new long[rows.length / Rows.WIDTH];
     }
     for (int column = 0; column < Rows.WIDTH; column++) {
       if (rowCount == 1) {
-        rows[column] = segment.readValue(blockOffset, column, nextRow & BLOCK_MASK);
+        rows[column] = block.readValue(column, getBlockRow());
       } else {
-        segment.decodeColumn(blockOffset, column, nextRow & BLOCK_MASK, rowCount, values, 0);
+        block.decodeColumn(column, getBlockRow(), rowCount, values, 0);
         for (int row = 0; row < rowCount; row++) {
           rows[row * Rows.WIDTH + column] = values[row];
         }
@@ -155,21 +198,13 @@ final class SegmentSource extends RowSource {
     }
   }
 
-  private int findSpanEnd(RowSource bound) {
-    if (boundKey == null) {
-      boundKey = new long[Rows.KEY_WIDTH];
-    }
-    Rows.copyKey(bound.rows, bound.offset, boundKey, 0);
-    return search.findRowAhead(segment, boundKey, nextRow, endRow);
+  private boolean isClean() {
+    return isUnfiltered && segment.getRetractionCount() == 0;
   }
 
-  private boolean isBlockVisible(int blockOffset) {
+  private boolean isBlockVisible() {
     return segment.getShadowedRowCount() == 0
-        && !segment.hasBlockRetraction(blockOffset)
-        && segment.getBlockMaxTimestamp(blockOffset) + loadTimestamp <= filter.throughTimestamp();
-  }
-
-  private int getRemainingBlockRowCount(int toRow) {
-    return Math.min(BLOCK_ROW_COUNT - (nextRow & BLOCK_MASK), toRow - nextRow);
+        && !block.hasRetraction()
+        && block.getMaxTimestamp() + loadTimestamp <= filter.throughTimestamp();
   }
 }

@@ -4,11 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the sources of an index into the statements that are visible at one snapshot. Each source
- * yields at most one version per key. Rows are copied in spans that end at the next source's key,
- * and long spans are decoded straight into the caller's arrays.
+ * yields at most one version per key. A single source is decoded straight into the caller's arrays,
+ * and a large clean one among others goes through an {@link OverlayMerger}.
  */
 final class SnapshotCursor implements StatementCursor {
   private static final long[][] NO_COLUMNS = {};
+
+  /** A clean source with fewer rows is cheaper to merge row by row. */
+  private static final int MIN_BASE_ROW_COUNT = 32;
+
+  /** The most prefixes whose blocks are requested from the disk at once. */
+  private static final int PREFETCH_PREFIX_COUNT = 64;
 
   private final SourceSelector selector;
   private final SourceHeap heap;
@@ -19,6 +25,11 @@ final class SnapshotCursor implements StatementCursor {
   private int prefixLength;
   private int prefixIndex;
   private int prefixLimit;
+  private int prefetchedPrefixLimit;
+  private @Nullable OverlayMerger merger;
+
+  /** The source that {@link #merger} merges with the heap, or null. */
+  private @Nullable SegmentSource base;
 
   SnapshotCursor(SourceSelector selector) {
     this.selector = selector;
@@ -35,6 +46,11 @@ final class SnapshotCursor implements StatementCursor {
   public int read(long[] @Nullable [] columns, int offset, int limit) {
     int rowCount = 0;
     while (rowCount < limit) {
+      if (base != null && merger != null) {
+        rowCount += merger.mergeRows(base, columns, offset + rowCount, limit - rowCount);
+        base = base.countCleanRows() > 0 ? base : null;
+        continue;
+      }
       if (heap.getSize() == 0) {
         if (!selector.advancePartition()) {
           break;
@@ -45,15 +61,16 @@ final class SnapshotCursor implements StatementCursor {
       RowSource first = heap.getFirst();
       RowSource second = heap.getSecond();
       if (second != null
-          && Rows.compareKeys(first.rows, first.offset, second.rows, second.offset) == 0) {
-        rowCount += readSharedKey(columns, offset + rowCount);
+          && Rows.hasEqualKeys(first.rows, first.offset, second.rows, second.offset)) {
+        rowCount += copyRowIfVisible(first.rows, first.offset, columns, offset + rowCount);
+        heap.skipKey();
         continue;
       }
       if (first.offset < first.limit) {
         rowCount += readBuffered(first, second, columns, offset + rowCount, limit - rowCount);
       }
-      if (first.offset == first.limit) {
-        rowCount += first.readUnbuffered(columns, offset + rowCount, limit - rowCount, second);
+      if (first.offset == first.limit && second == null) {
+        rowCount += first.readUnbuffered(columns, offset + rowCount, limit - rowCount);
       }
       if (rowCount < limit || second != null) {
         heap.updateFirst();
@@ -77,6 +94,7 @@ final class SnapshotCursor implements StatementCursor {
     prefixLength = newPrefixLength;
     prefixIndex = from;
     prefixLimit = to;
+    prefetchedPrefixLimit = from;
     if (from < to) {
       seekPrefix();
     }
@@ -101,34 +119,44 @@ final class SnapshotCursor implements StatementCursor {
   }
 
   private void seekPrefix() {
+    if (prefixIndex >= prefetchedPrefixLimit && prefixIndex + 1 < prefixLimit) {
+      prefetchPrefixes();
+    }
+    selectPrefix(prefixIndex);
+    seek(start, end);
+  }
+
+  /** Overlaps the disk reads of the next prefixes, if the page cache is missing data. */
+  private void prefetchPrefixes() {
+    prefetchedPrefixLimit = Math.min(prefixIndex + PREFETCH_PREFIX_COUNT, prefixLimit);
+    BlockPrefetcher prefetcher = selector.createPrefetcher();
+    for (int index = prefixIndex; prefetcher != null && index < prefetchedPrefixLimit; index++) {
+      selectPrefix(index);
+      prefetcher.prefetchStart(start, end);
+    }
+  }
+
+  private void selectPrefix(int index) {
     for (int column = 0; column < Rows.KEY_WIDTH; column++) {
-      end[column] = start[column] = column < prefixLength ? prefixColumns[column][prefixIndex] : 0;
+      end[column] = start[column] = column < prefixLength ? prefixColumns[column][index] : 0;
     }
     if (prefixLength == 0) {
       end[0] = Long.MAX_VALUE;
     } else {
       end[prefixLength - 1]++;
     }
-    seek(start, end);
   }
 
   /** A single source keeps its buffer empty, so that it can be read without one. */
   private void orderSources() {
+    base = null;
     if (heap.getSize() > 1) {
+      base = heap.removeBase(MIN_BASE_ROW_COUNT);
+      if (base != null && (merger == null || !merger.tryReset(base.countCleanRows()))) {
+        merger = new OverlayMerger(heap, base.countCleanRows());
+      }
       heap.buildHeap();
     }
-  }
-
-  /** Consumes a key that several sources hold, of which the first has the newest version. */
-  private int readSharedKey(long[] @Nullable [] columns, int columnOffset) {
-    RowSource newest = heap.getFirst();
-    int rowCount = copyRowIfVisible(newest.rows, newest.offset, columns, columnOffset);
-    Rows.copyKey(newest.rows, newest.offset, start, 0);
-    do {
-      heap.skipRow();
-    } while (heap.getSize() > 0
-        && Rows.compareKeys(heap.getFirst().rows, heap.getFirst().offset, start, 0) == 0);
-    return rowCount;
   }
 
   /** Consumes buffered rows below the row of {@code bound}, of which there is at least one. */

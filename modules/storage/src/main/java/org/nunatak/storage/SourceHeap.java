@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A binary heap of row sources, ordered by their current rows. */
 final class SourceHeap {
   private RowSource[] sources = new RowSource[4];
+  private final long[] skippedKey = new long[Rows.KEY_WIDTH];
   private int size;
 
   void clear() {
@@ -22,6 +23,24 @@ final class SourceHeap {
       sources = Arrays.copyOf(sources, 2 * size);
     }
     sources[size++] = source;
+  }
+
+  /**
+   * Removes and returns the source with the most clean rows, if it has at least {@code
+   * minRowCount}. Precedes {@link #buildHeap}.
+   */
+  @Nullable SegmentSource removeBase(int minRowCount) {
+    int baseIndex = 0;
+    for (int i = 1; i < size; i++) {
+      if (sources[i].countCleanRows() > sources[baseIndex].countCleanRows()) {
+        baseIndex = i;
+      }
+    }
+    if (sources[baseIndex] instanceof SegmentSource base && base.countCleanRows() >= minRowCount) {
+      sources[baseIndex] = sources[--size];
+      return base;
+    }
+    return null;
   }
 
   /** Fills the buffers, removes the empty sources and orders the others. */
@@ -62,6 +81,18 @@ final class SourceHeap {
     updateFirst();
   }
 
+  /** Consumes the least key in all sources, each of which has at most one version of it. */
+  void skipKey() {
+    if (size == 1) {
+      skipRow();
+      return;
+    }
+    Rows.copyKey(sources[0].rows, sources[0].offset, skippedKey, 0);
+    do {
+      skipRow();
+    } while (size > 0 && Rows.hasEqualKeys(sources[0].rows, sources[0].offset, skippedKey, 0));
+  }
+
   private void siftDown(int startIndex) {
     RowSource source = sources[startIndex];
     int index = startIndex;
@@ -81,6 +112,6 @@ final class SourceHeap {
   }
 
   private static boolean isBefore(RowSource left, RowSource right) {
-    return Rows.compareRows(left.rows, left.offset, right.rows, right.offset) < 0;
+    return Rows.isRowBefore(left.rows, left.offset, right.rows, right.offset);
   }
 }

@@ -16,8 +16,13 @@ final class SourceSelector {
   private final MemtableSources[] memtableSources;
   private final List<HistorySlice> history;
   private final @Nullable SegmentSource[] historySources;
-  private SegmentSource[] sliceSources = {};
-  private int sliceCount;
+  private Slice[] slices = {};
+
+  /** The source of each slice, created when its filter first admits a range. */
+  private @Nullable SegmentSource[] sliceSources = {};
+
+  /** Whether each source is on its slice, and no seek has gone backward since it was positioned. */
+  private boolean[] isAheadOfSource = {};
 
   /** The part of the requested range that is in the current partition. */
   private final KeyRange range = new KeyRange();
@@ -82,19 +87,34 @@ final class SourceSelector {
     return heap.getSize() == 0 ? -1 : heap.getFirst().getVersion();
   }
 
+  /** Returns a prefetcher if the page cache is missing data, or else null. */
+  @Nullable BlockPrefetcher createPrefetcher() {
+    return index.isCacheCold() ? new BlockPrefetcher(index) : null;
+  }
+
   private void selectPartition(int newPartitionIndex) {
     partitionIndex = newPartitionIndex;
-    Slice[] slices = index.getSlices(newPartitionIndex);
-    sliceCount = slices.length;
-    if (sliceSources.length < sliceCount) {
-      int oldLength = sliceSources.length;
-      sliceSources = Arrays.copyOf(sliceSources, sliceCount);
-      for (int i = oldLength; i < sliceCount; i++) {
-        sliceSources[i] = new SegmentSource(filter, slices[i].getSegment());
-      }
+    slices = index.getSlices(newPartitionIndex);
+    if (sliceSources.length < slices.length) {
+      sliceSources = Arrays.copyOf(sliceSources, slices.length);
+      isAheadOfSource = new boolean[slices.length];
     }
-    for (int i = 0; i < sliceCount; i++) {
-      sliceSources[i].selectSlice(slices[i]);
+    Arrays.fill(isAheadOfSource, false);
+  }
+
+  private void addSliceSource(int sliceIndex) {
+    Slice slice = slices[sliceIndex];
+    SegmentSource source = sliceSources[sliceIndex];
+    if (source == null) {
+      source = new SegmentSource(filter, slice.getSegment());
+      sliceSources[sliceIndex] = source;
+    }
+    if (!isAheadOfSource[sliceIndex]) {
+      isAheadOfSource[sliceIndex] = true;
+      source.selectSlice(slice);
+    }
+    if (source.seek(range, true)) {
+      heap.addSource(source);
     }
   }
 
@@ -109,9 +129,10 @@ final class SourceSelector {
       range.setBounds(startKeys, startOffset, end, 0);
     }
     heap.clear();
-    for (int i = 0; i < sliceCount; i++) {
-      if (sliceSources[i].seek(range, isAhead)) {
-        heap.addSource(sliceSources[i]);
+    for (int i = 0; i < slices.length; i++) {
+      isAheadOfSource[i] &= isAhead;
+      if (slices[i].getSegment().mayContainPrefix(range.prefixHash)) {
+        addSliceSource(i);
       }
     }
     for (MemtableSources sources : memtableSources) {

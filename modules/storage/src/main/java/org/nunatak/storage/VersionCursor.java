@@ -48,7 +48,7 @@ final class VersionCursor {
       }
       RowSource source = heap.getFirst();
       long version = source.getVersion();
-      isNewKey = Rows.compareKeys(row, 0, source.rows, source.offset) != 0;
+      isNewKey = !Rows.hasEqualKeys(row, 0, source.rows, source.offset);
       boolean isDuplicate = !isNewKey && version == getVersion();
       Rows.copyKey(source.rows, source.offset, row, 0);
       row[Rows.VERSION_COLUMN] = version;
@@ -67,7 +67,7 @@ final class VersionCursor {
   /** Returns whether the next row has the key of the current one. */
   boolean hasOlderVersion() {
     return heap.getSize() > 0
-        && Rows.compareKeys(row, 0, heap.getFirst().rows, heap.getFirst().offset) == 0;
+        && Rows.hasEqualKeys(row, 0, heap.getFirst().rows, heap.getFirst().offset);
   }
 
   long getVersion() {

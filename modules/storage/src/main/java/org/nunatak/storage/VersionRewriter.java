@@ -23,8 +23,6 @@ record VersionRewriter(
 
   Rewrite compactSlices(CompactionJob job, SegmentIndex index) {
     List<Slice> inputs = job.inputs().listSlices();
-    // A block may have been read from the disk again since its first verification.
-    inputs.forEach(slice -> slice.getSegment().verifyRows(slice.firstRow(), slice.rowLimit()));
     long rowCount = inputs.stream().mapToLong(Slice::getRowCount).sum();
     int equalRowCount = (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, segmentRowCount));
     VersionCursor input =

@@ -180,14 +180,14 @@ class LsmStoreTest {
   }
 
   @Test
-  void damageAfterAVerificationIsFoundByALaterRead(@TempDir Path directory) {
+  void damageAfterAReadIsFoundByTheNextRead(@TempDir Path directory) {
     store = LsmStore.open(node.getEnvironment(), new FileDisk(directory), 1 << 20);
     loadKeys(1, createKeys(0, 1000));
     assertThat(readKeys(1)).hasSize(1000);
     try (DiskFile file = new FileDisk(directory).openFile("1.staged.1.0.POS.segment")) {
       file.write(100, ByteBuffer.allocate(100));
     }
-    simulation.runFor(Duration.ofSeconds(31));
+
     node.setHaltHandler(_ -> {});
     assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
     store.close();

@@ -73,6 +73,40 @@ class SegmentTest {
   }
 
   @Test
+  void damageAfterOpeningNeverChangesAResult() {
+    List<Key> keys =
+        LongStream.range(0, 1500).mapToObj(i -> new Key(i / 400, 2, 2 * i, 0)).toList();
+    SegmentEncoder encoder = new SegmentEncoder(true);
+    keys.forEach(key -> encoder.addVersion(key.toArray(), 3));
+    byte[] original = encoder.finish();
+    byte[] data = original.clone();
+    Segment segment = new Segment(MemorySegment.ofArray(data), "test");
+    int detectionCount = 0;
+    for (int offset = 0; offset < data.length; offset++) {
+      if (offset % 3 == 0) {
+        Arrays.fill(data, offset, Math.min(offset + 64, data.length), (byte) 0);
+      } else {
+        data[offset] ^= (byte) (1 << offset % 8);
+      }
+      for (int row = 0; row < keys.size(); row += 64) {
+        Key key = keys.get(row);
+        try {
+          assertThat(segment.mayContainPrefix(PrefixFilter.hashPrefix(key.first()))).isTrue();
+          assertThat(new SegmentSearch().findRow(segment, key.toArray(), 0, keys.size()))
+              .isEqualTo(row);
+          assertThat(new SegmentSearch().findRowAhead(segment, key.toArray(), 0, keys.size()))
+              .isEqualTo(row);
+          assertThat(segment.getKey(row)).isEqualTo(key);
+        } catch (CorruptDataException _) {
+          detectionCount++;
+        }
+      }
+      System.arraycopy(original, 0, data, 0, data.length);
+    }
+    assertThat(detectionCount).isGreaterThan(data.length);
+  }
+
+  @Test
   void rejectsUnsortedRows() {
     SegmentEncoder encoder = new SegmentEncoder();
     encoder.add(1, 2, 3, 0, true);

@@ -1,0 +1,66 @@
+package org.nunatak.lexicon;
+
+import static org.nunatak.lexicon.TermBlock.REFERENCE_LENGTH;
+import static org.nunatak.lexicon.TermBlock.TERM_COUNT;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.nunatak.runtime.Checksums;
+
+/** Writes stored terms in the blocks that {@link TermBlock} describes. */
+@SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
+final class TermBlockWriter {
+  private final BufferedOutput output;
+  private final ByteBuffer block =
+      ByteBuffer.allocate(TERM_COUNT * REFERENCE_LENGTH + TermBlock.TRAILER_BYTES)
+          .order(ByteOrder.LITTLE_ENDIAN);
+  private final byte[] lengths = new byte[TERM_COUNT];
+  private final IntArrayList referenceOffsets = new IntArrayList();
+  private int termCount;
+  private int rawFlags;
+  private int literalFlags;
+
+  TermBlockWriter(BufferedOutput output) {
+    this.output = output;
+  }
+
+  int getTermCount() {
+    return termCount;
+  }
+
+  void addTerm(ByteSink stored, boolean isRaw, boolean isLiteral) {
+    lengths[termCount] = (byte) Math.min(stored.length, REFERENCE_LENGTH);
+    rawFlags |= (isRaw ? 1 : 0) << termCount;
+    literalFlags |= (isLiteral ? 1 : 0) << termCount;
+    termCount++;
+    if (stored.length < REFERENCE_LENGTH) {
+      block.put(stored.bytes, 0, stored.length);
+    } else {
+      // The low bits of the term's offset stand in for its distance until the block's end is known.
+      referenceOffsets.add(block.position());
+      block.putInt((int) output.getOffset()).putInt(stored.length);
+      block.putInt(Checksums.computeChecksum(stored.bytes, 0, stored.length));
+      output.writeBytes(stored.bytes, stored.length);
+    }
+  }
+
+  /** Writes the terms added since the last call as block {@code number} of their run. */
+  void writeBlock(int number) {
+    int endOffset = (int) output.getOffset() + block.position() + TermBlock.TRAILER_BYTES;
+    for (int i = 0; i < referenceOffsets.size(); i++) {
+      int offset = referenceOffsets.getInt(i);
+      block.putInt(offset, endOffset - block.getInt(offset));
+    }
+    block.put(lengths).put((byte) rawFlags).put((byte) literalFlags);
+    block.putInt(Checksums.computeChecksum(block.array(), 0, block.position()) ^ number);
+    output.writeBytes(block.array(), block.position());
+    block.clear();
+    referenceOffsets.clear();
+    Arrays.fill(lengths, (byte) 0);
+    termCount = 0;
+    rawFlags = 0;
+    literalFlags = 0;
+  }
+}

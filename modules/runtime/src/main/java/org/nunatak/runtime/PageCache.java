@@ -1,0 +1,119 @@
+package org.nunatak.runtime;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advises the operating system's page cache, and observes whether this process misses it. Does
+ * nothing on systems without {@code madvise}. See journal/page-cache.md.
+ */
+final class PageCache {
+  private static final int MADV_RANDOM = 1;
+  private static final int MADV_WILLNEED = 3;
+  private static final int RUSAGE_SELF = 0;
+  private static final int RUSAGE_BYTES = 144;
+  private static final int MAJOR_FAULTS_OFFSET = 72;
+  private static final int INPUT_BLOCKS_OFFSET = 88;
+
+  /** Linux shortens a request to the larger of the device's read-ahead and transfer size. */
+  private static final int MAX_PREFETCH_BYTES = 128 << 10;
+
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+
+  /** The cache counts as cold for this many samples after the last disk read. */
+  private static final int COLD_SAMPLE_COUNT = 10;
+
+  private static final @Nullable MethodHandle MADVISE =
+      linkFunction("madvise", ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
+  private static final @Nullable MethodHandle GETRUSAGE =
+      linkFunction("getrusage", ValueLayout.JAVA_INT, ValueLayout.ADDRESS);
+  private static final @Nullable MethodHandle GETPAGESIZE = linkFunction("getpagesize");
+  private static final long PAGE_BYTES = readPageSize();
+
+  private static volatile boolean isCold = MADVISE != null;
+
+  static {
+    Thread.ofPlatform().name("page-cache-monitor").daemon().start(PageCache::monitorReads);
+  }
+
+  private PageCache() {}
+
+  static boolean isCold() {
+    return isCold;
+  }
+
+  static void disableReadAhead(MemorySegment mapping) {
+    advisePages(mapping.address(), mapping.byteSize(), MADV_RANDOM);
+  }
+
+  static void prefetch(MemorySegment mapping, long offset, long byteCount) {
+    long end = Math.min(offset + byteCount, mapping.byteSize());
+    for (long start = Math.max(offset, 0) & -PAGE_BYTES; start < end; start += MAX_PREFETCH_BYTES) {
+      advisePages(
+          mapping.address() + start, Math.min(end - start, MAX_PREFETCH_BYTES), MADV_WILLNEED);
+    }
+  }
+
+  /** Ignores the status, since refused advice changes no result. */
+  private static void advisePages(long address, long byteCount, int advice) {
+    if (MADVISE != null) {
+      try {
+        var _ = (int) MADVISE.invokeExact(address, byteCount, advice);
+      } catch (Throwable failure) {
+        throw new IllegalStateException("cannot call madvise", failure);
+      }
+    }
+  }
+
+  private static void monitorReads() {
+    if (GETRUSAGE == null) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment usage = arena.allocate(RUSAGE_BYTES, Long.BYTES);
+      long lastReadCount = 0;
+      for (long idleSampleCount = 0; ; idleSampleCount++) {
+        var _ = (int) GETRUSAGE.invokeExact(RUSAGE_SELF, usage);
+        long readCount =
+            usage.get(ValueLayout.JAVA_LONG, MAJOR_FAULTS_OFFSET)
+                + usage.get(ValueLayout.JAVA_LONG, INPUT_BLOCKS_OFFSET);
+        if (readCount != lastReadCount) {
+          lastReadCount = readCount;
+          idleSampleCount = 0;
+        }
+        if (isCold != idleSampleCount < COLD_SAMPLE_COUNT) {
+          isCold = !isCold;
+        }
+        Uninterruptibles.sleepUninterruptibly(SAMPLE_INTERVAL);
+      }
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot call getrusage", failure);
+    }
+  }
+
+  private static int readPageSize() {
+    try {
+      return GETPAGESIZE == null ? 1 : (int) GETPAGESIZE.invokeExact();
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot call getpagesize", failure);
+    }
+  }
+
+  /** Returns the C library function with an int result, or null if there is none. */
+  private static @Nullable MethodHandle linkFunction(String name, ValueLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    FunctionDescriptor descriptor = FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters);
+    return linker
+        .defaultLookup()
+        .find(name)
+        .map(address -> linker.downcallHandle(address, descriptor))
+        .orElse(null);
+  }
+}
