@@ -32,6 +32,7 @@ public final class LexiconStore implements Lexicon {
   private final Environment environment;
   private final long memoryByteLimit;
   private final ShardTable shards = new ShardTable();
+  private final MemoryRunPool runPool;
   private final SegmentSet segments;
   private final Executor flushExecutor;
   private final Executor mergeExecutor;
@@ -48,6 +49,8 @@ public final class LexiconStore implements Lexicon {
   private LexiconStore(Environment environment, Disk directory, long memoryByteLimit) {
     this.environment = environment;
     this.memoryByteLimit = memoryByteLimit;
+    // Reused arrays alone must not make a checkpoint due.
+    runPool = new MemoryRunPool(memoryByteLimit / 4);
     Executor executor = environment.getBackgroundExecutor();
     segments = new SegmentSet(directory, executor, shards);
     flushExecutor = MoreExecutors.newSequentialExecutor(executor);
@@ -72,7 +75,8 @@ public final class LexiconStore implements Lexicon {
   private long mintId(byte[] bytes, int start, int end, int shard, int hash) {
     MemoryRun run = activeRuns[shard];
     if (run == null || run.isFull()) {
-      run = new MemoryRun(shards.getTermCount(shard));
+      run = runPool.createRun(shard, shards.getTermCount(shard));
+      unflushedByteCount += run.getCapacityBytes();
       activeRuns[shard] = run;
       unflushedRuns.computeIfAbsent(shard, _ -> new ArrayList<>()).add(run);
       shards.appendRun(shard, run);
@@ -104,6 +108,7 @@ public final class LexiconStore implements Lexicon {
     flushExecutor.execute(() -> {
       if (runTask(() -> segments.flushRuns(drops, frozenRuns))) {
         frozenByteCount.addAndGet(-byteCount);
+        shards.releaseAfterReaders(() -> runPool.retireRuns(frozenRuns));
         mergeExecutor.execute(() -> runTask(this::mergeSegments));
         result.complete(null);
       } else {

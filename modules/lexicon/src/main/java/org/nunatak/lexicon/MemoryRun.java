@@ -11,19 +11,38 @@ final class MemoryRun implements TermRun {
   private static final int INITIAL_TERM_CAPACITY = 8;
   private static final int MAX_BYTE_COUNT = 1 << 28;
 
+  private static final int INDEX_BYTES_PER_TERM = Integer.BYTES + 2 * Long.BYTES;
+
   private final long firstIndex;
-  private volatile byte[] data = new byte[0];
+  private volatile byte[] data;
 
   /** Term {@code i} is {@code data[ends[i], ends[i + 1])}. */
-  private volatile int[] ends = new int[INITIAL_TERM_CAPACITY + 1];
+  private volatile int[] ends;
 
   /** A linear probing table of (hash, offset + 1); 0 is an empty slot. */
-  private volatile long[] slots = new long[2 * INITIAL_TERM_CAPACITY];
+  private volatile long[] slots;
 
   private final AtomicInteger termCount = new AtomicInteger();
 
   MemoryRun(long firstIndex) {
     this.firstIndex = firstIndex;
+    data = new byte[0];
+    ends = new int[INITIAL_TERM_CAPACITY + 1];
+    slots = new long[2 * INITIAL_TERM_CAPACITY];
+  }
+
+  /** Takes over the arrays of {@code retired}, whose terms nobody may read any more. */
+  MemoryRun(long firstIndex, MemoryRun retired) {
+    this.firstIndex = firstIndex;
+    data = retired.data;
+    ends = retired.ends;
+    slots = retired.slots;
+    Arrays.fill(slots, 0);
+  }
+
+  /** Returns the size of the arrays, of which {@link #getByteCount} is in use. */
+  long getCapacityBytes() {
+    return data.length + (long) Integer.BYTES * ends.length + (long) Long.BYTES * slots.length;
   }
 
   @Override
@@ -38,7 +57,8 @@ final class MemoryRun implements TermRun {
 
   @Override
   public long getByteCount() {
-    return data.length + (long) Integer.BYTES * ends.length + (long) Long.BYTES * slots.length;
+    int count = getTermCount();
+    return ends[count] + (long) count * INDEX_BYTES_PER_TERM;
   }
 
   boolean isFull() {
@@ -46,9 +66,9 @@ final class MemoryRun implements TermRun {
     return count == MAX_TERM_COUNT || ends[count] >= MAX_BYTE_COUNT;
   }
 
-  /** Appends an absent term and returns the growth of {@link #getByteCount}. */
+  /** Appends an absent term and returns the growth of {@link #getCapacityBytes}. */
   long append(byte[] bytes, int start, int end, int hash) {
-    long oldByteCount = getByteCount();
+    long oldByteCount = getCapacityBytes();
     int count = termCount.getPlain();
     if (count + 1 == ends.length) {
       growIndexes(2 * count);
@@ -62,7 +82,7 @@ final class MemoryRun implements TermRun {
     currentEnds[count + 1] = dataLength;
     insertSlot(slots, (long) hash << Integer.SIZE | (count + 1));
     termCount.setRelease(count + 1);
-    return getByteCount() - oldByteCount;
+    return getCapacityBytes() - oldByteCount;
   }
 
   private void growIndexes(int termCapacity) {

@@ -111,19 +111,19 @@ final class SegmentSet {
 
   /** Does the merge that {@link MergePolicy} selects, and returns whether there was one. */
   boolean mergeSegments() {
-    try (var _ = shards.pinRuns()) {
-      List<LexiconSegment> inputs = selectMergeInputs();
-      if (inputs.isEmpty()) {
-        return false;
-      }
-      Map<Integer, List<TermRun>> runsByShard =
-          durableShards.selectRuns(
-              run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
-      LexiconSegment largest =
-          Collections.max(inputs, Comparator.comparingLong(LexiconSegment::getByteCount));
-      installSegment(writeSegment(runsByShard, largest.getSymbolTables()), runsByShard, inputs);
-      return true;
+    // Only a merge or the close releases segments, so the inputs need no pin.
+
+    List<LexiconSegment> inputs = selectMergeInputs();
+    if (inputs.isEmpty()) {
+      return false;
     }
+    Map<Integer, List<TermRun>> runsByShard =
+        durableShards.selectRuns(
+            run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
+    LexiconSegment largest =
+        Collections.max(inputs, Comparator.comparingLong(LexiconSegment::getByteCount));
+    installSegment(writeSegment(runsByShard, largest.getSymbolTables()), runsByShard, inputs);
+    return true;
   }
 
   private synchronized List<LexiconSegment> selectMergeInputs() {

@@ -46,9 +46,7 @@ record VersionRewriter(
       int outputRowCount) {
     RunWriter current = new RunWriter(directory, "current", outputRowCount, !isMajor);
     RunWriter history = new RunWriter(directory, "history", segmentRowCount, true);
-    SourceSelector otherSlices =
-        new SourceSelector(
-            new SegmentIndex(remainder.getPartitions(), List.of()), List.of(), VersionFilter.ALL);
+    KeyProbe otherSlices = new KeyProbe(remainder);
     boolean hasHistory = !remainder.getHistory().isEmpty();
     // One timestamp for all rows below the watermark makes the version column constant.
     long minAddVersion = isMajor ? Rows.encodeVersion(watermark, false) : 0;
@@ -65,8 +63,7 @@ record VersionRewriter(
       } else if (!Rows.isRetraction(version)) {
         current.addVersion(input.row, Math.max(version, minAddVersion));
       } else if (timestamp > flushedTimestamp
-          || (!isMajor
-              && (!input.hasOlderVersion() || otherSlices.findNewestVersion(input.row) >= 0))) {
+          || (!isMajor && (!input.hasOlderVersion() || otherSlices.containsKey(input.row)))) {
         // If the retracted add is not in the input, a search would nearly always find it.
         current.addVersion(input.row, version);
       } else if (timestamp > watermark || hasHistory) {

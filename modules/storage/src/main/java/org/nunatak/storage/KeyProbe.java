@@ -1,0 +1,60 @@
+package org.nunatak.storage;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Tests ascending keys for a version in the current slices of an index. It remembers the next key
+ * of each slice, so a series of keys between two stored ones costs one search.
+ */
+final class KeyProbe {
+  private static final class SlicePosition {
+    final Slice slice;
+    final SegmentSearch search = new SegmentSearch();
+    int row;
+
+    /** The key of {@link #row}. No lesser key that is still to be tested is in the slice. */
+    long[] key = Key.MIN.toArray();
+
+    SlicePosition(Slice slice) {
+      this.slice = slice;
+      row = slice.firstRow();
+    }
+
+    boolean containsKey(long[] probe, long prefixHash) {
+      Segment segment = slice.getSegment();
+      if (Rows.compareKeys(probe, 0, key, 0) < 0 || !segment.mayContainPrefix(prefixHash)) {
+        return false;
+      }
+      row = search.findRowAhead(segment, probe, row, slice.rowLimit());
+      Block block = search.block;
+      key =
+          (row < slice.rowLimit() ? block.readKey(block.loadRow(segment, row)) : Key.MAX).toArray();
+      return Rows.hasEqualKeys(probe, 0, key, 0);
+    }
+  }
+
+  private final SegmentIndex index;
+  private long[] partitionEnd = Key.MIN.toArray();
+  private List<SlicePosition> positions = List.of();
+
+  KeyProbe(SegmentIndex index) {
+    this.index = index;
+  }
+
+  /** Requires that {@code key} is not less than the previous one. */
+  boolean containsKey(long[] key) {
+    if (Rows.compareKeys(key, 0, partitionEnd, 0) >= 0) {
+      int partitionIndex = index.findPartition(key);
+      partitionEnd = index.getPartitionInterval(partitionIndex).end().toArray();
+      positions = Stream.of(index.getSlices(partitionIndex)).map(SlicePosition::new).toList();
+    }
+    long prefixHash = PrefixFilter.hashPrefix(key[0], key[1]);
+    for (SlicePosition position : positions) {
+      if (position.containsKey(key, prefixHash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
