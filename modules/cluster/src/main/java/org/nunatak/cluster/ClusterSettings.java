@@ -16,6 +16,8 @@ import java.time.Duration;
  * @param isBalancingEnabled whether ranges are split and moved for load and size; repair always
  *     runs
  * @param localCopyByteLimit the most data that a small, busy cluster copies to every node
+ * @param copyBytesPerSecond the rate at which a node receives, and sends, copies of ranges that are
+ *     not urgent; 0 is no limit. Each node applies its own value
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -26,8 +28,10 @@ public record ClusterSettings(
     Duration loadTimeout,
     long rangeByteLimit,
     boolean isBalancingEnabled,
-    long localCopyByteLimit) {
+    long localCopyByteLimit,
+    long copyBytesPerSecond) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
+  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -40,7 +44,9 @@ public record ClusterSettings(
           256L << 20,
           true);
 
-  /** Creates settings with the default {@code localCopyByteLimit}. */
+  /**
+   * Creates settings with the default {@code localCopyByteLimit} and {@code copyBytesPerSecond}.
+   */
   public ClusterSettings(
       int replicationFactor,
       Duration retention,
@@ -59,6 +65,7 @@ public record ClusterSettings(
         loadTimeout,
         rangeByteLimit,
         isBalancingEnabled,
-        DEFAULT_LOCAL_COPY_BYTE_LIMIT);
+        DEFAULT_LOCAL_COPY_BYTE_LIMIT,
+        DEFAULT_COPY_BYTES_PER_SECOND);
   }
 }

@@ -86,7 +86,7 @@ final class ClusterNode implements Node {
             storage,
             sequencer::getSyncedPosition,
             settings.lexiconBytes(),
-            settings.cluster().rangeByteLimit());
+            settings.cluster());
     sequencer.setSyncListener(replica::reportNewProgress);
     gateway =
         new NodeGateway(

@@ -108,6 +108,9 @@ public final class Balancer implements Placement {
       return;
     }
     boolean isMembershipSteady = plan.nowNanos - lastJoinNanos >= JOIN_DELAY_NANOS;
+    if (mayMoveVoters && isMembershipSteady && plan.groups != null && hasEstimates(plan)) {
+      plan.groups.planRegrouping(plan);
+    }
     // Loads stage no lexicon segments, so the lexicon can move at any time.
     if (isMembershipSteady && !plan.hasReshaping()) {
       MovePlanner.planMoves(plan, new LexiconBalance(plan));

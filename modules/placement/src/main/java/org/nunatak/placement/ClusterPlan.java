@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.KeySample;
@@ -39,6 +40,9 @@ final class ClusterPlan {
 
   /** The mean read work of a node, or 0 if there is too little to balance. */
   final double meanWork;
+
+  /** Null if the nodes do not divide into disjoint replica groups. */
+  final @Nullable ReplicaGroups groups;
 
   private final Map<Long, NodePlan> nodesById = new LinkedHashMap<>();
   private final List<PlacementAction> reshapingActions = new ArrayList<>();
@@ -86,6 +90,7 @@ final class ClusterPlan {
         Math.min(
             settings.rangeByteLimit(),
             Math.max(MIN_RANGE_BYTE_LIMIT, bytesPerNode / MIN_RANGES_PER_NODE));
+    groups = ReplicaGroups.findGroups(this);
   }
 
   NodePlan getNode(long nodeId) {
@@ -99,6 +104,16 @@ final class ClusterPlan {
   /** Returns the number of members that are not leaving. */
   int getStayingNodeCount() {
     return (int) nodesById.values().stream().filter(node -> node.role != NodeRole.LEAVING).count();
+  }
+
+  /**
+   * Returns whether balancing moves may involve an eligible node. An empty node is kept as the
+   * replacement for a suspected one, and a replica group is completed before it is balanced.
+   */
+  boolean isMovePermitted(NodePlan node) {
+    return groups != null
+        ? groups.isRegrouped(node)
+        : !node.ranges.isEmpty() || eligibleNodes.size() == getStayingNodeCount();
   }
 
   /** Returns whether there are more nodes than one range has voters. */

@@ -41,6 +41,7 @@ final class MovePlanner {
 
   private void searchMoves() {
     List<NodePlan> sources = new ArrayList<>(plan.eligibleNodes);
+    sources.removeIf(node -> !plan.isMovePermitted(node));
     MoveTargets targets = MoveTargets.selectTargets(plan, balance);
     for (int count = 0; count < MAX_SEARCH_COUNT && !sources.isEmpty(); count++) {
       NodePlan source = Collections.max(sources, Comparator.comparingDouble(balance::getExcess));

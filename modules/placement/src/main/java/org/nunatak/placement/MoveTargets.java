@@ -1,7 +1,6 @@
 package org.nunatak.placement;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,13 +16,19 @@ record MoveTargets(List<NodePlan> nodes, List<List<NodePlan>> groups) {
   /** Selects the least loaded nodes of each zone, and the voter sets that they are part of. */
   static MoveTargets selectTargets(ClusterPlan plan, Balance balance) {
     Set<NodePlan> nodes = new LinkedHashSet<>();
+    List<NodePlan> candidates = plan.eligibleNodes.stream().filter(plan::isMovePermitted).toList();
     for (Comparator<NodePlan> order : balance.getTargetOrders()) {
       Map<String, Integer> countsByZone = new HashMap<>();
-      for (NodePlan node : plan.eligibleNodes.stream().sorted(order).toList()) {
+      for (NodePlan node : candidates.stream().sorted(order).toList()) {
         if (countsByZone.merge(node.zone, 1, Integer::sum) <= NODES_PER_ZONE) {
           nodes.add(node);
         }
       }
+    }
+    ReplicaGroups partition = plan.groups;
+    if (partition != null) {
+      return new MoveTargets(
+          List.of(), nodes.stream().map(partition::getGroup).distinct().toList());
     }
     Set<Set<NodePlan>> groups = new LinkedHashSet<>();
     for (NodePlan node : nodes) {
@@ -34,7 +39,7 @@ record MoveTargets(List<NodePlan> nodes, List<List<NodePlan>> groups) {
           .limit(GROUPS_PER_NODE)
           .forEach(groups::add);
     }
-    groups.add(formNewGroup(plan));
+    groups.add(formNewGroup(candidates, plan.replicationFactor));
     groups.removeIf(group ->
         group.size() != plan.replicationFactor || !group.stream().allMatch(NodePlan::isEligible));
     return new MoveTargets(List.copyOf(nodes), groups.stream().map(List::copyOf).toList());
@@ -43,19 +48,9 @@ record MoveTargets(List<NodePlan> nodes, List<List<NodePlan>> groups) {
   /**
    * Returns up to a group's worth of nodes that vote on nothing, from as many zones as possible.
    */
-  private static Set<NodePlan> formNewGroup(ClusterPlan plan) {
-    List<NodePlan> unused = new ArrayList<>(plan.eligibleNodes);
+  private static Set<NodePlan> formNewGroup(List<NodePlan> candidates, int groupSize) {
+    List<NodePlan> unused = new ArrayList<>(candidates);
     unused.removeIf(node -> node.ranges.stream().anyMatch(range -> range.voters.contains(node)));
-    Set<NodePlan> group = new LinkedHashSet<>();
-    while (group.size() < plan.replicationFactor && !unused.isEmpty()) {
-      NodePlan chosen =
-          Collections.min(
-              unused,
-              Comparator.comparingLong(
-                  node -> group.stream().filter(member -> member.zone.equals(node.zone)).count()));
-      unused.remove(chosen);
-      group.add(chosen);
-    }
-    return group;
+    return ReplicaGroups.completeGroup(Set.of(), unused, groupSize);
   }
 }

@@ -9,7 +9,10 @@ import org.nunatak.cluster.NodeStatistics;
 
 /** A node with the replicas that it will have once all moves, including planned ones, end. */
 final class NodePlan {
-  /** Bounds on the copies in progress to one node. One copy of any size is always permitted. */
+  /** This many copies of any size may be in progress to one node, which runs them in parallel. */
+  private static final int MIN_INCOMING_COUNT = 3;
+
+  /** Bounds on further copies in progress. */
   private static final int MAX_INCOMING_COUNT = 32;
 
   private static final long MAX_INCOMING_BYTES = 64L << 20;
@@ -58,7 +61,7 @@ final class NodePlan {
   /** Returns whether a copy of {@code range} may start now. */
   boolean canReceive(RangePlan range) {
     boolean isWithinRateLimit =
-        incomingCount == 0
+        incomingCount < MIN_INCOMING_COUNT
             || (incomingCount < MAX_INCOMING_COUNT
                 && incomingBytes + range.estimate.byteCount <= MAX_INCOMING_BYTES);
     return range.isFilledOn(this) || (isWithinRateLimit && hasDiskSpaceFor(range));

@@ -97,8 +97,11 @@ final class RepairPolicy {
         .orElse(null);
   }
 
-  /** Returns the replica group that has begun to take over a range whose voters all leave. */
+  /** Returns the group of a range's remaining voters, or the one that has begun to take it over. */
   private Set<NodePlan> findGroupNodes(RangePlan range) {
+    if (plan.groups != null) {
+      return Set.copyOf(plan.groups.findClosestGroup(range));
+    }
     if (range.range.voters().stream()
         .anyMatch(nodeId -> plan.getNode(nodeId).role != NodeRole.LEAVING)) {
       return Set.of();

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.KeySample;
@@ -20,6 +21,7 @@ import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.storage.Key;
 
@@ -124,6 +126,60 @@ class BalancerTest {
         .allMatch(range -> getZones(cluster, range.voters()).size() == 3);
     cluster.runFor(Duration.ofMinutes(4));
     assertThat(cluster.getState().findNode(2)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1, 0", "6, 1, 200", "6, 3, 200", "12, 1, 0", "12, 1, 200", "12, 3, 30"})
+  void restoresDisjointGroupsAfterANodeIsReplaced(int nodeCount, int zoneCount, int delaySeconds) {
+    ModelCluster cluster = createFilledCluster(nodeCount, zoneCount);
+    String zone = cluster.getState().findNode(2).zone();
+    cluster.copiedBytes = 0;
+    cluster.failNode(2);
+    cluster.runFor(Duration.ofSeconds(delaySeconds));
+    cluster.addNode(zone);
+    cluster.runFor(Duration.ofMinutes(3));
+
+    assertThat(cluster.countGroups()).isEqualTo(nodeCount / 3);
+    long bytesPerNode = 3L * ORDERS.size() * KEY_COUNT * KEY_BYTES / nodeCount;
+    assertThat(cluster.copiedBytes).isLessThanOrEqualTo(3 * bytesPerNode);
+    assertQuiescent(cluster);
+    assertEvenBytes(cluster);
+  }
+
+  @Test
+  void formsDisjointGroupsFromNodesThatJoinOneAtATime() {
+    ModelCluster cluster = createFilledCluster(6, 1);
+    for (int count = 0; count < 3; count++) {
+      cluster.addNode("zone0");
+      cluster.runFor(Duration.ofMinutes(1));
+    }
+
+    assertThat(cluster.countGroups()).isEqualTo(3);
+    assertEvenBytes(cluster);
+    assertQuiescent(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 100000", "4, 50000", "5, 100000", "5, 50000"})
+  void leavesNoNodeWithAllDataBesideLocalCopies(int nodeCount, long leftOutKeyBytes) {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, 1);
+    cluster.runFor(Duration.ofSeconds(3));
+    addData(cluster);
+    cluster.bytesByKey.get(Keyspace.OSP).replaceAll((_, _) -> leftOutKeyBytes);
+    cluster.runFor(Duration.ofSeconds(90));
+    addUniformWork(cluster, 2000);
+    cluster.workByKey.get(Keyspace.POS).put(createKey(FIRST_KEY), 900.0);
+    cluster.runFor(Duration.ofSeconds(90));
+
+    RangeMap rangeMap = cluster.getState().getRangeMap();
+    assertThat(rangeMap.getRanges(Keyspace.POS))
+        .allMatch(range -> range.getFilledReplicas().size() == nodeCount);
+    assertThat(cluster.getState().getNodes())
+        .allMatch(node ->
+            LongStream.range(FIRST_KEY, FIRST_KEY + KEY_COUNT)
+                .mapToObj(key -> rangeMap.findRange(Keyspace.OSP, createKey(key)))
+                .anyMatch(range -> !range.isStoredOn(node.getNodeId())));
+    assertQuiescent(cluster);
   }
 
   @Test

@@ -59,7 +59,8 @@ final class EngineCluster implements AutoCloseable {
         defaults.loadTimeout(),
         nodeCount > 1 ? 32 * 1024 : defaults.rangeByteLimit(),
         true,
-        0);
+        0,
+        ClusterSettings.DEFAULTS.copyBytesPerSecond());
   }
 
   static Query parseQuery(String text) {

@@ -1,6 +1,9 @@
 package org.nunatak.replica;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.nunatak.cluster.Futures;
@@ -10,29 +13,22 @@ import org.nunatak.lexicon.Lexicon;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.StoreView;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
 
 /** Serves the copies with which other nodes fill their gaps. */
 final class CopyServer {
-  private static final int MAX_VERSION_CHUNK_BYTES = 4 << 20;
-
-  /** Small, because the receiver interns a chunk on its apply loop. */
-  private static final int MAX_TERM_CHUNK_BYTES = 256 << 10;
-
-  private static final int MIN_CHUNKS_PER_FULL_RANGE = 8;
+  /** The receiver interns each batch of a chunk in one task of its apply loop. */
+  private static final int TERM_BATCH_BYTES = 32 << 10;
 
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   private final ReplicaContext context;
 
-  private final int versionChunkBytes;
-  private final int termChunkBytes;
+  /** Shared by all receivers, each of which is told how long to wait before its next request. */
+  private final CopyThrottle throttle;
 
-  CopyServer(ReplicaContext context, long rangeByteLimit) {
-    versionChunkBytes =
-        Math.clamp(rangeByteLimit / MIN_CHUNKS_PER_FULL_RANGE, 1, MAX_VERSION_CHUNK_BYTES);
-    termChunkBytes = Math.min(versionChunkBytes, MAX_TERM_CHUNK_BYTES);
+  CopyServer(ReplicaContext context, CopyLimits limits) {
     this.context = context;
+    throttle = new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond());
   }
 
   void registerHandlers() {
@@ -41,7 +37,7 @@ final class CopyServer {
         .register(
             ReplicaMethods.COPY_VERSIONS,
             Runnable::run,
-            gap -> runAtPosition(gap.throughPosition(), () -> readVersions(gap)));
+            copy -> runAtPosition(copy.gap().throughPosition(), () -> readVersions(copy)));
     context
         .transport()
         .register(
@@ -56,7 +52,8 @@ final class CopyServer {
         .thenApplyAsync(_ -> read.get(), context.environment().getBackgroundExecutor());
   }
 
-  private ReplicaMethods.CopiedVersions readVersions(Gap gap) {
+  private ReplicaMethods.CopiedVersions readVersions(ReplicaMethods.VersionCopy copy) {
+    Gap gap = copy.gap();
     ReplicaContext.ConsistentView opened = context.openView();
     try (StoreView view = opened.view()) {
       checkSource(opened.state(), gap.span(), gap.throughPosition());
@@ -68,8 +65,11 @@ final class CopyServer {
               gap.span().interval(),
               gap.afterTimestamp(),
               throughTimestamp,
-              versionChunkBytes);
-      return new ReplicaMethods.CopiedVersions(chunk, context.getState().cluster().getWatermark());
+              copy.limit().byteCount());
+      return new ReplicaMethods.CopiedVersions(
+          chunk,
+          context.getState().cluster().getWatermark(),
+          chargeBytes(copy.limit(), chunk.data().length));
     }
   }
 
@@ -77,23 +77,46 @@ final class CopyServer {
     AppliedState state = context.getState();
     checkSource(state, copy.span(), copy.minimumPosition());
     Lexicon lexicon = context.storage().lexicon;
-    TermBatchBuilder terms = new TermBatchBuilder();
     int[] shards = copy.span().getShards().toArray();
+    long[] termCounts = Arrays.stream(shards).mapToLong(lexicon::getTermCount).toArray();
+    long[] nextIndexes = copy.firstIndexes().clone();
+    List<TermBatch> batches = new ArrayList<>();
+    int byteLimit = copy.limit().byteCount();
+    int byteCount = 0;
     boolean isComplete = true;
-    for (int index = 0; index < shards.length && isComplete; index++) {
-      long termCount = lexicon.getTermCount(shards[index]);
-      long firstIndex = copy.firstIndexes()[index];
-      TermBatch shardTerms =
-          lexicon.readTerms(
-              shards[index], firstIndex, Math.max(1, termChunkBytes - terms.getSizeInBytes()));
-      for (int termIndex = 0; termIndex < shardTerms.getCount(); termIndex++) {
-        terms.addTerm(shardTerms, termIndex);
+    for (int index = 0; index < shards.length; index++) {
+      while (nextIndexes[index] < termCounts[index] && byteCount < byteLimit) {
+        TermBatch batch =
+            lexicon.readTerms(
+                shards[index],
+                nextIndexes[index],
+                Math.min(TERM_BATCH_BYTES, byteLimit - byteCount));
+        if (batch.getCount() == 0) {
+          break;
+        }
+        batches.add(batch);
+        nextIndexes[index] += batch.getCount();
+        byteCount += batch.data().length;
       }
-      isComplete = firstIndex + shardTerms.getCount() >= termCount;
+      isComplete &= nextIndexes[index] >= termCounts[index];
     }
     // The shards may have been dropped during the read.
     boolean isUnchanged = context.getState().coverage().stored() == state.coverage().stored();
-    return new ReplicaMethods.CopiedTerms(terms.build(), isComplete && isUnchanged);
+    return new ReplicaMethods.CopiedTerms(
+        batches,
+        nextIndexes,
+        Arrays.stream(termCounts).sum(),
+        isComplete && isUnchanged,
+        chargeBytes(copy.limit(), byteCount));
+  }
+
+  /** Returns how long the receiver must wait before its next throttled request, in nanoseconds. */
+  private long chargeBytes(ReplicaMethods.ChunkLimit limit, int byteCount) {
+    if (!limit.isThrottled()) {
+      return 0;
+    }
+    throttle.chargeBytes(byteCount);
+    return throttle.getDelayNanos();
   }
 
   private static void checkSource(AppliedState state, Span span, long position) {

@@ -1,77 +1,123 @@
 package org.nunatak.replica;
 
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.cluster.ClusterState;
-import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.Span;
-import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.StoreException;
-import org.nunatak.storage.IndexOrder;
-import org.nunatak.storage.Key;
-import org.nunatak.term.TermBatch;
 
 /**
- * Copies the data of gaps from peers, one range at a time. Statement versions are a set, so they
- * can arrive in any order relative to the log. A lexicon shard is a sequence, so it is copied to a
- * position and then continued from the log. Confined to the apply loop.
+ * Decides which gaps are copied from which peers, and when each copy fetches its next chunk. Copies
+ * are throttled unless they are urgent. Confined to the apply loop.
  */
 final class GapFiller {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration WATERMARK_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_COPY_COUNT = 4;
 
   private final ReplicaContext context;
-  private final RecordApplier applier;
-  private boolean isCopying;
-  private boolean isImporting;
+  private final RangeCopy.Shared shared;
 
-  /** Varies the gap and the source after a failure, so that neither blocks the others. */
-  private int failureCount;
+  /** In the order of their last fetches, so that they take turns at the throttle. */
+  private final List<RangeCopy> copies = new ArrayList<>();
 
-  GapFiller(ReplicaContext context) {
+  /** After a failure no copy starts until the next tick. */
+  private boolean hasRecentFailure;
+
+  GapFiller(ReplicaContext context, CopyLimits limits) {
     this.context = context;
-    applier = context.storage().applier;
+    shared =
+        new RangeCopy.Shared(
+            context,
+            limits,
+            new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond()),
+            this::advanceCopies);
   }
 
-  /** Returns whether versions are being added to the store asynchronously. */
-  boolean isImporting() {
-    return isImporting;
+  /** Resumes copying after a failure, backpressure or the throttle's delay. */
+  void tick() {
+    hasRecentFailure = false;
+    copies.removeIf(RangeCopy::hasEnded);
+    advanceCopies();
   }
 
-  /** Starts the next copy, unless one is running. */
-  void startCopy() {
-    AppliedState state = applier.getState();
-    List<Gap> gaps = state.coverage().gaps();
-    if (isCopying || gaps.isEmpty() || context.writer().isFull()) {
+  private void advanceCopies() {
+    hasRecentFailure |= copies.stream().anyMatch(RangeCopy::hasFailed);
+    copies.removeIf(RangeCopy::hasEnded);
+    if (context.getState().coverage().gaps().isEmpty() || context.writer().isFull()) {
       return;
     }
-    Gap gap = gaps.get(Math.floorMod(failureCount, gaps.size()));
-    List<Range> ranges = state.cluster().getRangeMap().findRanges(gap.span());
-    Range range = ranges.get(context.environment().getRandom().nextInt(ranges.size()));
-    Peer source = chooseSource(range, state.cluster());
-    if (source == null) {
-      failureCount++;
-      return;
+    if (!hasRecentFailure) {
+      startCopies();
     }
-    isCopying = true;
-    Gap part = gap.withSpan(gap.span().intersect(range.span()));
-    if (part.span().isLexicon()) {
-      copyTerms(part, source);
-    } else {
-      copyVersions(part, part.span().getStart(), source);
+    // An urgent gap may be waiting for one of the running copies to end.
+    boolean isUrgent = context.getState().coverage().gaps().stream().anyMatch(this::isUrgent);
+    for (RangeCopy copy : List.copyOf(copies)) {
+      boolean isThrottled = !isUrgent && !copy.isCatchingUp();
+      if (copy.canFetchChunk() && (!isThrottled || shared.throttle().getDelayNanos() == 0)) {
+        copies.remove(copy);
+        copies.add(copy);
+        copy.fetchChunk(isThrottled);
+      }
     }
   }
 
-  private @Nullable Peer chooseSource(Range range, ClusterState cluster) {
+  /**
+   * Starts urgent copies first, and otherwise random ones, so that no failing one blocks others.
+   */
+  private void startCopies() {
+    if (copies.size() >= MAX_COPY_COUNT) {
+      return;
+    }
+    List<Gap> parts = new ArrayList<>();
+    for (Gap gap : context.getState().coverage().gaps()) {
+      findRanges(gap).forEach(range -> parts.add(gap.withSpan(gap.span().intersect(range.span()))));
+    }
+    Collections.shuffle(parts, context.environment().getRandom());
+    // Only one lexicon copy runs at a time, so those start early.
+    parts.sort(
+        Comparator.comparing((Gap part) -> !isUrgent(part))
+            .thenComparing(part -> !part.span().isLexicon()));
+    for (Gap part : parts) {
+      Peer source = canStartCopy(part.span()) ? chooseSource(findRanges(part).getFirst()) : null;
+      if (source != null) {
+        copies.add(
+            part.span().isLexicon()
+                ? new LexiconCopy(shared, part, source)
+                : new StatementCopy(shared, part, source));
+      }
+    }
+  }
+
+  private boolean canStartCopy(Span span) {
+    return copies.size() < MAX_COPY_COUNT
+        && copies.stream()
+            .map(copy -> copy.part.span())
+            .noneMatch(other -> other.overlaps(span) || (other.isLexicon() && span.isLexicon()));
+  }
+
+  /**
+   * Returns whether commits to {@code gap} may be waiting for the copy: its voters lack a reachable
+   * majority, or this node is one of them and cannot tell whether the others have gaps too.
+   */
+  private boolean isUrgent(Gap gap) {
+    return findRanges(gap).stream()
+        .anyMatch(range ->
+            range.voters().contains(context.self().nodeId())
+                || !range.hasMajority(nodeId -> !context.leaderTracker().isSuspected(nodeId)));
+  }
+
+  private List<Range> findRanges(Gap gap) {
+    return context.getState().cluster().getRangeMap().findRanges(gap.span());
+  }
+
+  private @Nullable Peer chooseSource(Range range) {
     List<Peer> sources = new ArrayList<>();
     for (long nodeId : range.getFilledReplicas()) {
-      NodeInfo node = cluster.findNode(nodeId);
+      NodeInfo node = context.getState().cluster().findNode(nodeId);
       if (node != null
           && nodeId != context.self().nodeId()
           && !context.leaderTracker().isSuspected(nodeId)) {
@@ -81,102 +127,5 @@ final class GapFiller {
     return sources.isEmpty()
         ? null
         : sources.get(context.environment().getRandom().nextInt(sources.size()));
-  }
-
-  private void copyVersions(Gap part, Key start, Peer source) {
-    Span remainder = Span.of(part.span().keyspace(), start, part.span().getEnd());
-    Futures.onCompletion(
-        context
-            .transport()
-            .call(source, ReplicaMethods.COPY_VERSIONS, part.withSpan(remainder), CALL_TIMEOUT),
-        context.loop(),
-        copied -> importVersions(part, source, copied),
-        failure -> {
-          // The source may have collected retractions that the local versions still need.
-          if (StoreException.from(failure).getCode() == StoreException.Code.SNAPSHOT_COLLECTED
-              && isOpen(part)) {
-            applier.restartStatementGap(part.span());
-            context.writer().publishProgress();
-          }
-          abandonCopy();
-        });
-  }
-
-  private void importVersions(Gap part, Peer source, ReplicaMethods.CopiedVersions copied) {
-    if (!isOpen(part)) {
-      abandonCopy();
-      return;
-    }
-    isImporting = true;
-    IndexOrder order = part.span().keyspace().getOrder();
-    Futures.onCompletion(
-        context.storage().store.importVersions(order, copied.chunk().data()),
-        context.loop(),
-        _ -> {
-          isImporting = false;
-          Key end = copied.chunk().end();
-          if (end.compareTo(part.span().getEnd()) < 0) {
-            copyVersions(part, end, source);
-          } else {
-            finishVersions(part, copied.watermark());
-          }
-        },
-        context.environment()::halt);
-  }
-
-  /**
-   * The copy is exact only from the source's watermark on, so older reads must be refused first.
-   */
-  private void finishVersions(Gap part, long sourceWatermark) {
-    if (applier.getState().cluster().getWatermark() < sourceWatermark) {
-      context.loop().schedule(WATERMARK_POLL_INTERVAL, () -> finishVersions(part, sourceWatermark));
-      return;
-    }
-    if (isOpen(part)) {
-      applier.closeStatementGap(part);
-      context.writer().addUnsavedGap(part);
-    }
-    continueWithNextGap();
-  }
-
-  private void copyTerms(Gap part, Peer source) {
-    Lexicon lexicon = context.storage().lexicon;
-    long[] firstIndexes = part.span().getShards().mapToLong(lexicon::getTermCount).toArray();
-    ReplicaMethods.TermCopy request =
-        new ReplicaMethods.TermCopy(part.span(), firstIndexes, applier.getState().position());
-    applier.startTermRecording();
-    Futures.onCompletion(
-        context.transport().call(source, ReplicaMethods.COPY_TERMS, request, CALL_TIMEOUT),
-        context.loop(),
-        copied -> {
-          List<TermBatch> laterBatches = applier.stopTermRecording();
-          if (isOpen(part)) {
-            lexicon.intern(copied.terms());
-            if (copied.isComplete() && laterBatches != null) {
-              applier.closeLexiconGap(part.span(), laterBatches);
-              context.writer().addUnsavedGap(part);
-            }
-          }
-          continueWithNextGap();
-        },
-        _ -> {
-          applier.stopTermRecording();
-          abandonCopy();
-        });
-  }
-
-  private boolean isOpen(Gap part) {
-    return applier.getState().coverage().isOpen(part);
-  }
-
-  private void continueWithNextGap() {
-    isCopying = false;
-    startCopy();
-  }
-
-  /** The next tick tries again. */
-  private void abandonCopy() {
-    isCopying = false;
-    failureCount++;
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
@@ -49,17 +50,18 @@ public final class Replica {
       ReplicaStorage storage,
       LongSupplier logSyncedPosition,
       long stagedTermByteLimit,
-      long rangeByteLimit) {
+      ClusterSettings settings) {
     this.logSyncedPosition = logSyncedPosition;
     EventLoop loop = environment.createEventLoop("apply");
     ReplicaWriter writer = new ReplicaWriter(environment, loop, storage, logSyncedPosition);
     context =
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
-    filler = new GapFiller(context);
-    follower = new LogFollower(context, filler::isImporting);
+    CopyLimits copyLimits = CopyLimits.fromSettings(settings);
+    filler = new GapFiller(context, copyLimits);
+    follower = new LogFollower(context, () -> false);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::reportNewProgress);
-    new CopyServer(context, rangeByteLimit).registerHandlers();
+    new CopyServer(context, copyLimits).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
     loop.execute(this::tick);
@@ -152,7 +154,7 @@ public final class Replica {
     context.loop().schedule(TICK_INTERVAL, this::tick);
     context.writer().tick();
     follower.tick();
-    filler.startCopy();
+    filler.tick();
   }
 
   private void sendProgress(boolean isForced) {

@@ -27,14 +27,51 @@ public final class ReplicaMethods {
   public record StagedTerms(
       TransactionId id, long basePosition, List<Span> spans, TermBatch terms) {}
 
+  /** The size at which a copied chunk ends, and whether it counts toward the copy rate. */
+  record ChunkLimit(int byteCount, boolean isThrottled) {}
+
+  /** The response to a request for a chunk of a copy. */
+  interface CopiedChunk {
+    long getByteCount();
+
+    /** Returns how long the source's throttle makes the next request wait. */
+    long delayNanos();
+  }
+
+  /** Asks for the versions at the start of {@code gap}. */
+  record VersionCopy(Gap gap, ChunkLimit limit) {}
+
   /** The versions that fill the start of a gap, which are exact from {@code watermark} on. */
-  record CopiedVersions(StoreView.VersionChunk chunk, long watermark) {}
+  record CopiedVersions(StoreView.VersionChunk chunk, long watermark, long delayNanos)
+      implements CopiedChunk {
+    @Override
+    public long getByteCount() {
+      return chunk.data().length;
+    }
+  }
 
   /** Asks for the terms of each shard of {@code span} from its element of {@code firstIndexes}. */
-  record TermCopy(Span span, long[] firstIndexes, long minimumPosition) {}
+  record TermCopy(Span span, long[] firstIndexes, long minimumPosition, ChunkLimit limit) {}
 
-  /** Terms in mint order, and whether they include everything up to the minimum position. */
-  record CopiedTerms(TermBatch terms, boolean isComplete) {}
+  /**
+   * Terms in mint order.
+   *
+   * @param nextIndexes for each shard, the index that follows {@code batches}
+   * @param termCount the number of terms in all requested shards of the source
+   * @param isComplete whether the terms include everything up to the minimum position
+   */
+  record CopiedTerms(
+      List<TermBatch> batches,
+      long[] nextIndexes,
+      long termCount,
+      boolean isComplete,
+      long delayNanos)
+      implements CopiedChunk {
+    @Override
+    public long getByteCount() {
+      return batches.stream().mapToLong(batch -> batch.data().length).sum();
+    }
+  }
 
   public static final RpcMethod<Segment, Empty> STAGE_SEGMENT =
       RpcMethod.ofBulk("replica.stageSegment", Segment.class, Empty.class);
@@ -51,8 +88,8 @@ public final class ReplicaMethods {
   public static final RpcMethod<TransactionId, Empty> DISCARD_TERMS =
       RpcMethod.ofBulk("replica.discardTerms", TransactionId.class, Empty.class);
 
-  static final RpcMethod<Gap, CopiedVersions> COPY_VERSIONS =
-      RpcMethod.ofBulk("replica.copyVersions", Gap.class, CopiedVersions.class);
+  static final RpcMethod<VersionCopy, CopiedVersions> COPY_VERSIONS =
+      RpcMethod.ofBulk("replica.copyVersions", VersionCopy.class, CopiedVersions.class);
 
   static final RpcMethod<TermCopy, CopiedTerms> COPY_TERMS =
       RpcMethod.ofBulk("replica.copyTerms", TermCopy.class, CopiedTerms.class);

@@ -176,7 +176,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
               storage,
               () -> 0,
               RECOVERY_MEMORY_BYTES,
-              context.scenario().settings().rangeByteLimit());
+              context.scenario().settings());
       try (LocalRead read = replica.openLatestRead()) {
         boolean isReplayable =
             isInLocalLog(directory.openDirectory("log"), read.getTimestamp(), id, timestamp);

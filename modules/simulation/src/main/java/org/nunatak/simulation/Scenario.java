@@ -46,7 +46,9 @@ record Scenario(
             Duration.ofMillis(random.nextInt(4) == 0 ? 15_000 : random.nextInt(1000, 8000)),
             Duration.ofSeconds(4),
             1L << random.nextInt(12, 17),
-            true);
+            true,
+            ClusterSettings.DEFAULTS.localCopyByteLimit(),
+            Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)));
     return new Scenario(
         seed,
         nodeCount,
@@ -74,6 +76,10 @@ record Scenario(
             Duration.ofSeconds(10),
             4 << 10,
             true);
+    return createLarge(seed, nodeCount, settings);
+  }
+
+  static Scenario createLarge(long seed, int nodeCount, ClusterSettings settings) {
     return new Scenario(
         seed,
         nodeCount,

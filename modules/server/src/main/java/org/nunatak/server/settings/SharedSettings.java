@@ -268,6 +268,15 @@ public final class SharedSettings {
           "Most data that a busy cluster of fewer than twice replication-factor nodes copies to every node; 0 turns that off.")
   public long maximumLocalCopyBytes;
 
+  @Option(
+      names = "--max-copy-rate",
+      paramLabel = "SIZE",
+      defaultValue = "32m",
+      converter = Units.SizeConverter.class,
+      description =
+          "Bytes per second that a node receives, and sends, to move or repair ranges; 0 is no limit. Copies for a range without a majority are exempt.")
+  public long maximumCopyBytesPerSecond;
+
   public ClusterSettings toClusterSettings() {
     return new ClusterSettings(
         replicationFactor,
@@ -278,7 +287,8 @@ public final class SharedSettings {
         loadTimeout,
         maximumRangeBytes,
         balancingEnabled,
-        maximumLocalCopyBytes);
+        maximumLocalCopyBytes,
+        maximumCopyBytesPerSecond);
   }
 
   public RemoteHostPolicy getRemoteHostPolicy() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,7 @@ final class GrowthScenario {
   private static final int SMALL_CLUSTER_SIZE = 6;
   private static final int LARGE_CLUSTER_SIZE = 12;
   private static final int PHASE_COUNT = 3;
-  private static final int WINDOW_SECONDS = 10;
+  private static final int STATUS_INTERVAL_SECONDS = 5;
 
   private final ScenarioCluster cluster;
   private final ScenarioOptions options;
@@ -37,7 +38,9 @@ final class GrowthScenario {
             "interactive,analytic,commits,load", phaseSeconds, PHASE_COUNT * phaseSeconds)) {
       long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(phaseSeconds);
       observeUntil(startNanos + TimeUnit.SECONDS.toNanos(phaseSeconds));
-      targets.printProgress("growing to %d nodes", LARGE_CLUSTER_SIZE);
+      targets.printProgress(
+          options.endpoint == null ? "growing to %d nodes" : "start nodes now until there are %d",
+          LARGE_CLUSTER_SIZE);
       cluster.startNodes(LARGE_CLUSTER_SIZE);
       targets.checkAtMost(
           "largest over smallest node after growing",
@@ -45,11 +48,14 @@ final class GrowthScenario {
           1.2);
       targets.printProgress("decommissioning %d nodes", LARGE_CLUSTER_SIZE - SMALL_CLUSTER_SIZE);
       cluster.shrinkTo(SMALL_CLUSTER_SIZE);
+      targets.printProgress("the nodes have left");
       targets.checkAtMost(
           "largest over smallest node after shrinking",
           observeUntil(startNanos + TimeUnit.SECONDS.toNanos(3L * phaseSeconds)),
           1.2);
       Report report = benchmark.awaitReport(targets);
+      targets.printProgress(
+          "loaded %.0f triples/s", requireNonNull(report.load()).triplesPerSecond());
       for (String stream : List.of("interactive", "commits")) {
         checkLatency(stream, requireNonNull(report.streams().get(stream)).p99BySecond());
       }
@@ -74,21 +80,21 @@ final class GrowthScenario {
         return bytes.getMax() / bytes.getMin();
       }
       Thread.sleep(
-          Duration.ofNanos(Math.min(remainingNanos, TimeUnit.SECONDS.toNanos(WINDOW_SECONDS))));
+          Duration.ofNanos(
+              Math.min(remainingNanos, TimeUnit.SECONDS.toNanos(STATUS_INTERVAL_SECONDS))));
     }
   }
 
-  /** Compares phases by their worst window, in which the p99 values of the seconds are averaged. */
+  /** Compares phases by their worst window. */
   private void checkLatency(String stream, List<Double> p99BySecond) {
-    double[] worstByPhase =
-        Lists.partition(p99BySecond, options.durationSeconds).stream()
-            .mapToDouble(phase ->
-                Lists.partition(phase, WINDOW_SECONDS).stream()
-                    .mapToDouble(
-                        window -> window.stream().mapToDouble(p99 -> p99).average().orElseThrow())
-                    .max()
-                    .orElseThrow())
-            .toArray();
+    double[] worstByPhase = new double[PHASE_COUNT];
+    List<List<Double>> phases = Lists.partition(p99BySecond, options.durationSeconds);
+    for (int index = 0; index < PHASE_COUNT; index++) {
+      List<Double> windows = LatencyWindows.computeMeans(phases.get(index));
+      targets.printProgress(
+          "%s p99 in phase %d: %s", stream, index + 1, LatencyWindows.formatMillis(windows));
+      worstByPhase[index] = Collections.max(windows);
+    }
     targets.printProgress("%s p99 when steady: %.1f ms", stream, worstByPhase[0]);
     targets.checkAtMost(stream + " p99 in ms while growing", worstByPhase[1], 2 * worstByPhase[0]);
     targets.checkAtMost(

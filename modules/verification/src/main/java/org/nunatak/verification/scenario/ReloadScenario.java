@@ -55,6 +55,9 @@ final class ReloadScenario {
           requireNonNull(benchmark.awaitReport(targets).streams().get("commits"));
       targets.printProgress(
           "%.0f commits/s, p99 %.1f ms", commits.requestsPerSecond(), commits.latency().p99());
+      targets.printProgress(
+          "commit p99 by window, from the nodes' start: %s",
+          LatencyWindows.formatMillis(LatencyWindows.computeMeans(commits.p99BySecond())));
     }
     targets.checkAtMost(
         "peak memory of a node in MiB",
@@ -90,7 +93,7 @@ final class ReloadScenario {
 
   private void compareWithFreshLoad() throws IOException, InterruptedException {
     Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
-    long diskBytes = cluster.measureDiskBytes();
+    DiskUsage usage = DiskUsage.measureCluster(cluster);
     Path export = cluster.resolveFile("export.nq");
     cluster.runCommand("export", "--endpoint=" + cluster.getUrl(0, ""), "--output=" + export);
     cluster.close();
@@ -98,11 +101,32 @@ final class ReloadScenario {
       fresh.startNodes(CLUSTER_SIZE);
       fresh.loadFile(export);
       Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
-      long freshBytes = fresh.measureDiskBytes();
-      targets.printProgress(
-          "disk %.0f MB, after a fresh load %.0f MB", diskBytes / 1e6, freshBytes / 1e6);
+      DiskUsage freshUsage = DiskUsage.measureCluster(fresh);
+      printComparison("statements", usage.statementBytes(), freshUsage.statementBytes());
+      printComparison("lexicon", usage.lexiconBytes(), freshUsage.lexiconBytes());
+      printComparison("logs and other files", usage.getOtherBytes(), freshUsage.getOtherBytes());
       targets.checkAtMost(
-          "disk use over that of a fresh load", (double) diskBytes / freshBytes, 1.5);
+          "disk use over that of a fresh load",
+          (double) usage.totalBytes() / freshUsage.totalBytes(),
+          1.5);
+    }
+  }
+
+  private void printComparison(String part, long byteCount, long freshByteCount) {
+    targets.printProgress(
+        "%s: %.1f MB, after a fresh load %.1f MB", part, byteCount / 1e6, freshByteCount / 1e6);
+  }
+
+  private record DiskUsage(long totalBytes, long statementBytes, long lexiconBytes) {
+    static DiskUsage measureCluster(ScenarioCluster cluster) {
+      return new DiskUsage(
+          cluster.measureDiskBytes(),
+          cluster.measureStoreBytes("statements"),
+          cluster.measureStoreBytes("lexicon"));
+    }
+
+    long getOtherBytes() {
+      return totalBytes - statementBytes - lexiconBytes;
     }
   }
 }

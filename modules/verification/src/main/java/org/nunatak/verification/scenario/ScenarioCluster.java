@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +24,7 @@ import org.nunatak.bench.http.ConnectionSettings;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
 
-/** A local cluster that is operated as a user would: by the command line and over HTTP. */
+/** A cluster that is operated as a user would: by the command line and over HTTP. */
 final class ScenarioCluster implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final ConnectionSettings CONNECTION_SETTINGS =
@@ -30,25 +32,55 @@ final class ScenarioCluster implements AutoCloseable {
 
   private final Path directory;
   private final ScenarioOptions options;
-  private int nodeCount;
+
+  /** The base URLs of the nodes, in the order in which they were added. */
+  private List<URI> nodeUrls = List.of();
 
   ScenarioCluster(Path directory, ScenarioOptions options) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.options = options;
   }
 
-  /** Starts nodes until there are {@code count}, and waits until the cluster has settled. */
+  /**
+   * Starts local nodes until there are {@code count}, and waits until the cluster has settled. With
+   * {@code --endpoint}, waits until the operator has started them.
+   */
   void startNodes(int count) throws IOException, InterruptedException {
-    nodeCount = count;
-    runCommand(
-        "cluster",
-        "start",
-        "--nodes=" + count,
-        "--data-dir=" + directory,
-        "--base-port=" + options.basePort,
-        "--memory=" + options.memoryMebibytes + "m",
-        "--retention=" + options.retentionSeconds + "s",
-        "--balancing=" + options.isBalancingEnabled);
+    if (options.endpoint != null) {
+      waitForNodes(options.endpoint, count);
+      return;
+    }
+    List<String> arguments =
+        Lists.newArrayList(
+            "cluster",
+            "start",
+            "--nodes=" + count,
+            "--data-dir=" + directory,
+            "--base-port=" + options.basePort,
+            "--memory=" + options.memoryMebibytes + "m",
+            "--retention=" + options.retentionSeconds + "s",
+            "--balancing=" + options.isBalancingEnabled);
+    arguments.addAll(options.serverOptions);
+    runCommand(arguments.toArray(String[]::new));
+    nodeUrls =
+        IntStream.range(0, count)
+            .mapToObj(index -> URI.create("http://127.0.0.1:" + (options.basePort + index)))
+            .toList();
+  }
+
+  private void waitForNodes(URI endpoint, int count) throws IOException, InterruptedException {
+    Set<URI> urls = new LinkedHashSet<>(nodeUrls);
+    for (int second = 0; second < options.durationSeconds && urls.size() < count; second++) {
+      Thread.sleep(1000);
+      fetchStatus(endpoint)
+          .get("nodes")
+          .forEach(node -> urls.add(URI.create(node.get("url").asText())));
+    }
+    if (urls.size() != count) {
+      throw new IOException(
+          "the cluster at %s has %d nodes, expected %d".formatted(endpoint, urls.size(), count));
+    }
+    nodeUrls = List.copyOf(urls);
   }
 
   /** Decommissions the nodes from index {@code count} on. */
@@ -56,10 +88,9 @@ final class ScenarioCluster implements AutoCloseable {
     runCommand(
         Stream.concat(
                 Stream.of("node", "decommission", "--endpoint=" + getUrl(0, "")),
-                IntStream.range(count, nodeCount)
-                    .mapToObj(index -> getUrl(index, "").getAuthority()))
+                nodeUrls.stream().skip(count).map(URI::getAuthority))
             .toArray(String[]::new));
-    nodeCount = count;
+    nodeUrls = nodeUrls.subList(0, count);
   }
 
   Path resolveFile(String name) {
@@ -67,13 +98,13 @@ final class ScenarioCluster implements AutoCloseable {
   }
 
   URI getUrl(int nodeIndex, String path) {
-    return URI.create("http://127.0.0.1:" + (options.basePort + nodeIndex) + path);
+    return nodeUrls.get(nodeIndex).resolve(path);
   }
 
   /** Returns a connection to one of the nodes, which {@code clientIndex} selects. */
   HttpConnection connect(int clientIndex, String path) {
     return new HttpConnection(
-        List.of(getUrl(clientIndex % nodeCount, path)), 0, CONNECTION_SETTINGS);
+        List.of(getUrl(clientIndex % nodeUrls.size(), path)), 0, CONNECTION_SETTINGS);
   }
 
   /** Loads {@code file} and deletes it. */
@@ -102,6 +133,7 @@ final class ScenarioCluster implements AutoCloseable {
             "--query-rate=" + options.queryRate,
             "--commit-rate=" + options.commitRate,
             "--load-rate=" + options.loadRate,
+            "--analytic-clients=" + options.analyticClientCount,
             "--warmup=" + warmupSeconds,
             "--duration=" + durationSeconds,
             "--json=" + reportFile),
@@ -109,7 +141,12 @@ final class ScenarioCluster implements AutoCloseable {
   }
 
   JsonNode fetchStatus() throws IOException {
-    try (HttpConnection connection = connect(0, "/status")) {
+    return fetchStatus(nodeUrls.getFirst());
+  }
+
+  private static JsonNode fetchStatus(URI nodeUrl) throws IOException {
+    try (HttpConnection connection =
+        new HttpConnection(List.of(nodeUrl.resolve("/status")), 0, CONNECTION_SETTINGS)) {
       HttpResponse response = connection.sendGet();
       if (!response.isSuccessful()) {
         throw new IOException(response.describe());
@@ -129,15 +166,26 @@ final class ScenarioCluster implements AutoCloseable {
 
   /** Returns the size of the files of all nodes. */
   long measureDiskBytes() {
-    return IntStream.range(0, nodeCount)
-        .mapToLong(index -> measureFileBytes(resolveFile("node-" + index).toFile()))
+    return listNodeDirectories().mapToLong(ScenarioCluster::measureFileBytes).sum();
+  }
+
+  /** Returns the size of the directory {@code name}, such as "lexicon", in all nodes' stores. */
+  long measureStoreBytes(String name) {
+    return listNodeDirectories()
+        .flatMap(node -> Arrays.stream(requireNonNull(node.listFiles())))
+        .mapToLong(store -> measureFileBytes(new File(store, name)))
         .sum();
+  }
+
+  private Stream<File> listNodeDirectories() {
+    return IntStream.range(0, nodeUrls.size())
+        .mapToObj(index -> resolveFile("node-" + index).toFile());
   }
 
   /** Returns the highest resident memory of a node, apart from the page cache. Requires Linux. */
   double measureMemoryMebibytes() throws IOException {
     double highest = 0;
-    for (int index = 0; index < nodeCount; index++) {
+    for (int index = 0; index < nodeUrls.size(); index++) {
       String processId = Files.readString(resolveFile("node-" + index + ".pid")).strip();
       for (String line : Files.readAllLines(Path.of("/proc", processId, "status"))) {
         if (line.startsWith("RssAnon:")) {
@@ -159,7 +207,9 @@ final class ScenarioCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    startCommand("cluster", "stop", "--data-dir=" + directory).onExit().join();
+    if (options.endpoint == null) {
+      startCommand("cluster", "stop", "--data-dir=" + directory).onExit().join();
+    }
   }
 
   private Process startCommand(String... arguments) throws IOException {
@@ -172,8 +222,8 @@ final class ScenarioCluster implements AutoCloseable {
   }
 
   private String joinUrls(String path) {
-    return IntStream.range(0, nodeCount)
-        .mapToObj(index -> getUrl(index, path).toString())
+    return nodeUrls.stream()
+        .map(url -> url.resolve(path).toString())
         .collect(Collectors.joining(","));
   }
 

@@ -26,6 +26,10 @@ public final class ScenarioCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (options.endpoint != null && !name.equals("growth")) {
+      throw new IllegalArgumentException(
+          "--endpoint applies only to 'growth', not to '" + name + "'");
+    }
     Path directory = Files.createTempDirectory(options.parentDirectory, "nunatak-scenario-");
     Targets targets = new Targets();
     try (ScenarioCluster cluster = new ScenarioCluster(directory, options)) {

@@ -1,6 +1,10 @@
 package org.nunatak.verification.scenario;
 
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that all scenarios share. */
@@ -10,6 +14,13 @@ final class ScenarioOptions {
       paramLabel = "P",
       description = "HTTP port of the first node. Default: 7200.")
   int basePort = 7200;
+
+  @Option(
+      names = "--endpoint",
+      paramLabel = "URL",
+      description =
+          "For 'growth': a node of an empty cluster of 6 nodes to use instead of a local one. Start 6 more nodes when the scenario asks for them.")
+  @Nullable URI endpoint;
 
   @Option(
       names = "--triples",
@@ -42,6 +53,12 @@ final class ScenarioOptions {
   int loadRate = 300_000;
 
   @Option(
+      names = "--analytic-clients",
+      paramLabel = "N",
+      description = "Clients of analytic queries in 'growth'. Default: 4.")
+  int analyticClientCount = 4;
+
+  @Option(
       names = "--retention",
       paramLabel = "SECONDS",
       description = "Retention of old snapshots. Default: 30.")
@@ -59,6 +76,12 @@ final class ScenarioOptions {
       paramLabel = "BOOLEAN",
       description = "Whether the balancer runs. Default: true.")
   boolean isBalancingEnabled = true;
+
+  @Option(
+      names = "--server-option",
+      paramLabel = "OPTION",
+      description = "A further option of the local nodes, such as --max-copy-rate=0. Repeatable.")
+  List<String> serverOptions = new ArrayList<>();
 
   @Option(
       names = "--work-dir",

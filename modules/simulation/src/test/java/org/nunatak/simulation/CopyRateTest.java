@@ -1,0 +1,87 @@
+package org.nunatak.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.simulator.Simulation;
+
+/** Measures copies in simulated time, on three nodes that all store everything and on seven. */
+final class CopyRateTest {
+  private static final long BYTES_PER_SECOND = 4 << 10;
+  private static final int COMMIT_COUNT = 1000;
+
+  private RunContext context;
+  private Simulation simulation;
+
+  @Test
+  void limitsTheRateOfARebuild() {
+    Duration unlimitedDuration = measureRebuild(0);
+    Duration limitedDuration = measureRebuild(BYTES_PER_SECOND);
+
+    assertThat(unlimitedDuration).isLessThan(Duration.ofSeconds(8));
+    assertThat(limitedDuration).isGreaterThan(Duration.ofSeconds(25));
+  }
+
+  @Test
+  void repairsRangesWithoutAMajorityAtFullSpeed() {
+    ClusterStatus status = startFilledCluster(7, BYTES_PER_SECOND);
+    List<Long> failedIds = status.metadata().ranges().getFirst().voters().subList(0, 2);
+    failedIds.forEach(
+        nodeId -> context.cluster().retireMember(context.cluster().findMember(nodeId)));
+
+    // The repair starts after 5 s of silence, which a new leader counts from its election.
+    simulation.runFor(Duration.ofSeconds(9));
+
+    assertThat(
+            simulation.await(context.cluster().requestStatus()).orElseThrow().metadata().ranges())
+        .allMatch(range -> range.hasMajority(nodeId -> !failedIds.contains(nodeId)));
+  }
+
+  private Duration measureRebuild(long bytesPerSecond) {
+    ClusterStatus status = startFilledCluster(3, bytesPerSecond);
+    long startNanos = context.getNanoTime();
+    context.cluster().addMember();
+    simulation.runFor(Duration.ofSeconds(1));
+    long leavingId = status.metadata().nodes().getFirst().getNodeId();
+    simulation.await(
+        context.cluster().findMember(leavingId).getSession().getNode().decommission(leavingId));
+    while (context.cluster().findMember(leavingId) != null) {
+      simulation.runFor(Duration.ofMillis(100));
+      assertThat(Duration.ofNanos(context.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofMinutes(5));
+    }
+    return Duration.ofNanos(context.getNanoTime() - startNanos);
+  }
+
+  private ClusterStatus startFilledCluster(int nodeCount, long bytesPerSecond) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            defaults.retention(),
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true,
+            0,
+            bytesPerSecond);
+    context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
+    simulation = context.simulation();
+    Checkers checkers = Checkers.start(context);
+    Workload workload = new Workload(context, checkers);
+    Recovery recovery = new Recovery(context, checkers, workload);
+    context.cluster().start();
+    recovery.awaitSettled();
+    Session session = context.cluster().listSessions().getFirst();
+    for (int count = 0; count < COMMIT_COUNT; count++) {
+      simulation.await(workload.getWriters().runPlainTransaction(session));
+    }
+    return recovery.awaitSettled();
+  }
+}
