@@ -39,6 +39,6 @@ public interface LoadConnection {
           RequestFrames.writeRequest(output, method, request);
           attachment.writeBody(output);
         };
-    return method.responseCodec().decode(sendRequest(method.name(), body, timeout));
+    return RequestFrames.decodeResponse(method, sendRequest(method.name(), body, timeout));
   }
 }

@@ -36,10 +36,18 @@ public final class RequestFrames {
     }
   }
 
+  public static <R> R decodeResponse(RpcMethod<?, R> method, byte[] bytes) {
+    try {
+      return method.responseCodec().decode(bytes);
+    } catch (RuntimeException failure) {
+      throw createError(method, failure.getMessage());
+    }
+  }
+
   private static StoreException createError(RpcMethod<?, ?> method, @Nullable String reason) {
     return new StoreException(
         StoreException.Code.INVALID_INPUT,
-        "invalid load request '%s': %s; use the load command of the node's version"
+        "invalid load message '%s': %s; use the load command of the node's version"
             .formatted(method.name(), reason));
   }
 }
