@@ -15,7 +15,14 @@ public sealed interface LogRecord {
   }
 
   /** Changes statements, given as quads. A quad in both arrays is added. */
-  record Commit(TransactionId id, long[] adds, long[] retractions) implements Outcome {}
+  record Commit(TransactionId id, long[] adds, long[] retractions) implements Outcome {
+    /** Returns this commit with {@code ids} in place of its {@link Placeholders}. */
+    public Commit resolvePlaceholders(long[] ids) {
+      return ids.length == 0
+          ? this
+          : new Commit(id, Placeholders.resolve(adds, ids), Placeholders.resolve(retractions, ids));
+    }
+  }
 
   /** Records that a transaction was aborted, so that a retry gets the same answer. */
   record Abort(TransactionId id, String message) implements Outcome {}

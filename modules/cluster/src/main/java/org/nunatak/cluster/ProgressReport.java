@@ -25,14 +25,17 @@ public record ProgressReport(
 
   /** Returns whether the node has fsynced all of its data in {@code span} up to the position. */
   public boolean isDurable(Span span, long position) {
-    if (durablePosition < position) {
-      return false;
-    }
+    return position <= findDurablePosition(span);
+  }
+
+  /** Returns the position up to which the node has fsynced all of its data in {@code span}. */
+  public long findDurablePosition(Span span) {
+    long position = durablePosition;
     for (Gap gap : gaps) {
       if (gap.affects(span, position)) {
-        return false;
+        position = gap.afterTimestamp();
       }
     }
-    return true;
+    return position;
   }
 }

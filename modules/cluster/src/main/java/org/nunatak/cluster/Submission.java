@@ -2,6 +2,7 @@ package org.nunatak.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermBatch;
 
 /**
  * A request to order a record at most once.
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstAttemptPosition a position that precedes every earlier attempt with the same ID
  * @param validatedPosition the position up to which the record's retractions collide with nothing,
  *     or at which its terms were staged
- * @param condition present for a load with retractions and for staged terms
+ * @param condition present for a load with retractions, for staged terms and for new terms
  */
 public record Submission(
     LogRecord.Outcome record,
@@ -19,6 +20,15 @@ public record Submission(
 
   /** What the sequencer needs, beyond the record, to decide whether it is still valid. */
   public sealed interface Condition {}
+
+  /**
+   * The distinct terms for which a commit holds {@link Placeholders}. None is a template.
+   *
+   * @param shardTermCounts for each term, the size of its shard at {@code lookupPosition} or later
+   * @param lookupPosition a committed position at which all the terms were absent
+   */
+  public record NewTerms(TermBatch terms, long[] shardTermCounts, long lookupPosition)
+      implements Condition {}
 
   /** The nodes that have fsynced each span of a batch of terms. */
   public record StagedOn(List<LogRecord.StagedSpan> spans) implements Condition {}
@@ -42,6 +52,12 @@ public record Submission(
   /** There is no outcome for the ID. Only a lookup gets this answer. */
   public record Absent() implements Result {}
 
-  /** Nothing was ordered. The sender must validate up to the committed {@code position} first. */
+  /** The commit was not ordered. Its new terms must be looked up at the committed position. */
+  public record LookupRequired(long position) implements Result {}
+
+  /**
+   * The record was not ordered. The sender must validate up to the committed {@code position}
+   * first.
+   */
   public record ValidationRequired(long position) implements Result {}
 }

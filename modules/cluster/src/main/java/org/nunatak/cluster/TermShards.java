@@ -20,6 +20,11 @@ public final class TermShards {
     return TermBytes.getShard(terms.data(), terms.getStart(index), terms.getEnd(index));
   }
 
+  /** Returns the shard of each term. */
+  public static IntStream listShards(TermBatch terms) {
+    return IntStream.range(0, terms.getCount()).map(index -> getShard(terms, index));
+  }
+
   /** Returns the shard that is needed to decode {@code id}, or {@link #NONE}. */
   public static int findShard(long id) {
     if (TermIds.isTemplated(id)) {

@@ -44,7 +44,7 @@ final class BulkCommitService implements BulkCommits {
   private final GatewayContext context;
   private final Committer committer;
   private final StagingClient staging;
-  private final RangeReader.Operation<CollisionQuery, TransactionService.Changes> collisionRead;
+  private final RangeReader.Operation<CollisionQuery, CollisionFinder.Changes> collisionRead;
 
   BulkCommitService(GatewayContext context, RangeReader reader, Committer committer) {
     this.context = context;
@@ -53,7 +53,7 @@ final class BulkCommitService implements BulkCommits {
     collisionRead =
         reader.register(
             RpcMethod.ofBulk(
-                "load.findCollision", CollisionQuery.class, TransactionService.Changes.class),
+                "load.findCollision", CollisionQuery.class, CollisionFinder.Changes.class),
             context.environment().getBackgroundExecutor(),
             this::findLocalCollision);
   }
@@ -184,7 +184,7 @@ final class BulkCommitService implements BulkCommits {
   }
 
   /** Asks the nodes that have all segments of the span, in turn, until one answers. */
-  private CompletableFuture<TransactionService.Changes> findCollision(
+  private CompletableFuture<CollisionFinder.Changes> findCollision(
       LogRecord.StagedSpan staged, CollisionQuery query, long snapshot, int attemptCount) {
     List<Peer> peers =
         context.getState().getNodes().stream()
@@ -206,7 +206,7 @@ final class BulkCommitService implements BulkCommits {
                 : findCollision(staged, query, snapshot, attemptCount + 1));
   }
 
-  private TransactionService.Changes findLocalCollision(
+  private CollisionFinder.Changes findLocalCollision(
       LocalRead read, List<Span> spans, CollisionQuery query) {
     Span span = spans.getFirst();
     Key key =
@@ -219,7 +219,7 @@ final class BulkCommitService implements BulkCommits {
     if (!context.replica().getServedSpans().contains(span)) {
       throw new StoreException(StoreException.Code.WRONG_NODE, "the range moved during the read");
     }
-    return new TransactionService.Changes(key == null ? List.of() : List.of(key));
+    return new CollisionFinder.Changes(key == null ? List.of() : List.of(key));
   }
 
   /** Returns the nodes for which {@code request} succeeds. */

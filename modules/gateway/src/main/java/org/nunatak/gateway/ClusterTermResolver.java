@@ -12,13 +12,14 @@ final class ClusterTermResolver implements TermResolver {
   private static final Duration PREFETCH_TIMEOUT = Duration.ofMillis(200);
 
   private final GatewayContext context;
+  private final MintedTermReader mintedTerms;
   private final TermEncoder encoder;
   private final TermDecoder decoder;
   private final RowTerms rowTerms;
 
   ClusterTermResolver(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
-    MintedTermReader mintedTerms = new MintedTermReader(context, reader, cacheBytes);
+    mintedTerms = new MintedTermReader(context, reader, cacheBytes);
     encoder = new TermEncoder(context, mintedTerms);
     decoder = new TermDecoder(mintedTerms);
     rowTerms = mintedTerms.createRowTerms();
@@ -27,6 +28,14 @@ final class ClusterTermResolver implements TermResolver {
   @Override
   public RowTerms getRowTerms() {
     return rowTerms;
+  }
+
+  TermEncoder getEncoder() {
+    return encoder;
+  }
+
+  MintedTermReader getMintedTermReader() {
+    return mintedTerms;
   }
 
   @Override

@@ -55,6 +55,12 @@ final class Committer {
     return submit(request, request.baseSnapshot(), FIRST_PAUSE, timeout);
   }
 
+  /** Like {@link #commit}, after the sequencer has asked to validate up to {@code position}. */
+  CompletableFuture<Long> validateAndCommit(Request request, long position, Duration timeout) {
+    return validate(
+        request, request.baseSnapshot(), position, context.loop().getNanoTime(), timeout);
+  }
+
   CompletableFuture<OptionalLong> findOutcome(TransactionId id, Duration timeout) {
     return context
         .leader()
@@ -73,23 +79,27 @@ final class Committer {
     return context
         .leader()
         .submit(request.record(), validatedPosition, fence, timeout)
-        .thenCompose(result -> {
-          if (!(result instanceof Submission.ValidationRequired(long position))) {
-            return CompletableFuture.completedFuture(getTimestamp(result));
-          }
-          return request
-              .validator()
-              .findCollisions(validatedPosition, position)
-              .thenCompose(collisions -> {
-                Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
-                return collisions.isEmpty()
-                    ? submit(
-                        request,
-                        position,
-                        FIRST_PAUSE.plus(elapsed.multipliedBy(2)),
-                        timeout.minus(elapsed))
-                    : abort(request, collisions.getFirst(), timeout.minus(elapsed));
-              });
+        .thenCompose(result ->
+            result instanceof Submission.ValidationRequired(long position)
+                ? validate(request, validatedPosition, position, startNanos, timeout)
+                : CompletableFuture.completedFuture(getTimestamp(result)));
+  }
+
+  /** {@code timeout} counts from {@code startNanos}. */
+  private CompletableFuture<Long> validate(
+      Request request, long validatedPosition, long position, long startNanos, Duration timeout) {
+    return request
+        .validator()
+        .findCollisions(validatedPosition, position)
+        .thenCompose(collisions -> {
+          Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
+          return collisions.isEmpty()
+              ? submit(
+                  request,
+                  Math.max(validatedPosition, position),
+                  FIRST_PAUSE.plus(elapsed.multipliedBy(2)),
+                  timeout.minus(elapsed))
+              : abort(request, collisions.getFirst(), timeout.minus(elapsed));
         });
   }
 
@@ -110,7 +120,8 @@ final class Committer {
         .thenApply(this::getTimestamp);
   }
 
-  private long getTimestamp(Submission.Result result) {
+  /** Returns the timestamp of a final {@code result}, or throws its abort. */
+  long getTimestamp(Submission.Result result) {
     if (result instanceof Submission.Aborted(String message)) {
       throw new StoreException(StoreException.Code.CONFLICT, message);
     }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.nunatak.cluster.Keyspace;
@@ -112,11 +113,30 @@ final class MintedTermReader {
                 long id = foundIds[element];
                 ids[selected[element]] = id;
                 if (id != TermIds.UNBOUND && (isCached || TermIds.getShard(id) == 0)) {
-                  idsByTerm.put(ByteBuffer.wrap(terms.copyTerm(selected[element])), id);
+                  cacheId(terms, selected[element], id);
                 }
               }
             })
         .thenApply(_ -> ids);
+  }
+
+  /** Returns the ID of each term, or 0 if neither the local lexicon nor the cache has it. */
+  long[] findKnownIds(TermBatch terms) {
+    long[] ids = lexicon.findIds(terms);
+    if (!context.replica().getServedSpans().containsAll(Keyspace.LEXICON)) {
+      for (int index = 0; index < ids.length; index++) {
+        if (ids[index] == TermIds.UNBOUND) {
+          ids[index] =
+              Objects.requireNonNullElse(
+                  idsByTerm.getIfPresent(wrapTerm(terms, index)), TermIds.UNBOUND);
+        }
+      }
+    }
+    return ids;
+  }
+
+  void cacheId(TermBatch terms, int index, long id) {
+    idsByTerm.put(ByteBuffer.wrap(terms.copyTerm(index)), id);
   }
 
   /** Returns the terms of the first {@code count} minted IDs. */

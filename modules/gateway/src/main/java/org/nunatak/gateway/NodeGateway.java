@@ -19,7 +19,7 @@ public final class NodeGateway implements Gateway {
   private final long clusterId;
   private final SnapshotService snapshots;
   private final RangeReader reader;
-  private final TermResolver resolver;
+  private final ClusterTermResolver resolver;
   private final TermDictionary dictionary;
   private final Committer committer;
   private final TransactionService transactions;
@@ -45,7 +45,7 @@ public final class NodeGateway implements Gateway {
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
     dictionary = new BlockingDictionary(resolver);
     committer = new Committer(context, resolver);
-    transactions = new TransactionService(context, reader, committer);
+    transactions = new TransactionService(context, reader, snapshots, resolver, committer);
     bulkCommits = new BulkCommitService(context, reader, committer);
     leaderTracker.addListener(_ -> replica.reportProgress(snapshots.findOldestPin()));
   }

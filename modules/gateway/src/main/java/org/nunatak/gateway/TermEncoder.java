@@ -3,11 +3,15 @@ package org.nunatak.gateway;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.nunatak.cluster.Placeholders;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
@@ -17,6 +21,17 @@ import org.nunatak.term.TermIds;
 
 /** Gives terms their IDs: inline, from a template, or minted. */
 final class TermEncoder {
+  /** Most larger batches have too many unknown terms, and would be looked up twice. */
+  private static final int KNOWN_TERM_LIMIT = 1_024;
+
+  /**
+   * Terms of which some have no known ID.
+   *
+   * @param ids for each term, its ID or its placeholder in {@code unknownTerms}
+   * @param unknownTerms a small batch of distinct terms that are neither inline nor templated
+   */
+  record PartialEncoding(long[] ids, TermBatch unknownTerms) {}
+
   private final GatewayContext context;
   private final MintedTermReader reader;
   private final TermMinter minter;
@@ -33,6 +48,47 @@ final class TermEncoder {
 
   CompletableFuture<long[]> internTerms(TermBatch terms) {
     return encodeTerms(terms, this::internMintedTerms);
+  }
+
+  /** Interns {@code terms} only if the unknown ones are too many, or need a template. */
+  CompletableFuture<PartialEncoding> encodeKnownTerms(TermBatch terms) {
+    if (terms.getCount() > KNOWN_TERM_LIMIT) {
+      return internCompletely(terms);
+    }
+    return encodeTerms(
+            terms, minted -> CompletableFuture.completedFuture(reader.findKnownIds(minted)))
+        .thenCompose(ids -> addPlaceholders(terms, ids));
+  }
+
+  private CompletableFuture<PartialEncoding> addPlaceholders(TermBatch terms, long[] ids) {
+    Map<ByteBuffer, Long> placeholdersByTerm = new HashMap<>();
+    IntArrayList unknownIndexes = new IntArrayList();
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] != TermIds.UNBOUND) {
+        continue;
+      }
+      int start = terms.getStart(index);
+      int end = terms.getEnd(index);
+      if (IriTemplates.findNumberStart(terms.data(), start, end) >= 0) {
+        return internCompletely(terms);
+      }
+      ids[index] =
+          placeholdersByTerm.computeIfAbsent(
+              ByteBuffer.wrap(terms.data(), start, end - start),
+              _ -> Placeholders.create(unknownIndexes.size()));
+      if (placeholdersByTerm.size() > unknownIndexes.size()) {
+        unknownIndexes.add(index);
+      }
+    }
+    TermBatch unknownTerms = TermShards.select(terms, unknownIndexes.toIntArray());
+    return TermMinter.isSmall(unknownTerms)
+            && unknownTerms.getCount() <= ShardedRead.SMALL_BATCH_SIZE
+        ? CompletableFuture.completedFuture(new PartialEncoding(ids, unknownTerms))
+        : internCompletely(terms);
+  }
+
+  private CompletableFuture<PartialEncoding> internCompletely(TermBatch terms) {
+    return internTerms(terms).thenApply(ids -> new PartialEncoding(ids, TermBatch.EMPTY));
   }
 
   private static CompletableFuture<long[]> encodeTerms(

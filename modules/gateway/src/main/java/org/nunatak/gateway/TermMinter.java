@@ -81,7 +81,8 @@ final class TermMinter {
             context.leader().call(LeaderMethods.INTERN_BULK, terms, TIMEOUT, STAGING_TIMEOUT));
   }
 
-  private static boolean isSmall(TermBatch terms) {
+  /** Returns whether {@code terms} travel in the log, among the commits. */
+  static boolean isSmall(TermBatch terms) {
     return terms.getStart(terms.getCount()) < STAGING_THRESHOLD_BYTES;
   }
 

@@ -1,17 +1,36 @@
 package org.nunatak.gateway;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermBatch;
 
 /**
  * The changes of one update request, as quads of term IDs. A quad in both arrays is checked for a
  * collision like any retraction, and then added.
  *
  * @param idempotencyKey the client's key, under which the first outcome is returned again
- * @param baseSnapshot the snapshot since which the retracted statements must be unchanged; unused
- *     if there are none
+ * @param baseSnapshot the snapshot since which the retracted statements must be unchanged, or
+ *     {@link #CURRENT_SNAPSHOT}; unused if there are none
+ * @param terms the terms for which the quads hold {@link Placeholders}; they may repeat
  */
 public record Transaction(
-    @Nullable String idempotencyKey, long baseSnapshot, long[] adds, long[] retractions) {
+    @Nullable String idempotencyKey,
+    long baseSnapshot,
+    long[] adds,
+    long[] retractions,
+    TermBatch terms) {
+
   /** The most quads in a transaction. Larger changes go through {@link BulkCommits}. */
   public static final int QUAD_LIMIT = 50_000;
+
+  /**
+   * The base of a transaction that has read nothing. No commit that was acknowledged before it
+   * began can abort it.
+   */
+  public static final long CURRENT_SNAPSHOT = -1;
+
+  /** Creates a transaction without placeholders. */
+  public Transaction(
+      @Nullable String idempotencyKey, long baseSnapshot, long[] adds, long[] retractions) {
+    this(idempotencyKey, baseSnapshot, adds, retractions, TermBatch.EMPTY);
+  }
 }

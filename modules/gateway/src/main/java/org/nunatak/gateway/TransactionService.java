@@ -3,91 +3,157 @@ package org.nunatak.gateway;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.nunatak.cluster.Keyspace;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.LogRecord;
-import org.nunatak.cluster.RangeMap;
-import org.nunatak.cluster.Span;
-import org.nunatak.cluster.SpanSet;
-import org.nunatak.replica.LocalRead;
-import org.nunatak.rpc.RpcMethod;
+import org.nunatak.cluster.Placeholders;
+import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.TransactionId;
 import org.nunatak.storage.IndexOrder;
-import org.nunatak.storage.Key;
+import org.nunatak.term.TermBatch;
 
-/** Commits transactions that travel in the log. */
+/**
+ * Commits transactions that travel in the log. Most take one request to the leader, which carries
+ * their new terms and needs no snapshot (journal/one-trip-commits.md).
+ */
 final class TransactionService {
-  /** Asks for one of {@code quads} that has changed after a timestamp. */
-  record ChangeQuery(long[] quads, long afterTimestamp) {}
-
-  /** The SPO keys that were found; at most one. */
-  record Changes(List<Key> keys) {}
+  /** After this many refused predictions, new terms are interned before the commit is submitted. */
+  private static final int PREDICTION_ATTEMPT_LIMIT = 3;
 
   private final GatewayContext context;
+  private final SnapshotService snapshots;
+  private final TermEncoder encoder;
+  private final NewTermFinder newTermFinder;
+  private final CollisionFinder collisionFinder;
   private final Committer committer;
-  private final RangeReader.Operation<ChangeQuery, Changes> changeRead;
 
-  TransactionService(GatewayContext context, RangeReader reader, Committer committer) {
+  TransactionService(
+      GatewayContext context,
+      RangeReader reader,
+      SnapshotService snapshots,
+      ClusterTermResolver resolver,
+      Committer committer) {
     this.context = context;
+    this.snapshots = snapshots;
     this.committer = committer;
-    changeRead =
-        reader.register(
-            RpcMethod.of("transaction.findChange", ChangeQuery.class, Changes.class),
-            context.environment().getIoExecutor(),
-            this::findLocalChange);
+    encoder = resolver.getEncoder();
+    newTermFinder = new NewTermFinder(context, reader, resolver.getMintedTermReader());
+    collisionFinder = new CollisionFinder(context, reader);
   }
 
   CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
-    long[] retractions = transaction.retractions();
-    int quadCount = (transaction.adds().length + retractions.length) / IndexOrder.COLUMN_COUNT;
+    int quadCount =
+        (transaction.adds().length + transaction.retractions().length) / IndexOrder.COLUMN_COUNT;
     checkArgument(
         quadCount <= Transaction.QUAD_LIMIT,
         "the transaction has %s quads, more than %s",
         quadCount,
         Transaction.QUAD_LIMIT);
-    LogRecord.Commit record =
-        new LogRecord.Commit(
-            context.createTransactionId(transaction.idempotencyKey()),
-            transaction.adds(),
-            retractions);
-    return committer.commit(
-        new Committer.Request(
-            record,
-            transaction.baseSnapshot(),
-            null,
-            (after, through) -> findCollisions(retractions, after, through, timeout)),
-        timeout);
+    long startNanos = context.loop().getNanoTime();
+    return encoder
+        .encodeKnownTerms(transaction.terms())
+        .thenCompose(encoding ->
+            new RunningCommit(transaction, encoding, startNanos, timeout)
+                .lookUpAndSubmit(RangeReader.ANY_SNAPSHOT, PREDICTION_ATTEMPT_LIMIT));
   }
 
-  private CompletableFuture<List<Key>> findCollisions(
-      long[] quads, long afterTimestamp, long throughTimestamp, Duration timeout) {
-    RangeMap rangeMap = context.getState().getRangeMap();
-    Set<Span> spans = new TreeSet<>(Span.START_ORDER);
-    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-      spans.add(rangeMap.findRange(Keyspace.SPO, IndexOrder.SPO.getKey(quads, offset)).span());
+  /** The attempts of one transaction. */
+  private final class RunningCommit {
+    private final TransactionId id;
+    private final long baseSnapshot;
+
+    /** The terms for which {@link #adds} and {@link #retractions} hold placeholders. */
+    private final TermBatch unknownTerms;
+
+    private final long[] adds;
+    private final long[] retractions;
+    private final long startNanos;
+    private final Duration timeout;
+
+    RunningCommit(
+        Transaction transaction,
+        TermEncoder.PartialEncoding encoding,
+        long startNanos,
+        Duration timeout) {
+      id = context.createTransactionId(transaction.idempotencyKey());
+      baseSnapshot = transaction.baseSnapshot();
+      unknownTerms = encoding.unknownTerms();
+      adds = Placeholders.resolve(transaction.adds(), encoding.ids());
+      retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
+      this.startNanos = startNanos;
+      this.timeout = timeout;
     }
-    ChangeQuery query = new ChangeQuery(quads, afterTimestamp);
-    return context
-        .waitBrieflyForApplied(throughTimestamp)
-        .thenCompose(
-            _ -> changeRead.read(throughTimestamp, List.copyOf(spans), _ -> query, timeout))
-        .thenApply(
-            parts -> parts.stream().flatMap(part -> part.response().keys().stream()).toList());
-  }
 
-  private Changes findLocalChange(LocalRead read, List<Span> spans, ChangeQuery query) {
-    context.getState().checkReadable(query.afterTimestamp());
-    SpanSet covered = SpanSet.of(spans);
-    for (int offset = 0; offset < query.quads().length; offset += IndexOrder.COLUMN_COUNT) {
-      Key key = IndexOrder.SPO.getKey(query.quads(), offset);
-      if (covered.contains(Keyspace.SPO, key)
-          && read.getView().getLastChange(IndexOrder.SPO, key, read.getTimestamp())
-              > query.afterTimestamp()) {
-        return new Changes(List.of(key));
+    CompletableFuture<Long> lookUpAndSubmit(long position, int attemptsLeft) {
+      if (unknownTerms.getCount() == 0 || attemptsLeft == 0) {
+        return internTerms().thenCompose(record -> submitRecord(record, null, 0));
       }
+      return newTermFinder
+          .findNewTerms(unknownTerms, position)
+          .thenCompose(
+              found -> submitRecord(createRecord(found.ids()), found.newTerms(), attemptsLeft - 1));
     }
-    return new Changes(List.of());
+
+    private CompletableFuture<Long> submitRecord(
+        LogRecord.Commit record, Submission.@Nullable NewTerms newTerms, int attemptsLeft) {
+      // Retractions that are unchanged since any committed position are so since later ones too.
+      long validatedPosition =
+          baseSnapshot == Transaction.CURRENT_SNAPSHOT
+              ? Math.max(
+                  context.leaderTracker().getKnownSnapshot(),
+                  context.replica().getAppliedPosition())
+              : baseSnapshot;
+      return context
+          .leader()
+          .submit(record, validatedPosition, newTerms, getRemainingTime())
+          .thenCompose(result ->
+              switch (result) {
+                case Submission.LookupRequired(long position) ->
+                    context
+                        .waitBrieflyForApplied(position)
+                        .thenCompose(_ -> lookUpAndSubmit(position, attemptsLeft));
+                case Submission.ValidationRequired(long position) ->
+                    context
+                        .waitBrieflyForApplied(position)
+                        .thenCompose(_ -> internTerms())
+                        .thenCompose(resolved -> validateRecord(resolved, position));
+                default -> CompletableFuture.completedFuture(committer.getTimestamp(result));
+              });
+    }
+
+    /** Only an abort needs the current snapshot, which excludes all earlier acknowledgements. */
+    private CompletableFuture<Long> validateRecord(LogRecord.Commit record, long position) {
+      if (baseSnapshot != Transaction.CURRENT_SNAPSHOT) {
+        return validateRecord(record, baseSnapshot, position);
+      }
+      return snapshots
+          .openSnapshot(getRemainingTime())
+          .thenCompose(snapshot ->
+              validateRecord(record, snapshot.getTimestamp(), position)
+                  .whenComplete((_, _) -> snapshot.close()));
+    }
+
+    private CompletableFuture<Long> validateRecord(
+        LogRecord.Commit record, long afterTimestamp, long position) {
+      Committer.Validator validator =
+          (after, through) ->
+              collisionFinder.findCollisions(record.retractions(), after, through, timeout);
+      return committer.validateAndCommit(
+          new Committer.Request(record, afterTimestamp, null, validator),
+          position,
+          getRemainingTime());
+    }
+
+    private CompletableFuture<LogRecord.Commit> internTerms() {
+      return encoder.internTerms(unknownTerms).thenApply(this::createRecord);
+    }
+
+    private LogRecord.Commit createRecord(long[] ids) {
+      return new LogRecord.Commit(id, adds, retractions).resolvePlaceholders(ids);
+    }
+
+    private Duration getRemainingTime() {
+      return timeout.minusNanos(context.loop().getNanoTime() - startNanos);
+    }
   }
 }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** One leadership: appends entries, replicates them, and decides when they are committed. */
 final class Leader {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
-  private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(1);
+
   private static final long EPOCHS_PER_REPLICATOR = 1L << 32;
 
   private final LogStore store;
@@ -29,9 +29,10 @@ final class Leader {
   private final long firstPosition;
   private final Map<Long, Replicator> replicators = new LinkedHashMap<>();
 
+  private final RoundPacer pacer = new RoundPacer();
   private @Nullable Voters targetVoters;
   private @Nullable Cancellable roundTimer;
-  private long roundStartNanos;
+  private long roundTimerNanos;
   private long targetAgeTicks;
   private long replicatorCount;
   private long previousTickCommitPosition;
@@ -61,6 +62,9 @@ final class Leader {
   long appendEntry(byte[] payload, @Nullable Voters voters) {
     LogOutline outline = store.getOutline();
     long position = outline.getLastPosition() + 1;
+    if (!isIdle()) {
+      pacer.recordOverlap();
+    }
     store.stageEntry(
         Entry.create(position, store.getTerm(), outline.getLastHash(), payload, voters));
     scheduleSend();
@@ -102,7 +106,7 @@ final class Leader {
     // A majority for an entry of an earlier term does not stop a later leader from replacing it.
     if (position >= firstPosition && position > store.getCommitPosition()) {
       store.advanceCommitPosition(position);
-      sendEntries();
+      sendEntries(true);
     }
   }
 
@@ -180,23 +184,22 @@ final class Leader {
   private void sendUpdates() {
     isSendScheduled = false;
     if (!isStopped) {
-      sendEntries();
+      sendEntries(false);
     }
   }
 
-  /**
-   * Entries wait while the previous round is uncommitted, up to {@link #MAX_ROUND_DELAY}. A single
-   * client never waits, and the append that follows a commit also announces it.
-   */
-  private void sendEntries() {
+  private void sendEntries(boolean hasNewCommit) {
     if (store.hasStagedEntries()) {
-      long waitNanos = roundStartNanos + MAX_ROUND_DELAY.toNanos() - loop.getNanoTime();
-      if (waitNanos <= 0 || store.getCommitPosition() >= store.getWrittenPosition()) {
+      long nowNanos = loop.getNanoTime();
+      long delayNanos = pacer.getDelayNanos(nowNanos, isIdle(), hasNewCommit);
+      if (delayNanos <= 0) {
         startRound();
-      } else if (roundTimer == null) {
+      } else if (roundTimer == null || nowNanos + delayNanos - roundTimerNanos < 0) {
+        cancelRoundTimer();
+        roundTimerNanos = nowNanos + delayNanos;
         roundTimer =
             loop.schedule(
-                Duration.ofNanos(waitNanos),
+                Duration.ofNanos(delayNanos),
                 () -> {
                   roundTimer = null;
                   sendUpdates();
@@ -206,9 +209,17 @@ final class Leader {
     replicators.values().forEach(Replicator::sendUpdates);
   }
 
+  private boolean isIdle() {
+    return store.getCommitPosition() >= store.getWrittenPosition();
+  }
+
   private void startRound() {
-    roundStartNanos = loop.getNanoTime();
+    pacer.recordRound(loop.getNanoTime());
     store.writeStagedEntries();
+    cancelRoundTimer();
+  }
+
+  private void cancelRoundTimer() {
     if (roundTimer != null) {
       roundTimer.cancel();
       roundTimer = null;

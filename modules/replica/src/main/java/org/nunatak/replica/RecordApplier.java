@@ -1,7 +1,6 @@
 package org.nunatak.replica;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.StatementStore;
+import org.nunatak.storage.VersionBatch;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -33,6 +33,10 @@ final class RecordApplier {
   private final Lexicon lexicon;
   private final Map<TransactionId, ReplicaMethods.StagedTerms> stagedTermsById =
       new LinkedHashMap<>();
+
+  /** The versions of consecutive commits, which share one sort and one merge into the store. */
+  private final VersionBatch versions = new VersionBatch();
+
   private volatile AppliedState state;
   private long stagedTermBytes;
 
@@ -71,6 +75,7 @@ final class RecordApplier {
         for (LogFetch.Entry entry : batch.entries()) {
           applyRecord(LogRecord.CODEC.decode(entry.payload()), entry.position());
         }
+        flushVersions();
       }
       case LogFetch.Reset reset -> {
         changeStoredSpans(SpanSet.EMPTY, reset.position());
@@ -139,6 +144,9 @@ final class RecordApplier {
   }
 
   private void applyRecord(LogRecord record, long position) {
+    if (!(record instanceof LogRecord.Commit || record instanceof LogRecord.Intern)) {
+      flushVersions();
+    }
     boolean isFirstRecord = state.cluster().getNodes().isEmpty();
     ClusterState cluster = state.cluster().apply(record, position);
     if (cluster != state.cluster()) {
@@ -163,25 +171,19 @@ final class RecordApplier {
   }
 
   private void addVersions(long[] quads, long timestamp, boolean isRetraction) {
-    if (quads.length == 0) {
-      return;
-    }
     SpanSet stored = state.coverage().stored();
     for (IndexOrder order : ORDERS) {
-      long[] keys = new long[quads.length];
-      int length = 0;
       for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
         if (stored.containsQuad(order, quads, offset)) {
-          for (int column = 0; column < IndexOrder.COLUMN_COUNT; column++) {
-            keys[length++] = quads[offset + order.getQuadColumn(column)];
-          }
+          versions.addVersion(order, quads, offset, timestamp, isRetraction);
         }
       }
-      if (length > 0) {
-        long[] storedKeys = length == keys.length ? keys : Arrays.copyOf(keys, length);
-        store.addVersions(order, storedKeys, timestamp, isRetraction);
-      }
     }
+  }
+
+  private void flushVersions() {
+    store.addVersions(versions);
+    versions.clear();
   }
 
   /** Minting depends on order, so a shard with a gap must not see the batch. */

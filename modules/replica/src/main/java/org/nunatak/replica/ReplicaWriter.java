@@ -119,7 +119,6 @@ final class ReplicaWriter {
     applier.apply(advance);
     appliedWaiters.advanceTo(advance.position());
     publishProgress();
-    startCheckpointIfNeeded();
   }
 
   CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms) {

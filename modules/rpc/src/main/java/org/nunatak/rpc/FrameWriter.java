@@ -64,6 +64,23 @@ final class FrameWriter {
     startWriting();
   }
 
+  /**
+   * Like {@link #addFrame}, but on the network thread the write follows the reads and tasks that
+   * are already due, so that all frames which they add share one system call.
+   */
+  void addCoalescedFrame(Frame frame) {
+    Channel target = channel;
+    if (target == null || !target.eventLoop().inEventLoop()) {
+      addFrame(frame);
+      return;
+    }
+    addQueuedBytes(frame.getSize());
+    frames.add(frame);
+    if (isOwned.compareAndSet(false, true)) {
+      continueOnEventLoop(target);
+    }
+  }
+
   /** Starts writing to {@code readyChannel}, past its pipeline if {@code isPlaintext}. */
   void attachChannel(Channel readyChannel, boolean isPlaintext) {
     this.isPlaintext = isPlaintext;

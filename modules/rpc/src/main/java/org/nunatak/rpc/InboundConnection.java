@@ -32,7 +32,7 @@ final class InboundConnection extends Connection {
       if (payload.length > Frame.MAX_PAYLOAD_BYTES) {
         sendFailure(new StoreException(Code.INTERNAL, Frame.describeExcess(payload.length)));
       } else if (writer.hasCapacity()) {
-        writer.addFrame(Frame.createResponse(callId, payload));
+        writer.addCoalescedFrame(Frame.createResponse(callId, payload));
       } else {
         sendFailure(
             new StoreException(

@@ -2,6 +2,7 @@ package org.nunatak.sequencer;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Range;
@@ -38,6 +39,10 @@ final class AcknowledgementTracker {
   private final CommittedLog committedLog;
   private final NodeTracker nodes;
   private final List<Pending> pending = new ArrayList<>();
+
+  /** What {@link NodeTracker#findDurablePosition} has returned during the current pass. */
+  private final IdentityHashMap<Range, Long> durablePositions = new IdentityHashMap<>();
+
   private long snapshot;
 
   AcknowledgementTracker(CommittedLog committedLog, NodeTracker nodes) {
@@ -59,8 +64,10 @@ final class AcknowledgementTracker {
   CompletableFuture<Submission.Result> waitForDurability(long position, List<Range> ranges) {
     Pending entry =
         new Pending(position, ranges, nodes.getState().getRangeMap(), nodes.getNanoTime());
-    if (!tryAcknowledge(entry)) {
-      pending.add(entry);
+    pending.add(entry);
+    // Only a repeated submission can be durable already.
+    if (position <= committedLog.getHead().position()) {
+      acknowledgeDurable();
     }
     return entry.future;
   }
@@ -68,6 +75,7 @@ final class AcknowledgementTracker {
   /** Acknowledges what has become durable. Called after each report and each log commit. */
   void acknowledgeDurable() {
     pending.removeIf(this::tryAcknowledge);
+    durablePositions.clear();
   }
 
   /** Lets the snapshot pass records that change no statement, so that retention can follow. */
@@ -91,6 +99,10 @@ final class AcknowledgementTracker {
     pending.clear();
   }
 
+  private boolean isDurable(Range range, long position) {
+    return position <= durablePositions.computeIfAbsent(range, nodes::findDurablePosition);
+  }
+
   private boolean tryAcknowledge(Pending entry) {
     CommittedLog.Head head = committedLog.getHead();
     if (head.position() < entry.position) {
@@ -101,9 +113,9 @@ final class AcknowledgementTracker {
       Range range = entry.ranges.get(entry.durableRangeCount);
       boolean isDurable =
           currentMap == entry.rangeMap
-              ? nodes.isDurable(range, entry.position)
+              ? isDurable(range, entry.position)
               : currentMap.findRanges(range.span()).stream()
-                  .allMatch(current -> nodes.isDurable(current, entry.position));
+                  .allMatch(current -> isDurable(current, entry.position));
       if (!isDurable) {
         return false;
       }

@@ -1,6 +1,7 @@
 package org.nunatak.sequencer;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +105,18 @@ final class NodeTracker implements ClusterObservation {
 
   /** Returns whether a majority of the voters has fsynced the range up to {@code position}. */
   boolean isDurable(Range range, long position) {
-    return range.hasMajority(nodeId -> isDurable(nodeId, range.span(), position));
+    return position <= findDurablePosition(range);
+  }
+
+  /** Returns the position up to which a majority of the voters has fsynced the range, or -1. */
+  long findDurablePosition(Range range) {
+    long[] positions = new long[range.voters().size()];
+    for (int index = 0; index < positions.length; index++) {
+      ProgressReport progress = progressByNode.get(range.voters().get(index));
+      positions[index] = progress == null ? -1 : progress.findDurablePosition(range.span());
+    }
+    Arrays.sort(positions);
+    return positions[(positions.length - 1) / 2];
   }
 
   @Override

@@ -11,7 +11,9 @@ import org.nunatak.cluster.ChangeScope;
 import org.nunatak.cluster.FutureSequence;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.Span;
 import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -28,18 +30,22 @@ final class WriteAdmission {
   private final ConflictWindow conflicts = new ConflictWindow();
   private final Map<TransactionId, Pause> pausesById = new LinkedHashMap<>();
   private final FutureSequence bulkInterns = new FutureSequence();
+  private final TermIdPredictor predictor;
   private @Nullable StoreException closeFailure;
+
+  /** The last batch of terms that was submitted without a commit. */
+  private long lastSeparateBatchPosition;
 
   WriteAdmission(LeaderContext context, AcknowledgementTracker acknowledgements) {
     this.context = context;
     this.acknowledgements = acknowledgements;
     conflicts.addUnknownChanges(context.appender().getLastPosition());
+    predictor = new TermIdPredictor(context.appender().getLastPosition());
   }
 
   CompletableFuture<Long> intern(TermBatch terms) {
-    LogRecord record = new LogRecord.Intern(terms);
-    checkWritable(findTouchedRanges(record));
-    return context.appender().waitForCommit(context.appender().append(record));
+    lastSeparateBatchPosition = appendUnpredictedTerms(terms);
+    return context.appender().waitForCommit(lastSeparateBatchPosition);
   }
 
   /** Orders one large batch at a time, so that a commit waits behind at most one. */
@@ -87,6 +93,9 @@ final class WriteAdmission {
         < context.committedLog().getOutcomes().getHorizon(record.id())) {
       throw refuse("the submission is older than the retained transaction outcomes");
     }
+    if (submission.condition() instanceof Submission.NewTerms newTerms) {
+      return admitWithNewTerms(submission, newTerms);
+    }
     List<Range> ranges = findTouchedRanges(record);
     checkWritable(ranges);
     if (record instanceof LogRecord.Commit commit) {
@@ -112,9 +121,47 @@ final class WriteAdmission {
       conflicts.addChanges(commit.retractions(), position);
     } else if (record instanceof LogRecord.Publish) {
       conflicts.addUnknownChanges(position);
+    } else if (record instanceof LogRecord.InternStaged staged) {
+      predictor.addUnknownBatch(staged.spans().stream().flatMapToInt(Span::getShards), position);
+      lastSeparateBatchPosition = position;
     }
     endPause(record.id(), pausesById.get(record.id()));
     return awaitOutcome(record, position, ranges);
+  }
+
+  private CompletableFuture<Submission.Result> admitWithNewTerms(
+      Submission submission, Submission.NewTerms newTerms) {
+    long requiredPosition = predictor.findRequiredPosition(newTerms);
+    if (requiredPosition <= newTerms.lookupPosition()) {
+      long[] ids = predictor.addPredictedBatch(newTerms, appendTerms(newTerms.terms()));
+      return admit(
+          new Submission(
+              ((LogRecord.Commit) submission.record()).resolvePlaceholders(ids),
+              submission.firstAttemptPosition(),
+              submission.validatedPosition(),
+              null));
+    }
+    // A load can spoil every lookup, so the terms then go ahead of their commit. At other times
+    // they must not: each such batch spoils further lookups, and at high rates that never ends.
+    if (lastSeparateBatchPosition > newTerms.lookupPosition()) {
+      requiredPosition = appendUnpredictedTerms(newTerms.terms());
+    }
+    return context
+        .appender()
+        .waitForCommit(requiredPosition)
+        .thenApply(Submission.LookupRequired::new);
+  }
+
+  private long appendUnpredictedTerms(TermBatch terms) {
+    long position = appendTerms(terms);
+    predictor.addUnknownBatch(TermShards.listShards(terms), position);
+    return position;
+  }
+
+  private long appendTerms(TermBatch terms) {
+    LogRecord record = new LogRecord.Intern(terms);
+    checkWritable(findTouchedRanges(record));
+    return context.appender().append(record);
   }
 
   /** Returns whether nothing after the validated position affects the record's condition. */

@@ -1,14 +1,51 @@
 package org.nunatak.simulation;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
+import org.nunatak.term.TermBatch;
 
 /**
  * A commit or a load, as its client submitted it.
  *
  * @param adds the added quads, of which the first is unique to this change
+ * @param isBaseExact false if the cluster chooses the base, which is then at least {@code
+ *     baseSnapshot}
+ * @param terms the objects of further added quads, whose IDs only the log reveals
  */
-record Change(long baseSnapshot, List<Key> adds, List<Key> retractions) {
+record Change(
+    long baseSnapshot,
+    List<Key> adds,
+    List<Key> retractions,
+    boolean isBaseExact,
+    TermBatch terms) {
+  Change(long baseSnapshot, List<Key> adds, List<Key> retractions) {
+    this(baseSnapshot, adds, retractions, true, TermBatch.EMPTY);
+  }
+
+  /**
+   * Returns {@link #adds} and the further quads, given the IDs or placeholders of {@link #terms}.
+   */
+  List<Key> listAllAdds(long[] termIds) {
+    Key marker = getMarker();
+    return Stream.concat(
+            adds.stream(),
+            Arrays.stream(termIds)
+                .mapToObj(
+                    id -> new Key(marker.first(), marker.third(), id, IndexOrder.DEFAULT_GRAPH)))
+        .toList();
+  }
+
+  /** Returns the IDs that {@code record}, which commits this change, has for {@link #terms}. */
+  long[] findTermIds(LogRecord record) {
+    return record instanceof LogRecord.Commit commit
+        ? Quads.toKeys(commit.adds()).stream().skip(adds.size()).mapToLong(Key::third).toArray()
+        : new long[0];
+  }
+
   Key getMarker() {
     return adds.getFirst();
   }

@@ -23,6 +23,10 @@ record Checkers(
             new RetractionConflicts(context),
             new MinorityRefusal(context),
             new NoInternalErrors(context));
+    context
+        .history()
+        .addTermListener(
+            (terms, ids) -> checkers.uniqueTermIds.checkMappings("the log", terms, ids));
     context.history().addChangeListener(checkers.truthfulOutcomes);
     context.history().addChangeListener(checkers.retractionConflicts);
     context.cluster().addSubmissionListener(checkers.retractionConflicts);

@@ -18,6 +18,7 @@ import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Span;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
+import org.nunatak.term.TermBatch;
 
 /** The reference model: the statements and cluster states that the committed log determines. */
 final class History {
@@ -38,6 +39,7 @@ final class History {
   private final NavigableMap<Long, List<Runnable>> tasksByPosition = new TreeMap<>();
   private final List<ChangeListener> changeListeners = new ArrayList<>();
   private final List<BiConsumer<ClusterState, ClusterState>> stateListeners = new ArrayList<>();
+  private final List<BiConsumer<TermBatch, long[]>> termListeners = new ArrayList<>();
   private long position;
 
   void addChangeListener(ChangeListener listener) {
@@ -47,6 +49,13 @@ final class History {
   /** Adds a listener that receives the states before and after each change of metadata. */
   void addStateListener(BiConsumer<ClusterState, ClusterState> listener) {
     stateListeners.add(listener);
+  }
+
+  /**
+   * Adds a listener that receives the terms of each commit with the IDs that the log gives them.
+   */
+  void addTermListener(BiConsumer<TermBatch, long[]> listener) {
+    termListeners.add(listener);
   }
 
   void registerCommit(Change change) {
@@ -83,7 +92,9 @@ final class History {
       positionsByMarker.put(change.getMarker(), recordPosition);
       // A quad that a change both retracts and adds is present afterwards.
       change.retractions().forEach(quad -> addVersion(quad, recordPosition, false));
-      change.adds().forEach(quad -> addVersion(quad, recordPosition, true));
+      long[] termIds = change.findTermIds(record);
+      termListeners.forEach(listener -> listener.accept(change.terms(), termIds));
+      change.listAllAdds(termIds).forEach(quad -> addVersion(quad, recordPosition, true));
     }
     ClusterState previous = getState();
     ClusterState next = previous.apply(record, recordPosition);

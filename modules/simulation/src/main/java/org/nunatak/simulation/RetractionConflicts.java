@@ -21,7 +21,7 @@ final class RetractionConflicts
     long lastChange = findLastChange(change, position);
     recorder.check(
         this,
-        lastChange <= change.baseSnapshot(),
+        !change.isBaseExact() || lastChange <= change.baseSnapshot(),
         "%s is committed at %d, although a statement that it retracts changed at %d",
         change,
         position,

@@ -21,7 +21,7 @@ final class UniqueTermIds {
   }
 
   /** Checks an answer which says that each of {@code terms} exists and has the matching ID. */
-  void checkMappings(Session session, TermBatch terms, long[] ids) {
+  void checkMappings(Object source, TermBatch terms, long[] ids) {
     for (int index = 0; index < ids.length; index++) {
       byte[] term = terms.copyTerm(index);
       long id = ids[index];
@@ -32,7 +32,7 @@ final class UniqueTermIds {
             this,
             "%s maps \"%s\" to ID %d; the term first had ID %d, and the ID first meant \"%s\""
                 .formatted(
-                    session,
+                    source,
                     new String(term, StandardCharsets.UTF_8),
                     id,
                     firstId,

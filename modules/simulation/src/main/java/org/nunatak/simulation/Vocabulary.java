@@ -17,6 +17,7 @@ final class Vocabulary {
   private static final int NEW_TERM_WINDOW = 12;
   private static final int PREDICATE_COUNT = 5;
   private static final int HOT_QUAD_COUNT = 40;
+  private static final int LARGE_BATCH_TERM_COUNT = 120;
   private static final String LONG_TEXT =
       " of a literal that is long enough for a batch to be staged".repeat(3);
 
@@ -25,6 +26,7 @@ final class Vocabulary {
   private final List<Key> knownQuads = new ArrayList<>();
   private int termCount;
   private int markerCount;
+  private int noteCount;
 
   Vocabulary(RandomGenerator random, UniqueTermIds uniqueTermIds) {
     this.random = random;
@@ -59,12 +61,27 @@ final class Vocabulary {
         });
   }
 
+  /** Returns a few terms, most of them new, that other clients and large batches also draw. */
+  TermBatch drawTerms() {
+    List<Node> terms = new ArrayList<>();
+    for (int count = random.nextInt(12); count > 0; count--) {
+      terms.add(
+          switch (random.nextInt(8)) {
+            case 0 -> drawObject(drawTermNumber());
+            case 1 -> createLongText(termCount + random.nextInt(LARGE_BATCH_TERM_COUNT));
+            default ->
+                NodeFactory.createLiteralString(
+                    "note " + (noteCount++ / 2 + random.nextInt(NEW_TERM_WINDOW)));
+          });
+    }
+    return TermBatch.fromNodes(terms);
+  }
+
   /** Interns a batch of new terms that is large enough to be staged on the replicas. */
   CompletableFuture<long[]> internLargeBatch(Session session) {
     List<Node> terms =
-        IntStream.range(0, 120)
-            .mapToObj(
-                index -> NodeFactory.createLiteralString("text " + (termCount + index) + LONG_TEXT))
+        IntStream.range(0, LARGE_BATCH_TERM_COUNT)
+            .mapToObj(index -> createLongText(termCount + index))
             .toList();
     termCount += terms.size() / 2;
     return internTerms(session, terms);
@@ -113,6 +130,10 @@ final class Vocabulary {
         number % 2 == 0
             ? "http://example.org/kind" + (char) ('A' + number / 100 % 26) + "/" + number
             : "http://example.org/" + number + "/entity");
+  }
+
+  private static Node createLongText(int number) {
+    return NodeFactory.createLiteralString("text " + number + LONG_TEXT);
   }
 
   private static Node createInteger(int value) {

@@ -7,7 +7,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Placeholders;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Transaction;
 import org.nunatak.runtime.StoreException;
@@ -87,15 +89,29 @@ final class Writers {
         });
   }
 
-  private CompletableFuture<Long> commitChange(Session session, Change change, Duration timeout) {
+  /** Commits {@code draft} with further terms, and sometimes without its base snapshot. */
+  private CompletableFuture<Long> commitChange(Session session, Change draft, Duration timeout) {
+    boolean isBaseExact = random.nextInt(3) > 0;
+    Change change =
+        new Change(
+            isBaseExact
+                ? draft.baseSnapshot()
+                : checkers.monotonicSnapshots().getHighestTimestamp(),
+            draft.adds(),
+            draft.retractions(),
+            isBaseExact,
+            vocabulary.drawTerms());
+    long[] placeholders =
+        IntStream.range(0, change.terms().getCount()).mapToLong(Placeholders::create).toArray();
     context.history().registerCommit(change);
     String key = random.nextBoolean() ? change.getMarker().toString() : null;
     Transaction transaction =
         new Transaction(
             key,
-            change.baseSnapshot(),
-            Quads.flatten(change.adds()),
-            Quads.flatten(change.retractions()));
+            isBaseExact ? change.baseSnapshot() : Transaction.CURRENT_SNAPSHOT,
+            Quads.flatten(change.listAllAdds(placeholders)),
+            Quads.flatten(change.retractions()),
+            change.terms());
     return submitChange(
         session, change, key != null, gateway -> gateway.commit(transaction, timeout));
   }

@@ -1,6 +1,5 @@
 package org.nunatak.sparql;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +22,6 @@ public record RequestOptions(
     List<String> namedGraphs,
     boolean unionGraph,
     String baseIri) {
-
-  /** Returns options with only a timeout. */
-  public static RequestOptions fromTimeout(Duration timeout) {
-    return new RequestOptions(
-        new Deadline(timeout),
-        OptionalLong.empty(),
-        null,
-        List.of(),
-        List.of(),
-        false,
-        "http://localhost/");
-  }
 
   public boolean hasDataset() {
     return !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();

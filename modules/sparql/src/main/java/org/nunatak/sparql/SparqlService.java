@@ -2,6 +2,7 @@ package org.nunatak.sparql;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.write.BulkWriters;
@@ -63,8 +64,11 @@ public final class SparqlService {
     }
   }
 
-  /** Runs an update request as one transaction and returns its commit timestamp. */
-  public long executeUpdate(String text, RequestOptions options) {
+  /**
+   * Runs an update request as one transaction. It blocks while it evaluates the request, but not
+   * for the commit, whose timestamp or failure completes the future on a protocol thread.
+   */
+  public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     return Nesting.guardStack(() -> updateRunner.executeUpdate(text, options));
   }
 

@@ -109,7 +109,7 @@ class PitfallsTest {
             .map(name -> "VALUES ?" + name + values)
             .collect(Collectors.joining("", "SELECT * { ", "}"));
     SparqlService service = cluster.getService();
-    RequestOptions options = RequestOptions.fromTimeout(Duration.ofMillis(500));
+    RequestOptions options = TestCluster.createOptions(Duration.ofMillis(500));
     ResponseSink sink = (_, _, last) -> assertThat(last).isFalse();
     assertThatThrownBy(() ->
             service.executeQuery(

@@ -20,6 +20,8 @@ import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sparql.exec.RowSet;
 import org.apache.jena.sparql.exec.RowSetRewindable;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.cluster.Futures;
+import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
@@ -72,7 +74,18 @@ final class TestCluster implements AutoCloseable {
   }
 
   static RequestOptions createOptions() {
-    return RequestOptions.fromTimeout(Duration.ofMinutes(1));
+    return createOptions(Duration.ofMinutes(1));
+  }
+
+  static RequestOptions createOptions(Duration timeout) {
+    return new RequestOptions(
+        new Deadline(timeout),
+        OptionalLong.empty(),
+        null,
+        List.of(),
+        List.of(),
+        false,
+        "http://localhost/");
   }
 
   static RequestOptions createOptions(OptionalLong snapshot, String idempotencyKey) {
@@ -94,7 +107,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   long runUpdate(String text, RequestOptions options) {
-    return getService().executeUpdate(PREFIXES + text, options);
+    return Futures.await(getService().executeUpdate(PREFIXES + text, options));
   }
 
   byte[] runQuery(String text, ResultFormat format, RequestOptions options) {

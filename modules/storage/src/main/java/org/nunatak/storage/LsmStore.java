@@ -96,11 +96,9 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
-  public void addVersions(IndexOrder order, long[] keys, long timestamp, boolean isRetraction) {
-    checkArgument(timestamp > 0, "timestamp=%s is not positive", timestamp);
-    if (keys.length > 0) {
-      states.addRows(
-          order, SortedRows.createRows(keys, Rows.encodeVersion(timestamp, isRetraction)));
+  public void addVersions(VersionBatch batch) {
+    if (!batch.isEmpty()) {
+      states.addRows(batch.sortRows(), batch.getMinTimestamp(), batch.getMaxTimestamp());
     }
   }
 

@@ -30,12 +30,14 @@ final class Memtable {
     return view;
   }
 
-  /** Adds rows from {@link SortedRows#createRows}. */
-  synchronized void addRows(long[] rows) {
+  /** Adds sorted rows whose timestamps are at least {@code minTimestamp}. */
+  synchronized void addRows(long[] rows, long minTimestamp) {
     MemtableView current = view;
     long[] filter = current.isEmpty() ? new long[filterWordCount] : current.filter();
     for (int offset = 0; offset < rows.length; offset += Rows.WIDTH) {
-      PrefixFilter.addPrefix(filter, PrefixFilter.hashPrefix(rows[offset]));
+      if (offset == 0 || rows[offset] != rows[offset - Rows.WIDTH]) {
+        PrefixFilter.addPrefix(filter, PrefixFilter.hashPrefix(rows[offset]));
+      }
       PrefixFilter.addPrefix(filter, PrefixFilter.hashPrefix(rows[offset], rows[offset + 1]));
     }
     LongBuffer[] runs = current.runs().clone();
@@ -50,8 +52,8 @@ final class Memtable {
       runs = Arrays.copyOf(runs, runs.length + 1);
       runs[runs.length - 1] = carry;
     }
-    long timestamp = Rows.getTimestamp(rows[Rows.VERSION_COLUMN]);
-    view = new MemtableView(runs, filter, Math.min(current.minTimestamp(), timestamp));
+
+    view = new MemtableView(runs, filter, Math.min(current.minTimestamp(), minTimestamp));
     startMerge();
   }
 

@@ -19,18 +19,21 @@ final class SortedRows {
     return new Key(run.get(offset), run.get(offset + 1), run.get(offset + 2), run.get(offset + 3));
   }
 
-  /** Returns the sorted rows that give each of {@code keys} the same version. */
-  static long[] createRows(long[] keys, long version) {
-    int rowCount = keys.length / Rows.KEY_WIDTH;
-    int[] keyOffsets = new int[rowCount];
-    Arrays.setAll(keyOffsets, row -> row * Rows.KEY_WIDTH);
-    IntArrays.mergeSort(keyOffsets, (left, right) -> Rows.compareKeys(keys, left, keys, right));
-    long[] rows = new long[rowCount * Rows.WIDTH];
-    for (int row = 0; row < rowCount; row++) {
-      Rows.copyKey(keys, keyOffsets[row], rows, row * Rows.WIDTH);
-      rows[row * Rows.WIDTH + Rows.VERSION_COLUMN] = version;
+  /** Returns the first {@code rowCount} of {@code rows}, sorted and without duplicates. */
+  static long[] sortRows(long[] rows, int rowCount) {
+    int[] offsets = new int[rowCount];
+    Arrays.setAll(offsets, row -> row * Rows.WIDTH);
+    IntArrays.mergeSort(offsets, (left, right) -> Rows.compareRows(rows, left, rows, right));
+    long[] sorted = new long[rowCount * Rows.WIDTH];
+    int length = 0;
+    for (int offset : offsets) {
+      if (length == 0 || Rows.compareRows(rows, offset, sorted, length - Rows.WIDTH) != 0) {
+        Rows.copyKey(rows, offset, sorted, length);
+        sorted[length + Rows.VERSION_COLUMN] = rows[offset + Rows.VERSION_COLUMN];
+        length += Rows.WIDTH;
+      }
     }
-    return rows;
+    return length == sorted.length ? sorted : Arrays.copyOf(sorted, length);
   }
 
   /** Returns the first row whose key is at least {@code key}, or the row count. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -107,20 +108,23 @@ final class StateManager {
     return true;
   }
 
-  /** Adds rows from {@link SortedRows#createRows}. */
-  void addRows(IndexOrder order, long[] rows) {
-    long timestamp = Rows.getTimestamp(rows[Rows.VERSION_COLUMN]);
+  /** Adds sorted rows with timestamps from {@code firstTimestamp} to {@code lastTimestamp}. */
+  void addRows(Map<IndexOrder, long[]> rowsByOrder, long firstTimestamp, long lastTimestamp) {
     synchronized (timestampLock) {
-      if (timestamp >= maxTimestamp) {
-        maxTimestamp = timestamp;
-        state.getOrder(order).active().addRows(rows);
+      boolean isLate = firstTimestamp < maxTimestamp;
+      maxTimestamp = Math.max(maxTimestamp, lastTimestamp);
+      if (!isLate) {
+        rowsByOrder.forEach(
+            (order, rows) -> state.getOrder(order).active().addRows(rows, firstTimestamp));
         return;
       }
     }
     synchronized (this) {
-      Key end = Key.of(rows, rows.length - Rows.WIDTH).getSuccessor();
-      prepareLateVersions(order, new KeyInterval(Key.of(rows, 0), end), timestamp);
-      state.getOrder(order).active().addRows(rows);
+      rowsByOrder.forEach((order, rows) -> {
+        Key end = Key.of(rows, rows.length - Rows.WIDTH).getSuccessor();
+        prepareLateVersions(order, new KeyInterval(Key.of(rows, 0), end), firstTimestamp);
+        state.getOrder(order).active().addRows(rows, firstTimestamp);
+      });
     }
   }
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the caller then repeats the later calls from its write-ahead log.
  */
 public interface StatementStore extends StoreMaintenance, AutoCloseable {
-  /** Adds versions for {@code keys}, which are unsorted and in the column order of the index. */
-  void addVersions(IndexOrder order, long[] keys, long timestamp, boolean isRetraction);
+  /** Adds the versions of {@code batch}, which the caller may then reuse. */
+  void addVersions(VersionBatch batch);
 
   /** Removes every version now in {@code interval}. */
   void dropInterval(IndexOrder order, KeyInterval interval);

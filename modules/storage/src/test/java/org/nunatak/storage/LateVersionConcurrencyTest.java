@@ -51,9 +51,12 @@ class LateVersionConcurrencyTest {
   }
 
   private static void applyCommit(StatementStore store, long timestamp) {
-    store.addVersions(IndexOrder.SPO, createKey(timestamp).toArray(), timestamp, false);
+    store.addVersions(
+        StoreReads.createBatch(IndexOrder.SPO, createKey(timestamp).toArray(), timestamp, false));
     if (timestamp > LIFETIME) {
-      store.addVersions(IndexOrder.SPO, createKey(timestamp - LIFETIME).toArray(), timestamp, true);
+      store.addVersions(
+          StoreReads.createBatch(
+              IndexOrder.SPO, createKey(timestamp - LIFETIME).toArray(), timestamp, true));
     }
   }
 

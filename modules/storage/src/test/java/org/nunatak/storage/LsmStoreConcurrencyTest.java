@@ -51,10 +51,12 @@ class LsmStoreConcurrencyTest {
   private void applyCommits(StatementStore store) {
     CompletableFuture<Void> checkpoint = CompletableFuture.completedFuture(null);
     for (long timestamp = 1; timestamp <= COMMIT_COUNT; timestamp++) {
-      store.addVersions(IndexOrder.SPO, createKey(timestamp).toArray(), timestamp, false);
+      store.addVersions(
+          StoreReads.createBatch(IndexOrder.SPO, createKey(timestamp).toArray(), timestamp, false));
       if (timestamp > SUBJECT_COUNT) {
         store.addVersions(
-            IndexOrder.SPO, createKey(timestamp - SUBJECT_COUNT).toArray(), timestamp, true);
+            StoreReads.createBatch(
+                IndexOrder.SPO, createKey(timestamp - SUBJECT_COUNT).toArray(), timestamp, true));
       }
       appliedTimestamp.set(timestamp);
       store.setWatermark(timestamp - RETAINED_COMMIT_COUNT);

@@ -35,7 +35,7 @@ class LsmStoreTest {
   void addingAndRetractingTheSameKeysLeavesNothingBehind() {
     long[] keys = StoreReads.flattenKeys(createKeys(0, 1000));
     for (int timestamp = 1; timestamp <= 200; timestamp++) {
-      store.addVersions(ORDER, keys, timestamp, timestamp % 2 == 0);
+      store.addVersions(StoreReads.createBatch(ORDER, keys, timestamp, timestamp % 2 == 0));
       runMaintenance(Duration.ofMillis(10));
     }
     simulation.await(store.checkpoint(new byte[0], DONE));
@@ -78,7 +78,8 @@ class LsmStoreTest {
               .ints(100, 0, 200_000)
               .mapToObj(i -> new Key(i, 9, random.nextInt(1000), 0))
               .toList();
-      store.addVersions(ORDER, StoreReads.flattenKeys(keys), timestamp, false);
+      store.addVersions(
+          StoreReads.createBatch(ORDER, StoreReads.flattenKeys(keys), timestamp, false));
       runMaintenance(Duration.ofMillis(50));
       assertThat(store.getStatistics().meanDepth()).isLessThanOrEqualTo(5);
     }
@@ -89,7 +90,8 @@ class LsmStoreTest {
   void committedRowsShrinkToTheSizeOfALoadOnceTheWatermarkPasses() {
     List<Key> keys = createKeys(0, 8000);
     for (int i = 0; i < keys.size(); i++) {
-      store.addVersions(ORDER, keys.get(i).toArray(), 1000L * (i + 1), false);
+      store.addVersions(
+          StoreReads.createBatch(ORDER, keys.get(i).toArray(), 1000L * (i + 1), false));
     }
     simulation.await(store.checkpoint(new byte[0], DONE));
     store.setWatermark(1000L * keys.size());
@@ -103,9 +105,17 @@ class LsmStoreTest {
     int commitCount = 1600;
     for (int timestamp = 1; timestamp <= commitCount; timestamp++) {
       store.addVersions(
-          ORDER, StoreReads.flattenKeys(createKeys(timestamp, timestamp + 2)), timestamp, false);
+          StoreReads.createBatch(
+              ORDER,
+              StoreReads.flattenKeys(createKeys(timestamp, timestamp + 2)),
+              timestamp,
+              false));
       store.addVersions(
-          ORDER, StoreReads.flattenKeys(createKeys(timestamp - 1, timestamp)), timestamp, true);
+          StoreReads.createBatch(
+              ORDER,
+              StoreReads.flattenKeys(createKeys(timestamp - 1, timestamp)),
+              timestamp,
+              true));
       simulation.await(store.checkpoint(new byte[0], DONE));
     }
     runMaintenance(Duration.ofSeconds(20));
@@ -122,7 +132,8 @@ class LsmStoreTest {
     Collections.shuffle(keys, new Random(1));
     int timestamp = 0;
     for (List<Key> batch : Lists.partition(keys, 50)) {
-      store.addVersions(ORDER, StoreReads.flattenKeys(batch), ++timestamp, false);
+      store.addVersions(
+          StoreReads.createBatch(ORDER, StoreReads.flattenKeys(batch), ++timestamp, false));
       simulation.runFor(Duration.ofNanos(timestamp % 700 == 0 ? 1_000_000_000 : 1));
     }
     assertThat(readKeys(timestamp)).isEqualTo(createKeys(0, 100_000));
@@ -136,7 +147,8 @@ class LsmStoreTest {
     long[][] columns = new long[4][3000];
     for (int i = 0; i < 20; i++) {
       store.addVersions(
-          ORDER, StoreReads.flattenKeys(createKeys(3000 * i, 3000 * (i + 1))), i + 1, false);
+          StoreReads.createBatch(
+              ORDER, StoreReads.flattenKeys(createKeys(3000 * i, 3000 * (i + 1))), i + 1, false));
       views.add(store.openView());
       cursors.add(views.getLast().openCursor(ORDER, i + 1));
       cursors.getLast().seek(new long[] {3000L * i, 0, 0, 0}, Key.MAX.toArray());
@@ -206,7 +218,8 @@ class LsmStoreTest {
 
   @Test
   void aCheckpointIsDurableOnlyAfterItsPrerequisite() {
-    store.addVersions(ORDER, StoreReads.flattenKeys(createKeys(0, 10)), 1, false);
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 10)), 1, false));
     store.checkpoint(new byte[1], new CompletableFuture<>());
     simulation.runFor(Duration.ofSeconds(10));
     node.kill();

@@ -41,9 +41,7 @@ class StateManagerTest {
                 task.getIndex());
 
     // Restores the history of both keys, although the version is newer than the retraction.
-    states.addRows(
-        IndexOrder.SPO,
-        SortedRows.createRows(new long[] {1, 1, 1, 0, 9, 1, 1, 0}, Rows.encodeVersion(49, false)));
+    addVersion(new long[] {1, 1, 1, 0, 9, 1, 1, 0}, 49, false);
     states.installCompaction(task, rewrite);
     states.endTask(task);
 
@@ -61,7 +59,9 @@ class StateManagerTest {
 
   private void addVersion(long[] key, long timestamp, boolean isRetraction) {
     states.addRows(
-        IndexOrder.SPO, SortedRows.createRows(key, Rows.encodeVersion(timestamp, isRetraction)));
+        StoreReads.createBatch(IndexOrder.SPO, key, timestamp, isRetraction).sortRows(),
+        timestamp,
+        timestamp);
   }
 
   private void flushMemtable() {

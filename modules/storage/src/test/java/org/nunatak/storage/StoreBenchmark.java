@@ -110,7 +110,7 @@ public final class StoreBenchmark {
       for (IndexOrder order : ORDERS) {
         long[] keys = new long[quads.length];
         Arrays.setAll(keys, i -> quads[i - i % 4 + order.getQuadColumn(i % 4)]);
-        store.addVersions(order, keys, timestamp, isRetraction);
+        store.addVersions(StoreReads.createBatch(order, keys, timestamp, isRetraction));
       }
       applyNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
       if (store.needsCheckpoint()) {

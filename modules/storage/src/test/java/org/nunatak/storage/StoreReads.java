@@ -31,6 +31,20 @@ final class StoreReads {
     return keys.stream().flatMapToLong(key -> Arrays.stream(key.toArray())).toArray();
   }
 
+  /** Returns one version of each of {@code keys}, which are in the column order of the index. */
+  static VersionBatch createBatch(
+      IndexOrder order, long[] keys, long timestamp, boolean isRetraction) {
+    VersionBatch batch = new VersionBatch();
+    long[] quad = new long[IndexOrder.COLUMN_COUNT];
+    for (int offset = 0; offset < keys.length; offset += quad.length) {
+      for (int column = 0; column < quad.length; column++) {
+        quad[order.getQuadColumn(column)] = keys[offset + column];
+      }
+      batch.addVersion(order, quad, 0, timestamp, isRetraction);
+    }
+    return batch;
+  }
+
   static byte[] encodeLoadSegment(Collection<Key> keys, boolean isRetraction) {
     SegmentEncoder encoder = new SegmentEncoder();
     for (Key key : new TreeSet<>(keys)) {

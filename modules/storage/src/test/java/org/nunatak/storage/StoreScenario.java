@@ -104,7 +104,9 @@ final class StoreScenario {
       List<Key> keys = generateKeys(random.nextInt(1 << random.nextInt(9)));
       keys.forEach(key -> model.addVersion(key, Rows.encodeVersion(commitTimestamp, isRetraction)));
       long[] flatKeys = StoreReads.flattenKeys(keys);
-      applyOperation(target -> target.addVersions(ORDER, flatKeys, commitTimestamp, isRetraction));
+      applyOperation(target ->
+          target.addVersions(
+              StoreReads.createBatch(ORDER, flatKeys, commitTimestamp, isRetraction)));
     }
   }
 

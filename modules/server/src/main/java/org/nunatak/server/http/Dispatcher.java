@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.MemoryPool;
@@ -145,51 +146,74 @@ public final class Dispatcher {
       completionListener.accept(exchange, 503);
       return;
     }
-    threadFactory
-        .newThread(() -> {
-          try {
-            completionListener.accept(exchange, runHandler(request, route, exchange));
-          } finally {
-            exchange.releaseRequestBody();
-            activeRequestCount.decrementAndGet();
-          }
-        })
-        .start();
+    Context context = requireNonNull(Vertx.currentContext());
+    threadFactory.newThread(() -> runHandler(request, route, exchange, context)).start();
   }
 
-  /** Returns the status of the outcome. */
-  private static int runHandler(HttpServerRequest request, Routes.Route route, Exchange exchange) {
+  private void runHandler(
+      HttpServerRequest request, Routes.Route route, Exchange exchange, Context context) {
+    try {
+      route.handler().handle(exchange);
+    } catch (Throwable failure) {
+      finishRequest(exchange, () -> sendFailure(request, route, exchange, failure));
+      return;
+    }
+    Exchange.Continuation continuation = exchange.getContinuation();
+    if (continuation == null) {
+      finishRequest(exchange, () -> sendResponse(request, route, exchange, _ -> {}));
+      return;
+    }
+    IntSupplier responder = () -> sendResponse(request, route, exchange, continuation.handler());
+    continuation
+        .prerequisite()
+        .whenComplete((_, _) -> context.runOnContext(_ -> finishRequest(exchange, responder)));
+  }
+
+  /** {@code responder} returns the status of the outcome. */
+  private void finishRequest(Exchange exchange, IntSupplier responder) {
+    try {
+      completionListener.accept(exchange, responder.getAsInt());
+    } finally {
+      exchange.releaseRequestBody();
+      activeRequestCount.decrementAndGet();
+    }
+  }
+
+  private static int sendResponse(
+      HttpServerRequest request, Routes.Route route, Exchange exchange, Routes.Handler lastStep) {
+    try {
+      lastStep.handle(exchange);
+      exchange.getResponseBody().finish();
+      return request.response().getStatusCode();
+    } catch (Throwable failure) {
+      return sendFailure(request, route, exchange, failure);
+    }
+  }
+
+  private static int sendFailure(
+      HttpServerRequest request, Routes.Route route, Exchange exchange, Throwable failure) {
     HttpServerResponse response = request.response();
     ResponseBody responseBody = exchange.getResponseBody();
-    try {
-      try {
-        route.handler().handle(exchange);
-        responseBody.finish();
-        return response.getStatusCode();
-      } finally {
-        responseBody.abandon();
-      }
-    } catch (Throwable failure) {
-      if (response.ended()) {
-        return response.getStatusCode();
-      }
-      if (exchange.isDisconnected()) {
-        request.connection().close();
-        return DISCONNECTED_STATUS;
-      }
-      HttpException error = toHttpException(failure);
-      if (error.getStatus() == 500) {
-        LOGGER.error("{} {} failed", route.method(), route.path(), failure);
-      }
-      if (responseBody.isCommitted()) {
-        LOGGER.warn(
-            "aborted the response to {} {}: {}", route.method(), route.path(), error.getMessage());
-        HttpListener.abortConnection(request);
-      } else {
-        sendError(response, error);
-      }
-      return error.getStatus();
+    responseBody.abandon();
+    if (response.ended()) {
+      return response.getStatusCode();
     }
+    if (exchange.isDisconnected()) {
+      request.connection().close();
+      return DISCONNECTED_STATUS;
+    }
+    HttpException error = toHttpException(failure);
+    if (error.getStatus() == 500) {
+      LOGGER.error("{} {} failed", route.method(), route.path(), failure);
+    }
+    if (responseBody.isCommitted()) {
+      LOGGER.warn(
+          "aborted the response to {} {}: {}", route.method(), route.path(), error.getMessage());
+      HttpListener.abortConnection(request);
+    } else {
+      sendError(response, error);
+    }
+    return error.getStatus();
   }
 
   private static HttpException toHttpException(Throwable failure) {

@@ -26,6 +26,9 @@ public final class Exchange {
   private static final int IDEMPOTENCY_KEY_LENGTH_LIMIT = 256;
   private static final List<String> CONTENT_CODINGS = List.of("gzip");
 
+  /** The rest of a handler, which runs once {@code prerequisite} has completed. */
+  record Continuation(CompletableFuture<?> prerequisite, Routes.Handler handler) {}
+
   private final HttpServerRequest request;
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
@@ -34,6 +37,7 @@ public final class Exchange {
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
   private @Nullable Parameters parameters;
+  private @Nullable Continuation continuation;
   private long reservedBodyBytes;
   private String operation = "other";
   private String description = "";
@@ -203,6 +207,14 @@ public final class Exchange {
     }
   }
 
+  /**
+   * Leaves the response to {@code handler}, which must not block: it runs on the event loop once
+   * {@code prerequisite} has completed. Waking the request's thread instead would cost more.
+   */
+  public void deferResponse(CompletableFuture<?> prerequisite, Routes.Handler handler) {
+    continuation = new Continuation(prerequisite, handler);
+  }
+
   /** Sets the status, which is 200 by default. */
   public void setStatus(int status) {
     request.response().setStatusCode(status);
@@ -255,6 +267,10 @@ public final class Exchange {
 
   public long getElapsedNanos() {
     return System.nanoTime() - startNanos;
+  }
+
+  @Nullable Continuation getContinuation() {
+    return continuation;
   }
 
   ResponseBody getResponseBody() {

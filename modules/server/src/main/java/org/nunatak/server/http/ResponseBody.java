@@ -87,9 +87,9 @@ final class ResponseBody extends OutputStream {
   }
 
   /** Releases the native memory of a response that will not be finished. */
-  void abandon() throws IOException {
+  void abandon() {
     if (compressor != null) {
-      compressor.close();
+      compressor.releaseDeflater();
     }
   }
 
@@ -131,6 +131,10 @@ final class ResponseBody extends OutputStream {
       super(output, 8 << 10, true);
       this.output = output;
       def.setLevel(Deflater.BEST_SPEED);
+    }
+
+    void releaseDeflater() {
+      def.end();
     }
 
     Buffer compress(Buffer chunk, boolean last) throws IOException {

@@ -2,7 +2,9 @@ package org.nunatak.server.protocol;
 
 import com.google.common.net.MediaType;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.nunatak.cluster.Futures;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.MediaTypes;
@@ -101,13 +103,26 @@ public record SparqlRoutes(
       throw new HttpException(400, "parameter explain applies to queries only");
     }
     exchange.describe(RequestMetrics.UPDATE, text);
-    try (var registration = runningRequests.registerRequest(exchange, settings.requestTimeout)) {
-      RequestOptions options =
-          createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri");
-      exchange.setSnapshot(service.executeUpdate(text, options));
-      latencyListener.accept(exchange.getElapsedNanos());
-      exchange.setStatus(204);
+    var registration = runningRequests.registerRequest(exchange, settings.requestTimeout);
+    CompletableFuture<Long> commit;
+    try {
+      commit =
+          service.executeUpdate(
+              text,
+              createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri"));
+    } catch (RuntimeException | Error failure) {
+      registration.close();
+      throw failure;
     }
+    exchange.deferResponse(
+        commit,
+        _ -> {
+          try (registration) {
+            exchange.setSnapshot(Futures.await(commit));
+            latencyListener.accept(exchange.getElapsedNanos());
+            exchange.setStatus(204);
+          }
+        });
   }
 
   private static RequestOptions createOptions(

@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.cluster.Futures;
 import org.nunatak.gateway.Transaction;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
@@ -93,21 +93,20 @@ final class ChangeSet implements AutoCloseable {
         toIds(adds.keySet()), toIds(Sets.difference(retractions, adds.keySet())));
   }
 
-  /** Commits the changes and returns the commit timestamp. */
-  long commitChanges(long baseSnapshot, RequestOptions options) {
+  /** Commits the changes and returns the commit timestamp. Blocks only for a bulk commit. */
+  CompletableFuture<Long> commitChanges(long baseSnapshot, RequestOptions options) {
     options.deadline().checkActive();
     long[] addedIds = toIds(adds.keySet());
     long[] retractedIds = toIds(retractions);
     if (bulkWriter == null && adds.size() + retractions.size() <= Transaction.QUAD_LIMIT) {
       Transaction transaction =
           new Transaction(options.idempotencyKey(), baseSnapshot, addedIds, retractedIds);
-      return Futures.await(
-          bulkWriters.getGateway().commit(transaction, options.deadline().getRemaining()));
+      return bulkWriters.getGateway().commit(transaction, options.deadline().getRemaining());
     }
     BulkWriter writer = getBulkWriter();
     writer.addQuads(addedIds, adds.size());
     writer.retractQuads(retractedIds, retractions.size());
-    return writer.commit(baseSnapshot, options.idempotencyKey());
+    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, options.idempotencyKey()));
   }
 
   @Override

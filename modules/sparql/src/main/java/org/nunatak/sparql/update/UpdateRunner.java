@@ -1,9 +1,12 @@
 package org.nunatak.sparql.update;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
@@ -41,40 +44,50 @@ public final class UpdateRunner {
         ShapeCache.createForUpdates(syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
   }
 
-  /** Runs an update request and returns its commit timestamp. */
-  public long executeUpdate(String text, RequestOptions options) {
+  /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
+  public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
+    CompletableFuture<Long> commit;
+    try {
+      commit = startCommit(text, options);
+    } catch (StoreException failure) {
+      commit = CompletableFuture.failedFuture(failure);
+    }
+    return commit.exceptionallyCompose(
+        failure -> findFirstOutcome(StoreException.from(failure), options));
+  }
+
+  private CompletableFuture<Long> startCommit(String text, RequestOptions options) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, text, options)) {
       DataUpdate data = DataUpdate.parseRequest(text);
-      if (data == null || !applyData(data, transaction)) {
-        ShapeCache.Match<UpdateShape> match = shapeCache.findShape(text, options.baseIri());
-        match.shape().applyOperations(transaction, match.parameters());
+      if (data != null && data.condition() == null) {
+        return transaction.commitData(data);
       }
+      ShapeCache.Match<PreparedQuery> condition =
+          data == null ? null : findCondition(data, options);
+      if (data != null && condition != null) {
+        return transaction.hasSolution(condition.shape(), condition.parameters())
+            ? transaction.commitData(data)
+            : transaction.commitChanges();
+      }
+      ShapeCache.Match<UpdateShape> match = shapeCache.findShape(text, options.baseIri());
+      match.shape().applyOperations(transaction, match.parameters());
       return transaction.commitChanges();
-    } catch (StoreException failure) {
-      return findFirstOutcome(failure, options).orElseThrow(() -> failure);
     }
   }
 
-  /** Returns false if the condition is malformed; the full parser then reports the position. */
-  private boolean applyData(DataUpdate data, UpdateTransaction transaction) {
-    if (data.condition() != null) {
-      ShapeCache.Match<PreparedQuery> condition;
-      try {
-        condition = conditionCache.findShape(data.condition(), transaction.getOptions().baseIri());
-      } catch (StoreException syntaxError) {
-        return false;
-      }
-      if (!transaction.hasSolution(condition.shape(), condition.parameters())) {
-        return true;
-      }
+  /** Returns null if the condition is malformed; the full parser then reports the position. */
+  private ShapeCache.@Nullable Match<PreparedQuery> findCondition(
+      DataUpdate data, RequestOptions options) {
+    try {
+      return conditionCache.findShape(requireNonNull(data.condition()), options.baseIri());
+    } catch (StoreException syntaxError) {
+      return null;
     }
-    transaction.applyData(data);
-    return true;
   }
 
   /** A retried MOVE, CREATE or LOAD can fail although, or because, its first attempt committed. */
-  private OptionalLong findFirstOutcome(StoreException failure, RequestOptions options) {
+  private CompletableFuture<Long> findFirstOutcome(StoreException failure, RequestOptions options) {
     String key = options.idempotencyKey();
     boolean failedBeforeCommit =
         switch (failure.getCode()) {
@@ -82,8 +95,11 @@ public final class UpdateRunner {
           default -> false;
         };
     return key != null && failedBeforeCommit
-        ? Futures.await(runner.getGateway().findOutcome(key, options.deadline().getRemaining()))
-        : OptionalLong.empty();
+        ? runner
+            .getGateway()
+            .findOutcome(key, options.deadline().getRemaining())
+            .thenApply(outcome -> outcome.orElseThrow(() -> failure))
+        : CompletableFuture.failedFuture(failure);
   }
 
   /** Adds {@code documents} to {@code graph}, which is cleared first if {@code replaces}. */
@@ -107,7 +123,7 @@ public final class UpdateRunner {
         transaction.addDocument(
             document.content(), RdfSource.of("request body", format, baseIri, graphIri));
       }
-      return new GraphChange(transaction.commitChanges(), existed);
+      return new GraphChange(Futures.await(transaction.commitChanges()), existed);
     }
   }
 }

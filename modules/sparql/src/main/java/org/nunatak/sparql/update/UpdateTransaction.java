@@ -1,5 +1,6 @@
 package org.nunatak.sparql.update;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,7 +11,9 @@ import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Placeholders;
 import org.nunatak.gateway.Snapshot;
+import org.nunatak.gateway.Transaction;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
@@ -44,6 +47,8 @@ final class UpdateTransaction implements AutoCloseable {
   /** Opened on first use: a request that only adds statements needs none. */
   private @Nullable CompletableFuture<Snapshot> snapshot;
 
+  private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
+
   UpdateTransaction(
       QueryRunner runner, BulkWriters bulkWriters, String text, RequestOptions options) {
     this.runner = runner;
@@ -65,8 +70,46 @@ final class UpdateTransaction implements AutoCloseable {
     changes.beginOperation(laterOperationReads, laterOperationRetracts);
   }
 
+  /** Commits a request that consists of {@code data}, and returns the commit timestamp. */
+  CompletableFuture<Long> commitData(DataUpdate data) {
+    Transaction transaction = createTransaction(data);
+    if (transaction == null) {
+      applyData(data);
+      return commitChanges();
+    }
+    options.deadline().checkActive();
+    return keepSnapshotDuring(
+        runner.getGateway().commit(transaction, options.deadline().getRemaining()));
+  }
+
+  /** Returns null if {@code data} is too large for the log, or may retract its own adds. */
+  private @Nullable Transaction createTransaction(DataUpdate data) {
+    LongArrayList adds = new LongArrayList();
+    LongArrayList retractions = new LongArrayList();
+    for (DataUpdate.Block block : data.blocks()) {
+      int[] quadTerms = block.quadTerms();
+      long quadCount = ((long) adds.size() + retractions.size() + quadTerms.length) / WIDTH;
+      if (quadCount > Transaction.QUAD_LIMIT || (!block.inserts() && !adds.isEmpty())) {
+        return null;
+      }
+      LongArrayList quads = block.inserts() ? adds : retractions;
+      quads.ensureCapacity(quads.size() + quadTerms.length);
+      for (int termIndex : quadTerms) {
+        quads.add(termIndex < 0 ? IndexOrder.DEFAULT_GRAPH : Placeholders.create(termIndex));
+      }
+    }
+    boolean hasBase =
+        snapshot != null || (options.snapshot().isPresent() && !retractions.isEmpty());
+    return new Transaction(
+        options.idempotencyKey(),
+        hasBase ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
+        adds.toLongArray(),
+        retractions.toLongArray(),
+        data.terms());
+  }
+
   /** Applies INSERT DATA and DELETE DATA operations, whose terms are interned in one batch. */
-  void applyData(DataUpdate data) {
+  private void applyData(DataUpdate data) {
     int lastDelete = -1;
     for (int index = 0; index < data.blocks().size(); index++) {
       DataUpdate.Block block = data.blocks().get(index);
@@ -161,17 +204,25 @@ final class UpdateTransaction implements AutoCloseable {
     }
   }
 
-  long commitChanges() {
-    return changes.commitChanges(snapshot == null ? 0 : getSnapshot().getTimestamp(), options);
+  /** Returns the commit timestamp. The transaction may be closed before the future completes. */
+  CompletableFuture<Long> commitChanges() {
+    return keepSnapshotDuring(
+        changes.commitChanges(snapshot == null ? 0 : getSnapshot().getTimestamp(), options));
   }
 
   @Override
   public void close() {
     try (changes) {
       if (snapshot != null) {
-        snapshot.thenAccept(Snapshot::close);
+        snapshot.thenAccept(opened -> runningCommit.whenComplete((_, _) -> opened.close()));
       }
     }
+  }
+
+  /** The validation of a commit reads the versions after its base snapshot. */
+  private CompletableFuture<Long> keepSnapshotDuring(CompletableFuture<Long> commit) {
+    runningCommit = commit;
+    return commit;
   }
 
   private Evaluation createEvaluation() {

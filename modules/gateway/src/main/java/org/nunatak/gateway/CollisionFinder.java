@@ -1,0 +1,70 @@
+package org.nunatak.gateway;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+
+/** Searches the SPO ranges for changes of the statements that a transaction retracts. */
+final class CollisionFinder {
+  /** Asks for one of {@code quads} that has changed after a timestamp. */
+  record ChangeQuery(long[] quads, long afterTimestamp) {}
+
+  /** The SPO keys that were found; at most one. */
+  record Changes(List<Key> keys) {}
+
+  private final GatewayContext context;
+  private final RangeReader.Operation<ChangeQuery, Changes> changeRead;
+
+  CollisionFinder(GatewayContext context, RangeReader reader) {
+    this.context = context;
+    changeRead =
+        reader.register(
+            RpcMethod.of("transaction.findChange", ChangeQuery.class, Changes.class),
+            context.environment().getIoExecutor(),
+            this::findLocalChange);
+  }
+
+  /** Returns some of {@code quads} that have a version in the interval, if any has. */
+  CompletableFuture<List<Key>> findCollisions(
+      long[] quads, long afterTimestamp, long throughTimestamp, Duration timeout) {
+    if (afterTimestamp >= throughTimestamp) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    RangeMap rangeMap = context.getState().getRangeMap();
+    Set<Span> spans = new TreeSet<>(Span.START_ORDER);
+    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+      spans.add(rangeMap.findRange(Keyspace.SPO, IndexOrder.SPO.getKey(quads, offset)).span());
+    }
+    ChangeQuery query = new ChangeQuery(quads, afterTimestamp);
+    return context
+        .waitBrieflyForApplied(throughTimestamp)
+        .thenCompose(
+            _ -> changeRead.read(throughTimestamp, List.copyOf(spans), _ -> query, timeout))
+        .thenApply(
+            parts -> parts.stream().flatMap(part -> part.response().keys().stream()).toList());
+  }
+
+  private Changes findLocalChange(LocalRead read, List<Span> spans, ChangeQuery query) {
+    context.getState().checkReadable(query.afterTimestamp());
+    SpanSet covered = SpanSet.of(spans);
+    for (int offset = 0; offset < query.quads().length; offset += IndexOrder.COLUMN_COUNT) {
+      Key key = IndexOrder.SPO.getKey(query.quads(), offset);
+      if (covered.contains(Keyspace.SPO, key)
+          && read.getView().getLastChange(IndexOrder.SPO, key, read.getTimestamp())
+              > query.afterTimestamp()) {
+        return new Changes(List.of(key));
+      }
+    }
+    return new Changes(List.of());
+  }
+}

@@ -1,0 +1,44 @@
+package org.nunatak.log;
+
+/**
+ * Decides when the leader writes and sends its staged entries. A round costs each voter an fsync
+ * and several thread wakeups whatever its size, so concurrent writers share rounds, while a single
+ * writer never waits (journal/commit-throughput.md).
+ */
+final class RoundPacer {
+  /** The least time between the rounds of concurrent writers. */
+  private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+  /** After this time a round starts although the previous one is not committed. */
+  private static final long MAX_INTERVAL_NANOS = 2_000_000;
+
+  /** Writers count as concurrent for this many rounds after one had to wait for another. */
+  private static final int PACED_ROUND_COUNT = 4;
+
+  private long roundStartNanos;
+  private int pacedRoundsLeft;
+
+  void recordRound(long nowNanos) {
+    roundStartNanos = nowNanos;
+    pacedRoundsLeft = Math.max(0, pacedRoundsLeft - 1);
+  }
+
+  /** Records that an entry was staged while an earlier round was uncommitted. */
+  void recordOverlap() {
+    pacedRoundsLeft = PACED_ROUND_COUNT;
+  }
+
+  /**
+   * Returns the time until the next round, which is due if that is not positive.
+   *
+   * @param isIdle whether all earlier rounds are committed
+   * @param hasNewCommit whether the round would save the messages that announce a commit
+   */
+  long getDelayNanos(long nowNanos, boolean isIdle, boolean hasNewCommit) {
+    if (isIdle && pacedRoundsLeft == 0) {
+      return 0;
+    }
+    long intervalNanos = isIdle || hasNewCommit ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+    return roundStartNanos + intervalNanos - nowNanos;
+  }
+}
