@@ -18,6 +18,7 @@ import java.time.Duration;
  * @param localCopyByteLimit the most data that a small, busy cluster copies to every node
  * @param copyBytesPerSecond the rate at which a node receives, and sends, copies of ranges that are
  *     not urgent; 0 is no limit. Each node applies its own value
+ * @param relayThreshold the node count above which the cluster uses relays
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -29,9 +30,10 @@ public record ClusterSettings(
     long rangeByteLimit,
     boolean isBalancingEnabled,
     long localCopyByteLimit,
-    long copyBytesPerSecond) {
+    long copyBytesPerSecond, int relayThreshold) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
+private static final int DEFAULT_RELAY_THRESHOLD = 16;
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -44,9 +46,7 @@ public record ClusterSettings(
           256L << 20,
           true);
 
-  /**
-   * Creates settings with the default {@code localCopyByteLimit} and {@code copyBytesPerSecond}.
-   */
+/** Creates settings with the defaults for local copies, copy rate and relays. */
   public ClusterSettings(
       int replicationFactor,
       Duration retention,
@@ -66,6 +66,6 @@ public record ClusterSettings(
         rangeByteLimit,
         isBalancingEnabled,
         DEFAULT_LOCAL_COPY_BYTE_LIMIT,
-        DEFAULT_COPY_BYTES_PER_SECOND);
+        DEFAULT_COPY_BYTES_PER_SECOND, DEFAULT_RELAY_THRESHOLD);
   }
 }

@@ -1,13 +1,29 @@
 package org.nunatak.cluster;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 
 /**
- * The leader's periodic message to each node, which answers with a {@link ProgressReport}.
+ * The leader's periodic message to each node, which answers with a {@link ProgressReport} along the
+ * same path.
  *
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param suspectedNodeIds the nodes that have missed several heartbeats
+ * @param relayCount the number of relays, which is 0 in a small cluster
+ * @param relay the relay of the receiving node; log voters have none
+ * @param isRelayed whether that relay forwarded this message
  */
 public record Heartbeat(
-    Peer leader, long committedPosition, long snapshot, List<Long> suspectedNodeIds) {}
+    Peer leader,
+    long committedPosition,
+    long snapshot,
+    List<Long> suspectedNodeIds,
+    int relayCount,
+    @Nullable Peer relay,
+    boolean isRelayed) {
+  public Heartbeat withRelay(@Nullable Peer newRelay, boolean newIsRelayed) {
+    return new Heartbeat(
+        leader, committedPosition, snapshot, suspectedNodeIds, relayCount, newRelay, newIsRelayed);
+  }
+}

@@ -10,6 +10,9 @@ public final class LeaderMethods {
   /** The arguments of {@link #PREPARE_LOAD}. Repetitions have the same {@code requestId}. */
   public record LoadSamples(long loadId, long requestId, List<KeySample> samples) {}
 
+  /** The reports that a relay has received since its last message. */
+  public record GroupProgress(List<ProgressReport> reports) {}
+
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
       RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);
 
@@ -50,8 +53,15 @@ public final class LeaderMethods {
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);
 
+  /** Takes the ID of the node whose status the summary includes. */
+  public static final RpcMethod<Long, ClusterSummary> GET_SUMMARY =
+      RpcMethod.ofControl("leader.summary", Long.class, ClusterSummary.class);
+
   public static final RpcMethod<ProgressReport, Empty> REPORT_PROGRESS =
       RpcMethod.ofControl("leader.progress", ProgressReport.class, Empty.class);
+
+  public static final RpcMethod<GroupProgress, Empty> REPORT_GROUP_PROGRESS =
+      RpcMethod.ofControl("leader.groupProgress", GroupProgress.class, Empty.class);
 
   public static final RpcMethod<NodeStatistics, Empty> REPORT_STATISTICS =
       RpcMethod.ofControl("leader.statistics", NodeStatistics.class, Empty.class);

@@ -51,6 +51,17 @@ public final class LeaderTracker {
         : heartbeat.leader();
   }
 
+  /** Returns the relay of this node, which may be this node, or null if it has none. */
+  public @Nullable Peer getRelay() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null || isCutOff() ? null : heartbeat.relay();
+  }
+
+  public int getRelayCount() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? 0 : heartbeat.relayCount();
+  }
+
   /** Returns the time since the last heartbeat, or since this node started. */
   public long getSilenceNanos() {
     return loop.getNanoTime() - lastHeartbeatNanos;

@@ -38,8 +38,8 @@ public record LogFetch(
   /**
    * Everything that passes the filter up to {@code position}.
    *
-   * @param changesRanges whether the last entry changes ranges; a batch ends there because the
-   *     filter may change with it
+   * @param changesRanges whether the last entry may change the node's spans; a batch ends there
+   *     because the filter changes with them
    */
   public record Batch(List<Entry> entries, long position, long hash, boolean changesRanges)
       implements Advance {}
@@ -55,4 +55,7 @@ public record LogFetch(
 
   /** The node has applied an entry that differs from the server's. */
   public record Diverged(long expectedHash) implements Response {}
+
+  /** The relay cannot serve the position, so the node must fetch from a voter. */
+  public record Unavailable() implements Response {}
 }

@@ -23,6 +23,11 @@ public record ProgressReport(
     List<Gap> gaps,
     long oldestPinnedSnapshot) {
 
+  /** Returns whether this report replaces {@code previous}, which is of the same node. */
+  public boolean supersedes(ProgressReport previous) {
+    return bootId != previous.bootId || sequenceNumber > previous.sequenceNumber;
+  }
+
   /** Returns whether the node has fsynced all of its data in {@code span} up to the position. */
   public boolean isDurable(Span span, long position) {
     return position <= findDurablePosition(span);

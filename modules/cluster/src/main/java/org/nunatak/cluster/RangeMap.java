@@ -85,14 +85,29 @@ public final class RangeMap {
 
   /** Returns the map in which {@code replacements} displace the ranges that they overlap. */
   public RangeMap replaceRanges(List<Range> replacements) {
-    SpanSet replaced = SpanSet.of(replacements.stream().map(Range::span).toList());
-    List<Range> result = new ArrayList<>(replacements);
-    ranges.stream().filter(range -> !replaced.contains(range.span())).forEach(result::add);
-    result.sort(Comparator.comparing(Range::span, Span.START_ORDER));
+    List<Range> result = new ArrayList<>(ranges.size() + replacements.size());
+    int keptFrom = 0;
+    for (Range replacement :
+        replacements.stream()
+            .sorted(Comparator.comparing(Range::span, Span.START_ORDER))
+            .toList()) {
+      Span span = replacement.span();
+      int first = findIndex(span.keyspace(), span.getStart());
+      result.addAll(ranges.subList(keptFrom, Math.max(keptFrom, first)));
+      result.add(replacement);
+      keptFrom = first + findRanges(span).size();
+    }
+    result.addAll(ranges.subList(keptFrom, ranges.size()));
     for (int index = 1; index < result.size(); index++) {
       Span previous = result.get(index - 1).span();
       Span span = result.get(index).span();
-      checkArgument(!previous.overlaps(span), "range %s overlaps range %s", previous, span);
+      checkArgument(
+          previous.keyspace() == span.keyspace()
+              ? previous.getEnd().equals(span.getStart())
+              : previous.getEnd().equals(Key.MAX) && span.getStart().equals(Key.MIN),
+          "range %s does not adjoin range %s",
+          previous,
+          span);
     }
     return new RangeMap(result);
   }

@@ -47,7 +47,8 @@ public final class NodeGateway implements Gateway {
     committer = new Committer(context, resolver);
     transactions = new TransactionService(context, reader, snapshots, resolver, committer);
     bulkCommits = new BulkCommitService(context, reader, committer);
-    leaderTracker.addListener(_ -> replica.reportProgress(snapshots.findOldestPin()));
+    leaderTracker.addListener(
+        heartbeat -> replica.reportProgress(heartbeat, snapshots.findOldestPin()));
   }
 
   public LeaderClient getLeaderClient() {

@@ -4,27 +4,22 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
-import org.nunatak.cluster.Pacing;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.StoreException;
 
-/** Obtains snapshots from the leader, one request for all waiting readers, and pins them. */
+/** Opens snapshots and pins them. */
 final class SnapshotService {
 
   private final GatewayContext context;
   private final Duration maximumQueryAge;
   private final Set<PinnedSnapshot> pins = ConcurrentHashMap.newKeySet();
-  private volatile SnapshotRequest.Result lastResult = SnapshotRequest.Result.NONE;
-
-  // Guarded by this.
-  private boolean isRequestInFlight;
-  private @Nullable CompletableFuture<Long> nextTimestamp;
+  private final SnapshotTimestamps timestamps;
 
   SnapshotService(GatewayContext context, Duration maximumQueryAge) {
     this.context = context;
     this.maximumQueryAge = maximumQueryAge;
+    timestamps = new SnapshotTimestamps(context);
   }
 
   CompletableFuture<Snapshot> openSnapshot(Duration timeout) {
@@ -57,18 +52,8 @@ final class SnapshotService {
         .orElse(Long.MAX_VALUE);
   }
 
-  /**
-   * A request that is already in flight may predate an acknowledged commit, so it is not shared.
-   */
   private CompletableFuture<Long> requestTimestamp(Duration timeout) {
-    CompletableFuture<Long> timestamp;
-    synchronized (this) {
-      if (nextTimestamp == null) {
-        nextTimestamp = new CompletableFuture<>();
-      }
-      timestamp = nextTimestamp;
-    }
-    sendNextRequest();
+    CompletableFuture<Long> timestamp = timestamps.requestTimestamp();
     if (timeout.compareTo(SnapshotRequest.TIMEOUT) >= 0) {
       return timestamp;
     }
@@ -80,43 +65,6 @@ final class SnapshotService {
           }
           return timestamp;
         });
-  }
-
-  private void sendNextRequest() {
-    CompletableFuture<Long> timestamp;
-    synchronized (this) {
-      if (isRequestInFlight || nextTimestamp == null) {
-        return;
-      }
-      isRequestInFlight = true;
-      timestamp = nextTimestamp;
-      nextTimestamp = null;
-    }
-    long startNanos = context.loop().getNanoTime();
-    Futures.forward(
-        SnapshotRequest.start(context, lastResult)
-            .whenComplete((result, failure) -> {
-              if (failure == null) {
-                lastResult = result;
-                context.leaderTracker().observeSnapshot(result.snapshot());
-              }
-              Duration delay =
-                  Pacing.getDelay(context.getState(), context.loop().getNanoTime() - startNanos);
-              if (delay.isPositive()) {
-                context.loop().schedule(delay, this::allowNextRequest);
-              } else {
-                allowNextRequest();
-              }
-            })
-            .thenApply(SnapshotRequest.Result::snapshot),
-        timestamp);
-  }
-
-  private void allowNextRequest() {
-    synchronized (this) {
-      isRequestInFlight = false;
-    }
-    sendNextRequest();
   }
 
   private CompletableFuture<Snapshot> pinSnapshot(long timestamp) {

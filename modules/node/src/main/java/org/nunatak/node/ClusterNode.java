@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
@@ -19,6 +20,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.sequencer.Relay;
 import org.nunatak.sequencer.Sequencer;
 import org.nunatak.storage.StoreMaintenance;
 
@@ -88,6 +90,7 @@ final class ClusterNode implements Node {
             settings.lexiconBytes(),
             settings.cluster());
     sequencer.setSyncListener(replica::reportNewProgress);
+    Relay.registerHandlers(environment, loop, transport, tracker, peer, replica::getClusterState);
     gateway =
         new NodeGateway(
             environment,
@@ -130,6 +133,13 @@ final class ClusterNode implements Node {
     return gateway
         .getLeaderClient()
         .call(LeaderMethods.GET_STATUS, Empty.INSTANCE, REQUEST_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<ClusterSummary> getClusterSummary() {
+    return gateway
+        .getLeaderClient()
+        .call(LeaderMethods.GET_SUMMARY, gateway.getNodeId(), REQUEST_TIMEOUT);
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.Futures;
 import org.nunatak.gateway.Gateway;
@@ -56,14 +55,6 @@ public final class LocalCluster implements AutoCloseable {
       cluster.close();
       throw failure;
     }
-  }
-
-  /** Stops all nodes, and starts them again on other ports. */
-  public void restartOnNewPorts() {
-    int nodeCount = addresses.size();
-    close();
-    addresses.clear();
-    IntStream.range(0, nodeCount).forEach(this::startNode);
   }
 
   /** Starts a node that was stopped, or adds one if {@code index} is the number of nodes. */

@@ -2,6 +2,7 @@ package org.nunatak.node;
 
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.storage.StoreMaintenance;
 
@@ -16,6 +17,9 @@ public interface Node extends AutoCloseable {
 
   /** Asks the leader for the status of the cluster. */
   CompletableFuture<ClusterStatus> getClusterStatus();
+
+  /** Asks the leader for a summary, whose size does not grow with the cluster. */
+  CompletableFuture<ClusterSummary> getClusterSummary();
 
   /** Starts to move everything off a member. It is removed from the cluster afterwards. */
   CompletableFuture<Void> decommission(long nodeId);

@@ -119,8 +119,9 @@ class LocalClusterTest {
     long[] quad = internQuad("e");
     commit(0, new Transaction(null, 0, quad, NONE));
 
-    cluster.restartOnNewPorts();
-    cluster.waitUntilSettled();
+    cluster.close();
+    // The new cluster object listens on other ports, and finds the same data directories.
+    cluster = LocalCluster.start(directory, CLUSTER_SIZE);
 
     assertThat(countReplicasWith(quad)).isEqualTo(3);
   }

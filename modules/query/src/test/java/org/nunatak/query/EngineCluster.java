@@ -60,7 +60,8 @@ final class EngineCluster implements AutoCloseable {
         nodeCount > 1 ? 32 * 1024 : defaults.rangeByteLimit(),
         true,
         0,
-        ClusterSettings.DEFAULTS.copyBytesPerSecond());
+        ClusterSettings.DEFAULTS.copyBytesPerSecond(),
+        defaults.relayThreshold());
   }
 
   static Query parseQuery(String text) {

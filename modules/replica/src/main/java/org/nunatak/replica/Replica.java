@@ -6,9 +6,11 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.ProgressReport;
+import org.nunatak.cluster.RelayMethods;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.Peer;
@@ -58,7 +60,7 @@ public final class Replica {
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     CopyLimits copyLimits = CopyLimits.fromSettings(settings);
     filler = new GapFiller(context, copyLimits);
-    follower = new LogFollower(context, () -> false);
+    follower = new LogFollower(context, this::repeatProgress);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::reportNewProgress);
     new CopyServer(context, copyLimits).registerHandlers();
@@ -68,14 +70,14 @@ public final class Replica {
   }
 
   /** Answers a heartbeat with this node's progress and the oldest snapshot that it uses. */
-  public void reportProgress(long oldestPin) {
+  public void reportProgress(Heartbeat heartbeat, long oldestPin) {
     oldestPinnedSnapshot = oldestPin;
-    sendProgress(true);
+    sendProgress(heartbeat.isRelayed() ? heartbeat.relay() : null, true);
   }
 
   /** Tells the leader if more has become durable since the last report. */
   public void reportNewProgress() {
-    sendProgress(false);
+    sendProgress(follower.getRelay(), false);
   }
 
   public long getAppliedPosition() {
@@ -157,11 +159,21 @@ public final class Replica {
     filler.tick();
   }
 
-  private void sendProgress(boolean isForced) {
+  /** The last report may have gone to a relay that has failed. */
+  private void repeatProgress() {
+    sendProgress(follower.getRelay(), true);
+  }
+
+  private void sendProgress(@Nullable Peer relay, boolean isForced) {
     Peer leader = context.leaderTracker().getLeader();
     ProgressReport report = leader == null ? null : createReport(isForced);
-    if (leader != null && report != null) {
+    if (leader == null || report == null) {
+      return;
+    }
+    if (relay == null) {
       context.transport().send(leader, LeaderMethods.REPORT_PROGRESS, report);
+    } else {
+      context.transport().send(relay, RelayMethods.FORWARD_PROGRESS, report);
     }
   }
 

@@ -1,15 +1,10 @@
 package org.nunatak.sequencer;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.nunatak.cluster.ClusterState;
-import org.nunatak.cluster.ClusterStatus;
-import org.nunatak.cluster.Heartbeat;
+import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
-import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.NodeStatistics;
 import org.nunatak.cluster.ProgressReport;
 import org.nunatak.log.LogEntry;
@@ -38,8 +33,7 @@ final class Leadership {
     ENDED
   }
 
-  private final Peer self;
-  private final Transport transport;
+  private final HeartbeatSender heartbeats;
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
   private final WriteAdmission admission;
@@ -48,6 +42,7 @@ final class Leadership {
   private final RangeReconfigurer ranges;
   private final RetentionCoordinator retention;
   private final PlacementRunner placement;
+  private final StatusCollector statusCollector;
   private long incompleteSinceNanos;
   private Phase phase = Phase.POLLING;
   private boolean isAcknowledgementScheduled;
@@ -58,8 +53,8 @@ final class Leadership {
       LeaderContext context,
       SnapshotHistory history,
       Executor planningExecutor) {
-    this.self = self;
-    this.transport = transport;
+
+    heartbeats = new HeartbeatSender(self, transport, context);
     this.context = context;
     acknowledgements = new AcknowledgementTracker(context.committedLog(), context.nodes());
     admission = new WriteAdmission(context, acknowledgements);
@@ -68,6 +63,7 @@ final class Leadership {
     ranges = new RangeReconfigurer(context);
     retention = new RetentionCoordinator(context, history, acknowledgements);
     placement = new PlacementRunner(context, planningExecutor, this::startActions);
+    statusCollector = new StatusCollector(context, acknowledgements, membership);
   }
 
   boolean isActive() {
@@ -115,34 +111,8 @@ final class Leadership {
     return acknowledgements.getSnapshot();
   }
 
-  CompletableFuture<ClusterStatus> getStatus() {
-    ClusterState state = context.getState();
-    NodeTracker nodes = context.nodes();
-    List<ClusterStatus.NodeStatus> nodeStatuses = new ArrayList<>();
-    for (NodeInfo node : state.getNodes()) {
-      long nodeId = node.getNodeId();
-      nodeStatuses.add(
-          new ClusterStatus.NodeStatus(
-              node,
-              nodes.isReachable(nodeId),
-              nodes.getProgress(nodeId),
-              nodes.getStatistics(nodeId)));
-    }
-    int voterCount = Math.min(state.getReplicationFactor(), nodeStatuses.size());
-    boolean isSettled =
-        nodeStatuses.stream().allMatch(Leadership::isSettled)
-            && membership.areLogVotersSettled()
-            && state.getRangeMap().getRanges().stream()
-                .allMatch(range -> range.isSettled() && range.voters().size() == voterCount);
-    return CompletableFuture.completedFuture(
-        new ClusterStatus(
-            self.nodeId(),
-            context.committedLog().getHead().position(),
-            acknowledgements.getSnapshot(),
-            context.committedLog().getRetainedBytes(),
-            isSettled,
-            state.getMetadata(),
-            nodeStatuses));
+  StatusCollector getStatusCollector() {
+    return statusCollector;
   }
 
   void addProgress(ProgressReport report) {
@@ -173,6 +143,13 @@ final class Leadership {
             isAcknowledgementScheduled = false;
             acknowledgements.acknowledgeDurable();
           });
+    }
+  }
+
+  void addGroupProgress(LeaderMethods.GroupProgress group) {
+    for (ProgressReport report : group.reports()) {
+      heartbeats.recordRelayedReport(report.nodeId());
+      addProgress(report);
     }
   }
 
@@ -221,24 +198,6 @@ final class Leadership {
   }
 
   private void sendHeartbeats() {
-    Heartbeat heartbeat =
-        new Heartbeat(
-            self,
-            context.committedLog().getHead().position(),
-            isActive() ? acknowledgements.getSnapshot() : 0,
-            context.nodes().getSuspectedNodeIds());
-    for (NodeInfo node : context.getState().getNodes()) {
-      // This node may have restarted on another address than the recorded one.
-      Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
-      transport.send(peer, LeaderTracker.HEARTBEAT, heartbeat);
-    }
-  }
-
-  private static boolean isSettled(ClusterStatus.NodeStatus status) {
-    ProgressReport progress = status.progress();
-    return status.isReachable()
-        && status.node().state() == NodeInfo.State.ACTIVE
-        && progress != null
-        && progress.gaps().isEmpty();
+    heartbeats.sendHeartbeats(isActive() ? acknowledgements.getSnapshot() : 0);
   }
 }

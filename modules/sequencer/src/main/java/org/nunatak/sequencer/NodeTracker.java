@@ -44,9 +44,7 @@ final class NodeTracker implements ClusterObservation {
 
   void addProgress(ProgressReport report) {
     ProgressReport previous = progressByNode.get(report.nodeId());
-    if (previous == null
-        || previous.bootId() != report.bootId()
-        || previous.sequenceNumber() < report.sequenceNumber()) {
+    if (previous == null || report.supersedes(previous)) {
       progressByNode.put(report.nodeId(), report);
       reportNanosByNode.put(report.nodeId(), loop.getNanoTime());
       if (silentNodeIds.contains(report.nodeId())) {

@@ -3,9 +3,11 @@ package org.nunatak.sequencer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
@@ -56,6 +58,20 @@ final class RecordFilter {
               ? intern
               : null;
       default -> record;
+    };
+  }
+
+  /** Returns whether {@code record} may change which spans the node stores. */
+  boolean isChangedBy(LogRecord record, long nodeId) {
+    return switch (record) {
+      case LogRecord.Checkpoint _ -> true;
+      case LogRecord.ReplaceRanges(List<Range> ranges) ->
+          ranges.stream()
+              .anyMatch(range ->
+                  range.isStoredOn(nodeId)
+                      ? !spans.contains(range.span())
+                      : !spans.intersect(range.span()).isEmpty());
+      default -> false;
     };
   }
 

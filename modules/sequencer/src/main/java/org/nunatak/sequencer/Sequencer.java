@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.TermProbe;
@@ -40,6 +41,7 @@ public final class Sequencer implements AutoCloseable {
   private final SnapshotHistory history;
   private final ReplicatedLog log;
   private final LogServer logServer;
+  private final TailServer tailServer;
 
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
@@ -71,7 +73,9 @@ public final class Sequencer implements AutoCloseable {
     log =
         RaftLog.open(
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
-    logServer = new LogServer(loop, environment.getIoExecutor(), transport, log, committedLog);
+    ServedLog servedLog = new VoterLog(log, committedLog);
+    logServer = new LogServer(loop, environment.getIoExecutor(), servedLog);
+    tailServer = new TailServer(loop, environment.getIoExecutor(), transport, servedLog);
     registerHandlers();
   }
 
@@ -110,6 +114,7 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private void registerHandlers() {
+    transport.register(LogFetch.METHOD, Runnable::run, logServer::handleFetch);
     transport.register(
         TermProbe.METHOD,
         Runnable::run,
@@ -117,7 +122,8 @@ public final class Sequencer implements AutoCloseable {
             leadership == null
                 ? CompletableFuture.completedFuture(new TermProbe(log.getTerm(), null))
                 : CompletableFuture.supplyAsync(this::createProbe, loop));
-    register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatus());
+    register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
+    register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
     register(LeaderMethods.FIND_OUTCOME, (leader, id) -> leader.getAdmission().findOutcome(id));
     register(LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().intern(terms));
@@ -129,6 +135,7 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.JOIN, (leader, node) -> leader.getMembership().join(node));
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
+    registerReport(LeaderMethods.REPORT_GROUP_PROGRESS, Leadership::addGroupProgress);
     registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
   }
 
@@ -161,6 +168,7 @@ public final class Sequencer implements AutoCloseable {
     @Override
     public void onCommitted(List<LogEntry> entries) {
       committedLog.apply(entries, log);
+      tailServer.onCommitted();
       logServer.onCommitted();
       if (leadership != null) {
         leadership.onCommitted(committedLog.getHead().position());

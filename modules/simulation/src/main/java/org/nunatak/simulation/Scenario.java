@@ -31,11 +31,12 @@ record Scenario(
     boolean startsSettled) {
   private static final Duration LONG_RETENTION = Duration.ofDays(1);
   private static final long LARGE_LOG_BYTES = 1L << 30;
+  private static final int SMALL_RELAY_THRESHOLD = 6;
 
-  /** Draws a cluster of up to nine nodes with tiny limits. */
+  /** Draws a cluster of up to 15 nodes with tiny limits. */
   static Scenario createSmall(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    int nodeCount = Choices.pick(random, List.of(1, 3, 3, 3, 4, 5, 5, 5, 6, 7));
+    int nodeCount = Choices.pick(random, List.of(1, 3, 3, 3, 4, 5, 5, 5, 6, 7, 10, 13));
     boolean collects = random.nextInt(3) > 0;
     ClusterSettings settings =
         new ClusterSettings(
@@ -48,7 +49,7 @@ record Scenario(
             1L << random.nextInt(12, 17),
             true,
             ClusterSettings.DEFAULTS.localCopyByteLimit(),
-            Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)));
+            Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)), SMALL_RELAY_THRESHOLD);
     return new Scenario(
         seed,
         nodeCount,

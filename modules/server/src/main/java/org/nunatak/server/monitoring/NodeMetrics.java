@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Dispatcher;
@@ -57,19 +58,25 @@ public final class NodeMetrics implements AutoCloseable {
         Suppliers.memoizeWithExpiration(
             node.getStoreMaintenance()::getStatistics, STATUS_CACHE_DURATION));
 
+    Supplier<Optional<ClusterSummary>> summary =
+        Suppliers.memoizeWithExpiration(statusService::fetchSummary, STATUS_CACHE_DURATION);
     Supplier<Optional<ClusterStatus>> status =
-        Suppliers.memoizeWithExpiration(statusService::fetchLeaderStatus, STATUS_CACHE_DURATION);
+        () ->
+            summary
+                .get()
+                .map(
+                    cluster -> cluster.toStatus(node.getGateway().getClusterState().getMetadata()));
     addGauge(
         status,
         "cluster.settled",
         "1 if all nodes are reachable and all data is fully replicated",
         cluster -> cluster.isSettled() ? 1 : 0);
-    addGauge(status, "cluster.nodes", "Members", cluster -> cluster.nodes().size());
+    addGauge(status, "cluster.nodes", "Members", cluster -> cluster.metadata().nodes().size());
     addGauge(
-        status,
+        summary,
         "cluster.nodes.unreachable",
         "Members that the leader does not hear from",
-        cluster -> cluster.nodes().stream().filter(member -> !member.isReachable()).count());
+        ClusterSummary::unreachableNodeCount);
     addGauge(status, "cluster.ranges", "Ranges", cluster -> cluster.metadata().ranges().size());
     addGauge(
         status,
@@ -95,12 +102,10 @@ public final class NodeMetrics implements AutoCloseable {
         "Size of the retained commit log",
         ClusterStatus::retainedLogBytes);
 
-    String nodeId = Long.toString(node.getGateway().getNodeId());
     Supplier<Optional<StatusReport.NodeReport>> report =
         () ->
             status.get().stream()
                 .flatMap(cluster -> StatusReports.createNodeReports(cluster).stream())
-                .filter(member -> member.id().equals(nodeId))
                 .findAny();
     addGauge(
         report,

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterMetadata;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.OpenLoad;
 import org.nunatak.node.Node;
@@ -53,7 +54,7 @@ public final class StatusService {
   /** Anybody may ask whether the cluster has settled, so the leader is asked at a bounded rate. */
   private final Supplier<Boolean> settledSupplier =
       Suppliers.memoizeWithExpiration(
-          () -> fetchLeaderStatus().map(ClusterStatus::isSettled).orElse(false),
+          () -> fetchSummary().map(ClusterSummary::isSettled).orElse(false),
           SETTLED_CACHE_DURATION);
 
   public StatusService(
@@ -86,7 +87,7 @@ public final class StatusService {
   }
 
   public StatusReport createReport(Principal reader) {
-    Optional<ClusterStatus> leaderStatus = fetchLeaderStatus();
+    Optional<ClusterStatus> leaderStatus = awaitLeader(node.getClusterStatus());
     List<NodeInfo> members =
         leaderStatus
             .map(status ->
@@ -137,8 +138,12 @@ public final class StatusService {
     return node.getGateway().getClusterState().getMetadata();
   }
 
-  Optional<ClusterStatus> fetchLeaderStatus() {
-    return node.getClusterStatus()
+  Optional<ClusterSummary> fetchSummary() {
+    return awaitLeader(node.getClusterSummary());
+  }
+
+  private static <T> Optional<T> awaitLeader(CompletableFuture<T> response) {
+    return response
         .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
         .completeOnTimeout(Optional.empty(), LEADER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

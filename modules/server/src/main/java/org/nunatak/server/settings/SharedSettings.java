@@ -277,6 +277,14 @@ public final class SharedSettings {
           "Bytes per second that a node receives, and sends, to move or repair ranges; 0 is no limit. Copies for a range without a majority are exempt.")
   public long maximumCopyBytesPerSecond;
 
+@Option(
+      names = "--relay-threshold",
+      paramLabel = "COUNT",
+      defaultValue = "16",
+      description =
+          "Number of nodes above which the log, progress reports and snapshot requests pass through relays.")
+  public int relayThreshold;
+
   public ClusterSettings toClusterSettings() {
     return new ClusterSettings(
         replicationFactor,
@@ -288,7 +296,8 @@ public final class SharedSettings {
         maximumRangeBytes,
         balancingEnabled,
         maximumLocalCopyBytes,
-        maximumCopyBytesPerSecond);
+        maximumCopyBytesPerSecond,
+        relayThreshold);
   }
 
   public RemoteHostPolicy getRemoteHostPolicy() {

@@ -1,0 +1,105 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Heartbeat;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.RelayMethods;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assigns relays and sends the leader's heartbeats through them. A node whose reports do not arrive
+ * through a relay also gets a direct heartbeat, so a failed relay makes no other node suspected.
+ */
+final class HeartbeatSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatSender.class);
+
+  /** One missed heartbeat. The direct one that follows is answered before any suspicion. */
+  private static final Duration RELAY_SILENCE_TIMEOUT = Duration.ofMillis(150);
+
+  /** How often the groups follow changes of the range map. */
+  private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
+
+  private final Peer self;
+  private final Transport transport;
+  private final LeaderContext context;
+  private final Map<Long, Long> relayedReportNanosByNode = new HashMap<>();
+  private final Map<Long, Peer> relaysByNode = new HashMap<>();
+  private List<NodeInfo> relays = List.of();
+  private List<List<Peer>> groups = List.of();
+  private ClusterState groupedState = ClusterState.EMPTY;
+  private long groupingNanos;
+
+  HeartbeatSender(Peer self, Transport transport, LeaderContext context) {
+    this.self = self;
+    this.transport = transport;
+    this.context = context;
+  }
+
+  void recordRelayedReport(long nodeId) {
+    relayedReportNanosByNode.put(nodeId, context.loop().getNanoTime());
+  }
+
+  void sendHeartbeats(long snapshot) {
+    List<Long> suspectedIds = context.nodes().getSuspectedNodeIds();
+    updateGroups(Set.copyOf(suspectedIds));
+    long nowNanos = context.loop().getNanoTime();
+    relayedReportNanosByNode
+        .values()
+        .removeIf(nanos -> nowNanos - nanos > RELAY_SILENCE_TIMEOUT.toNanos());
+    long position = context.committedLog().getHead().position();
+    Heartbeat heartbeat =
+        new Heartbeat(self, position, snapshot, suspectedIds, groups.size(), null, false);
+    for (List<Peer> group : groups) {
+      Peer relay = group.getFirst();
+      transport.send(
+          relay,
+          RelayMethods.FORWARD_HEARTBEAT,
+          new RelayMethods.GroupHeartbeat(heartbeat.withRelay(relay, true), group));
+    }
+    for (NodeInfo node : context.getState().getNodes()) {
+      Peer relay = relaysByNode.get(node.getNodeId());
+      if (relay == null || !relayedReportNanosByNode.containsKey(node.getNodeId())) {
+        // This node may have restarted on another address than the recorded one.
+        Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
+        transport.send(peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, false));
+      }
+    }
+  }
+
+  private void updateGroups(Set<Long> suspectedIds) {
+    ClusterState state = context.getState();
+    List<NodeInfo> newRelays =
+        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), suspectedIds);
+    long nowNanos = context.loop().getNanoTime();
+    if (newRelays.equals(relays)
+        && state.getNodes().equals(groupedState.getNodes())
+        && state.getLogVoters().equals(groupedState.getLogVoters())
+        && (state.getRangeMap().equals(groupedState.getRangeMap())
+            || nowNanos - groupingNanos < REGROUPING_INTERVAL.toNanos())) {
+      return;
+    }
+    if (!newRelays.equals(relays)) {
+      LOGGER.info("relays: {}", newRelays.stream().map(NodeInfo::httpUrl).toList());
+    }
+    relays = newRelays;
+    groupedState = state;
+    groupingNanos = nowNanos;
+    groups =
+        RelayPlanner.assignGroups(state, relays).stream()
+            .map(group -> group.stream().map(NodeInfo::peer).toList())
+            .toList();
+    relaysByNode.clear();
+    for (List<Peer> group : groups) {
+      group.forEach(member -> relaysByNode.put(member.nodeId(), group.getFirst()));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.nunatak.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.cluster.ClusterMetadata;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.Span;
+import org.nunatak.rpc.Peer;
+import org.nunatak.storage.Key;
+
+final class RelayPlannerTest {
+  private static final int NODE_LIMIT = 16;
+  private static final List<Long> LOG_VOTERS = List.of(1L, 2L, 3L, 4L, 5L);
+
+  @Test
+  void choosesNoRelayInASmallCluster() {
+    assertThat(RelayPlanner.chooseRelays(createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of()))
+        .isEmpty();
+  }
+
+  @Test
+  void replacesOnlyASuspectedRelay() {
+    ClusterState state = createState(48, 3);
+    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of());
+    NodeInfo failed = relays.getLast();
+
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId())))
+        .hasSameSizeAs(relays)
+        .doesNotContain(failed)
+        .containsAll(relays.subList(0, relays.size() - 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"18, 3, 3", "48, 3, 6", "48, 1, 6", "201, 3, 15", "201, 1, 15", "501, 3, 21"})
+  void separatesTheVotersOfEachRangeIntoEvenGroups(int nodeCount, int zoneCount, int relayCount) {
+    ClusterState state = createState(nodeCount, zoneCount);
+
+    List<List<NodeInfo>> groups =
+        RelayPlanner.assignGroups(state, RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of()));
+
+    assertThat(groups).hasSize(relayCount);
+    assertThat(groups.stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(
+            state.getNodes().subList(LOG_VOTERS.size(), nodeCount));
+    for (List<NodeInfo> group : groups) {
+      assertThat(group.size()).isLessThanOrEqualTo(nodeCount / relayCount + 2);
+      for (Range range : state.getRangeMap().getRanges()) {
+        assertThat(group.stream().filter(node -> range.voters().contains(node.getNodeId())))
+            .hasSizeLessThanOrEqualTo(1);
+      }
+    }
+  }
+
+  /** Returns a cluster in which every three consecutive nodes store one range. */
+  private static ClusterState createState(int nodeCount, int zoneCount) {
+    List<NodeInfo> nodes = new ArrayList<>();
+    List<Range> ranges = new ArrayList<>();
+    for (long nodeId = 1; nodeId <= nodeCount; nodeId++) {
+      Peer peer = new Peer(nodeId, "host" + nodeId, 1);
+      nodes.add(new NodeInfo(peer, "zone" + nodeId % zoneCount, "", NodeInfo.State.ACTIVE));
+      if (nodeId % 3 == 0) {
+        Span span = Span.of(Keyspace.SPO, new Key(nodeId, 0, 0, 0), new Key(nodeId + 3, 0, 0, 0));
+        ranges.add(Range.of(span, 0, List.of(nodeId - 2, nodeId - 1, nodeId)));
+      }
+    }
+    return ClusterState.of(new ClusterMetadata(3, nodes, LOG_VOTERS, ranges, List.of(), 0));
+  }
+}
