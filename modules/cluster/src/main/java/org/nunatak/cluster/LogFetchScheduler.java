@@ -177,8 +177,8 @@ public final class LogFetchScheduler {
       }
     }
     Collections.rotate(voters, Long.hashCode(self.nodeId()));
-// A range has one replica per zone, so this also makes its replicas depend on different voters.
-voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
+    // A range has one replica per zone, so this also makes its replicas depend on different voters.
+    voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
     if (leader != null) {
       // The leader has each entry one message earlier, but in a large cluster it is the bottleneck.
       voters.add(leaderTracker.getRelayCount() == 0 ? 0 : voters.size(), leader);
@@ -194,9 +194,9 @@ voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
     return voters;
   }
 
-private boolean isInOwnZone(Peer peer, ClusterState cluster) {
-NodeInfo own = cluster.findNode(self.nodeId());
-NodeInfo other = cluster.findNode(peer.nodeId());
-return own != null && other != null && own.zone().equals(other.zone());
-}
+  private boolean isInOwnZone(Peer peer, ClusterState cluster) {
+    NodeInfo own = cluster.findNode(self.nodeId());
+    NodeInfo other = cluster.findNode(peer.nodeId());
+    return own != null && other != null && own.zone().equals(other.zone());
+  }
 }
