@@ -30,10 +30,11 @@ public record ClusterSettings(
     long rangeByteLimit,
     boolean isBalancingEnabled,
     long localCopyByteLimit,
-    long copyBytesPerSecond, int relayThreshold) {
+    long copyBytesPerSecond,
+    int relayThreshold) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
-private static final int DEFAULT_RELAY_THRESHOLD = 16;
+  private static final int DEFAULT_RELAY_THRESHOLD = 16;
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -46,7 +47,7 @@ private static final int DEFAULT_RELAY_THRESHOLD = 16;
           256L << 20,
           true);
 
-/** Creates settings with the defaults for local copies, copy rate and relays. */
+  /** Creates settings with the defaults for local copies, copy rate and relays. */
   public ClusterSettings(
       int replicationFactor,
       Duration retention,
@@ -66,6 +67,7 @@ private static final int DEFAULT_RELAY_THRESHOLD = 16;
         rangeByteLimit,
         isBalancingEnabled,
         DEFAULT_LOCAL_COPY_BYTE_LIMIT,
-        DEFAULT_COPY_BYTES_PER_SECOND, DEFAULT_RELAY_THRESHOLD);
+        DEFAULT_COPY_BYTES_PER_SECOND,
+        DEFAULT_RELAY_THRESHOLD);
   }
 }

@@ -1,7 +1,6 @@
 package org.nunatak.replica;
 
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LogFetch;
@@ -16,7 +15,7 @@ import org.nunatak.rpc.Peer;
 final class LogFollower {
   private final ReplicaContext context;
   private final ReplicaWriter writer;
-  
+
   private final Runnable relayChangeListener;
   private final LogFetchScheduler scheduler;
 
@@ -28,9 +27,9 @@ final class LogFollower {
 
   private volatile @Nullable Peer relay;
 
-  LogFollower(ReplicaContext context,  Runnable relayChangeListener) {
+  LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
-    
+
     this.relayChangeListener = relayChangeListener;
     writer = context.writer();
     scheduler =

@@ -49,7 +49,8 @@ record Scenario(
             1L << random.nextInt(12, 17),
             true,
             ClusterSettings.DEFAULTS.localCopyByteLimit(),
-            Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)), SMALL_RELAY_THRESHOLD);
+            Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)),
+            SMALL_RELAY_THRESHOLD);
     return new Scenario(
         seed,
         nodeCount,

@@ -277,7 +277,7 @@ public final class SharedSettings {
           "Bytes per second that a node receives, and sends, to move or repair ranges; 0 is no limit. Copies for a range without a majority are exempt.")
   public long maximumCopyBytesPerSecond;
 
-@Option(
+  @Option(
       names = "--relay-threshold",
       paramLabel = "COUNT",
       defaultValue = "16",
