@@ -13,7 +13,9 @@ import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.Span;
 import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /** One read of a list of spans, with its hedges and retries. */
@@ -22,6 +24,8 @@ final class RoutedRead<Q, R> {
   /** After this time a request is repeated elsewhere even if its node answers others. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration SHORT_STRAGGLER_TIMEOUT = Duration.ofMillis(150);
+
   /** After this time a short request counts as failed, so that the read can start over. */
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(10);
 
@@ -29,6 +33,15 @@ final class RoutedRead<Q, R> {
   private static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+
+  private static final Duration REPEAT_DELAY = Duration.ofMillis(50);
+
+  /** A long request does not show whether its node is alive, so a silent node is pinged first. */
+  private static final int PING_SILENT_INTERVAL_COUNT = 3;
+
+  private static final int BULK_SILENT_INTERVAL_COUNT = 6;
+
+  static final RpcMethod<Empty, Empty> PING = RpcMethod.of("read.ping", Empty.class, Empty.class);
 
   private final GatewayContext context;
   private final ReplicaChooser chooser;
@@ -121,10 +134,10 @@ final class RoutedRead<Q, R> {
     private final List<Span> spans;
     private final Set<Long> excludedNodeIds;
     private final ReplicaChooser.NodeLoad load;
-    private final long answerCountAtStart;
-    private final long sendNanos = context.loop().getNanoTime();
     private final CompletableFuture<List<RangeReader.Part<R>>> result = new CompletableFuture<>();
     private final AtomicBoolean isBackupRunning = new AtomicBoolean();
+    private volatile long sendNanos;
+    private volatile boolean isAwaitingResponse;
     private volatile boolean hasRequestFailed;
     private volatile @Nullable Cancellable timer;
 
@@ -133,21 +146,23 @@ final class RoutedRead<Q, R> {
       this.spans = spans;
       this.excludedNodeIds = excludedNodeIds;
       load = chooser.getLoad(peer.nodeId());
-      answerCountAtStart = load.answerCount.get();
     }
 
     CompletableFuture<List<RangeReader.Part<R>>> start() {
+      sendNanos = context.loop().getNanoTime();
       CompletableFuture<R> response =
           endpoint.read(peer, snapshot, spans, createRequest.apply(spans), getRemainingTime());
       load.unansweredCount.incrementAndGet();
+      isAwaitingResponse = true;
       if (peer.nodeId() != context.self().nodeId()) {
-        timer = context.loop().schedule(chooser.getHedgeDelay(), this::checkProgress);
+        scheduleCheck(0);
       }
       response.whenComplete(this::handleResponse);
       return result;
     }
 
     private void handleResponse(R response, @Nullable Throwable error) {
+      isAwaitingResponse = false;
       load.unansweredCount.decrementAndGet();
       Cancellable currentTimer = timer;
       if (currentTimer != null) {
@@ -166,28 +181,62 @@ final class RoutedRead<Q, R> {
         load.lastFailureNanos = context.loop().getNanoTime();
         hasRequestFailed = true;
         startBackup();
+        if (failure.getCode() == StoreException.Code.WRONG_NODE && !result.isDone()) {
+          context.loop().schedule(REPEAT_DELAY, this::repeatRequest);
+        }
       } else {
         result.completeExceptionally(failure);
       }
     }
 
-    private void checkProgress() {
-      if (result.isDone() || hasRequestFailed) {
+    /** A replica that lagged may catch up while the backup waits for a dead one. */
+    private void repeatRequest() {
+      try {
+        if (!result.isDone()) {
+          start();
+        }
+      } catch (RuntimeException failure) {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    private void scheduleCheck(int silentIntervalCount) {
+      long answerCount = load.answerCount.get();
+      timer =
+          context
+              .loop()
+              .schedule(
+                  chooser.getHedgeDelay(),
+                  () ->
+                      checkProgress(
+                          load.answerCount.get() == answerCount ? silentIntervalCount + 1 : 0));
+    }
+
+    /** A busy node that still answers is not hedged, because that would add to an overload. */
+    private void checkProgress(int silentIntervalCount) {
+      if (result.isDone() || !isAwaitingResponse) {
         return;
       }
       LeaderTracker tracker = context.leaderTracker();
       boolean isSuspected = tracker.isSuspected(peer.nodeId()) || tracker.getLeader() == null;
       boolean isStraggler = getElapsedSince(sendNanos).compareTo(STRAGGLER_TIMEOUT) > 0;
-      // A busy node that still answers is not hedged, because that would add to an overload.
-      boolean isSilent = load.answerCount.get() == answerCountAtStart;
       boolean isLost = !endpoint.isBulk() && getElapsedSince(sendNanos).compareTo(LOSS_TIMEOUT) > 0;
       if (isLost || (isSuspected && isStraggler)) {
         hasRequestFailed = true;
       }
-      if (isSuspected || isStraggler || (isSilent && !endpoint.isBulk())) {
+      boolean isSilent =
+          silentIntervalCount >= (endpoint.isBulk() ? BULK_SILENT_INTERVAL_COUNT : 1);
+      boolean isLate =
+          !endpoint.isBulk() && getElapsedSince(sendNanos).compareTo(SHORT_STRAGGLER_TIMEOUT) > 0;
+      if (isSuspected || isStraggler || isSilent || isLate) {
         startBackup();
+      } else if (silentIntervalCount == PING_SILENT_INTERVAL_COUNT) {
+        context
+            .transport()
+            .call(peer, PING, Empty.INSTANCE, STRAGGLER_TIMEOUT)
+            .thenRun(load.answerCount::incrementAndGet);
       }
-      timer = context.loop().schedule(chooser.getHedgeDelay(), this::checkProgress);
+      scheduleCheck(silentIntervalCount);
     }
 
     private void startBackup() {

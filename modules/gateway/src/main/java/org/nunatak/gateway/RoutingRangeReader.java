@@ -17,6 +17,9 @@ final class RoutingRangeReader implements RangeReader {
   RoutingRangeReader(GatewayContext context) {
     this.context = context;
     chooser = new ReplicaChooser(context);
+    context
+        .transport()
+        .register(RoutedRead.PING, Runnable::run, CompletableFuture::completedFuture);
   }
 
   @Override
