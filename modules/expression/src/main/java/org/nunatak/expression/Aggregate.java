@@ -27,7 +27,7 @@ public interface Aggregate {
       case AggAvg _, AggAvgDistinct _ -> terms -> new SumAccumulator(terms, true);
       case AggMin _, AggMinDistinct _ -> terms -> new ExtremumAccumulator(terms, -1);
       case AggMax _, AggMaxDistinct _ -> terms -> new ExtremumAccumulator(terms, 1);
-      case AggSample _, AggSampleDistinct _ -> _ -> new SampleAccumulator();
+      case AggSample _, AggSampleDistinct _ -> SampleAccumulator::new;
       case AggGroupConcat concat -> terms -> new ConcatAccumulator(terms, concat.getSeparator());
       case AggGroupConcatDistinct concat ->
           terms -> new ConcatAccumulator(terms, concat.getSeparator());

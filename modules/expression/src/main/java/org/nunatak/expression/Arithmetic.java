@@ -1,8 +1,10 @@
 package org.nunatak.expression;
 
+import com.google.common.math.LongMath;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import org.apache.jena.sparql.expr.ExprFunction2;
-import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
@@ -18,6 +20,9 @@ enum Arithmetic {
   /** Longer integers and decimals overflow, which keeps repeated squaring cheap. */
   private static final int MAX_OPERAND_DIGITS = 2000;
 
+  /** The fraction digits of a quotient that does not terminate, as in Jena. */
+  private static final int QUOTIENT_SCALE = 24;
+
   /** Beyond every inline decimal, and small enough to scale. */
   private static final long SCALE_LIMIT = 1_000_000_000_000L;
 
@@ -32,8 +37,21 @@ enum Arithmetic {
   @Nullable Value computeResult(ExprFunction2 function, Value left, Value right, Value result) {
     NumberType type = left.getNumberType().promote(right.getNumberType());
     if (type == NumberType.DOUBLE) {
-      return result.setNodeValue(
-          NodeValue.makeDouble(computeDouble(left.getDouble(), right.getDouble())));
+      return result.setFloatingPoint(type, computeDouble(left.getDouble(), right.getDouble()));
+    }
+    if (type == NumberType.FLOAT
+        && left.getNumberType() != NumberType.BIG
+        && right.getNumberType() != NumberType.BIG) {
+      // A double has enough digits that rounding its result gives the result in single precision.
+      return result.setFloatingPoint(
+          type, computeDouble((float) left.getDouble(), (float) right.getDouble()));
+    }
+    if (this == DIVIDE && (type == NumberType.INTEGER || type == NumberType.DECIMAL)) {
+      long dividend = getInUnitOf(type, left);
+      long divisor = getInUnitOf(type, right);
+      if (dividend != Long.MAX_VALUE && divisor != Long.MAX_VALUE) {
+        return divisor == 0 ? null : result.setQuotient(dividend, divisor);
+      }
     }
     long id = TermIds.UNBOUND;
     if (type == NumberType.INTEGER && this != DIVIDE) {
@@ -47,14 +65,51 @@ enum Arithmetic {
     } else if (left.isStringLiteral() || isOversized(left) || isOversized(right)) {
       return null;
     }
-    return id != TermIds.UNBOUND
-        ? result.setId(id)
+    if (id != TermIds.UNBOUND) {
+      return result.setId(id);
+    }
+    boolean isDecimal =
+        type == NumberType.DECIMAL
+            || (type == NumberType.BIG && !(left.isInteger() && right.isInteger()));
+    return isDecimal && this != DIVIDE
+        ? result.setDecimal(computeDecimal(left.getDecimal(), right.getDecimal()))
         : JenaFunctions.callFunction(function, List.of(left, right), result);
   }
 
+  /** Returns the exact quotient if it has finitely many digits, and otherwise a rounded one. */
+  static BigDecimal divideLongs(long numerator, long positiveDenominator) {
+    long factor = positiveDenominator / LongMath.gcd(Math.abs(numerator), positiveDenominator);
+    factor >>= Long.numberOfTrailingZeros(factor);
+    while (factor % 5 == 0) {
+      factor /= 5;
+    }
+    BigDecimal dividend = BigDecimal.valueOf(numerator);
+    BigDecimal divisor = BigDecimal.valueOf(positiveDenominator);
+    return factor == 1
+        ? dividend.divide(divisor)
+        : dividend.divide(divisor, QUOTIENT_SCALE, RoundingMode.HALF_EVEN);
+  }
+
+  /** Returns {@code number} in the unit of {@code type}, or Long.MAX_VALUE if that overflows. */
+  private static long getInUnitOf(NumberType type, Value number) {
+    if (number.getNumberType() == type) {
+      return number.getExactValue();
+    }
+    return Math.abs(number.getExactValue()) < SCALE_LIMIT ? scale(number) : Long.MAX_VALUE;
+  }
+
+  private BigDecimal computeDecimal(BigDecimal left, BigDecimal right) {
+    return this == ADD
+        ? left.add(right)
+        : this == SUBTRACT ? left.subtract(right) : left.multiply(right);
+  }
+
   private static boolean isOversized(Value value) {
-    return value.getNumberType() == NumberType.BIG
-        && value.getText().getLength() > MAX_OPERAND_DIGITS;
+    if (value.getNumberType() != NumberType.BIG) {
+      return false;
+    }
+    BigDecimal number = value.getDecimal();
+    return Math.max(number.precision(), Math.abs((long) number.scale())) > MAX_OPERAND_DIGITS;
   }
 
   private double computeDouble(double left, double right) {

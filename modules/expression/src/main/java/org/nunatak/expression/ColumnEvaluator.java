@@ -68,7 +68,7 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
     long previousId = TermIds.UNBOUND;
     for (int position = frame.position; position < decodedEnd; position++) {
       long id = columnIds[frame.getRow(position)];
-      if (id != previousId && id != TermIds.UNBOUND && !TermIds.isInline(id)) {
+      if (id != previousId && id != TermIds.UNBOUND && !Value.isSelfContained(id)) {
         ids.add(id);
         previousId = id;
       }

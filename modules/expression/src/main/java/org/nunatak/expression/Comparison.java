@@ -96,8 +96,10 @@ public enum Comparison {
       case DECIMAL -> testOrder(Long.compare(Arithmetic.scale(left), Arithmetic.scale(right)));
       case FLOAT -> compareDoubles((float) left.getDouble(), (float) right.getDouble());
       case DOUBLE -> compareDoubles(left.getDouble(), right.getDouble());
-      default ->
-          testOrder(left.getNodeValue().getDecimal().compareTo(right.getNodeValue().getDecimal()));
+      default -> {
+        int order = ComputedNumbers.compareEstimates(left.getId(), right.getId());
+        yield testOrder(order != 0 ? order : left.getDecimal().compareTo(right.getDecimal()));
+      }
     };
   }
 

@@ -1,41 +1,43 @@
 package org.nunatak.expression;
 
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 
-/** GROUP_CONCAT. */
+/** GROUP_CONCAT. The strings of a group form a linked list in a log, which can spill. */
 final class ConcatAccumulator implements Accumulator {
-  private static final int BYTES_PER_GROUP = 80;
+  private static final long FAILED = -1;
+  private static final int RESULT_BATCH_BYTES = 1 << 18;
 
   private final QueryTerms terms;
   private final byte[] separator;
-  private final List<@Nullable ByteArrayOutputStream> texts = new ArrayList<>();
-  private final BitSet failedGroups = new BitSet();
-  private long textSize;
+  private final TextLog log;
+  private final Text part = new Text();
+
+  /** For each group, the addresses of its first and last string. The first may be FAILED. */
+  private long[] lists = new long[0];
 
   ConcatAccumulator(QueryTerms terms, @Nullable String separator) {
     this.terms = terms;
     this.separator = Objects.requireNonNullElse(separator, " ").getBytes(StandardCharsets.UTF_8);
+    this.log = new TextLog(terms::allocateBlock);
   }
 
   @Override
   public void add(int[] groups, long[] values, int count) {
     TermBatch batch = terms.getTerms(values, count);
     for (int index = 0; index < count; index++) {
+      int offset = reserveGroup(groups[index]);
       if (batch.isUnbound(index)) {
-        failedGroups.set(groups[index]);
+        lists[offset] = FAILED;
       } else {
         int start = batch.getStart(index);
         int textEnd = TermBytes.getTextEnd(batch.data(), start, batch.getEnd(index));
-        appendText(groups[index], batch.data(), start + 1, textEnd);
+        appendText(offset, batch.data(), start + 1, textEnd);
       }
     }
   }
@@ -43,50 +45,80 @@ final class ConcatAccumulator implements Accumulator {
   @Override
   public void merge(Accumulator other, int[] groupMap) {
     ConcatAccumulator source = (ConcatAccumulator) other;
-    source.failedGroups.stream().forEach(group -> failedGroups.set(groupMap[group]));
-    for (int group = 0; group < source.texts.size(); group++) {
-      ByteArrayOutputStream text = source.texts.get(group);
-      if (text != null) {
-        appendText(groupMap[group], text.toByteArray(), 0, text.size());
+    for (int group = 0; 2 * group < source.lists.length; group++) {
+      long address = source.lists[2 * group];
+      if (address == FAILED) {
+        int offset = reserveGroup(groupMap[group]);
+        lists[offset] = FAILED;
       }
+      for (; address > 0; address = source.log.getLink(address)) {
+        source.log.readRecord(address, part);
+        appendText(reserveGroup(groupMap[group]), part.data, 0, part.end);
+      }
+      terms.getDeadline().checkActive();
     }
+    source.releaseGroups();
   }
 
   @Override
   public long[] getResults(int groupCount, boolean needsStoreIds) {
+    long[] ids = new long[groupCount];
     TermBatchBuilder results = new TermBatchBuilder();
     for (int group = 0; group < groupCount; group++) {
-      ByteArrayOutputStream text = group < texts.size() ? texts.get(group) : null;
-      byte[] bytes = text == null ? new byte[0] : text.toByteArray();
-      if (failedGroups.get(group)) {
-        results.finishTerm();
-      } else {
-        results.addText(TermBytes.STRING, bytes, 0, bytes.length);
+      int offset = reserveGroup(group);
+      addResult(lists[offset], results);
+      if (group + 1 == groupCount || results.getSizeInBytes() >= RESULT_BATCH_BYTES) {
+        TermBatch batch = results.buildView();
+        long[] batchIds = needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+        System.arraycopy(batchIds, 0, ids, group + 1 - batchIds.length, batchIds.length);
+        results.clear();
+        terms.getDeadline().checkActive();
       }
     }
-    TermBatch batch = results.buildView();
-    return needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+    releaseGroups();
+    return ids;
   }
 
   @Override
   public long getSizeInBytes() {
-    return textSize + (long) BYTES_PER_GROUP * texts.size();
+    return (long) Long.BYTES * lists.length;
   }
 
-  private void appendText(int group, byte[] data, int start, int end) {
-    while (texts.size() <= group) {
-      texts.add(null);
+  private void addResult(long firstAddress, TermBatchBuilder results) {
+    int start = results.getSizeInBytes() + 1;
+    if (firstAddress != FAILED) {
+      results.appendByte(TermBytes.STRING);
     }
-    ByteArrayOutputStream text = texts.get(group);
-    if (text == null) {
-      text = new ByteArrayOutputStream();
-      texts.set(group, text);
+    for (long address = firstAddress; address > 0; address = log.getLink(address)) {
+      results.appendBytes(separator, 0, address == firstAddress ? 0 : separator.length);
+      StringFunctions.checkLength((long) results.getSizeInBytes() - start + log.getLength(address));
+      log.readRecord(address, part);
+      part.appendTo(results);
+    }
+    results.finishTerm();
+  }
+
+  private void appendText(int offset, byte[] data, int start, int end) {
+    if (lists[offset] == FAILED) {
+      return;
+    }
+    long address = log.appendRecord(data, start, end);
+    if (lists[offset] == 0) {
+      lists[offset] = address;
     } else {
-      text.writeBytes(separator);
+      log.setLink(lists[offset + 1], address);
     }
-    text.write(data, start, end - start);
-    textSize += end - start + separator.length;
-    StringFunctions.checkLength(text.size());
-    LocalTermTable.checkSize(textSize);
+    lists[offset + 1] = address;
+  }
+
+  /** Returns the offset of {@code group} in {@link #lists}. */
+  private int reserveGroup(int group) {
+    lists = LongArrays.grow(lists, 2 * group + 2);
+    return 2 * group;
+  }
+
+  private void releaseGroups() {
+    log.releaseChunks();
+    lists = new long[0];
   }
 }

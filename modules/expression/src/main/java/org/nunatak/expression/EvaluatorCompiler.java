@@ -34,6 +34,10 @@ import org.apache.jena.sparql.expr.E_Multiply;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.apache.jena.sparql.expr.E_Now;
+import org.apache.jena.sparql.expr.E_NumAbs;
+import org.apache.jena.sparql.expr.E_NumCeiling;
+import org.apache.jena.sparql.expr.E_NumFloor;
+import org.apache.jena.sparql.expr.E_NumRound;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.E_Regex;
 import org.apache.jena.sparql.expr.E_SameTerm;
@@ -50,6 +54,7 @@ import org.apache.jena.sparql.expr.E_StrStartsWith;
 import org.apache.jena.sparql.expr.E_StrSubstring;
 import org.apache.jena.sparql.expr.E_StrUpperCase;
 import org.apache.jena.sparql.expr.E_Subtract;
+import org.apache.jena.sparql.expr.E_UnaryMinus;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
@@ -60,7 +65,6 @@ import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.StringFunctions.Search;
 import org.nunatak.term.InlineLiterals;
-import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 import org.nunatak.term.XsdType;
@@ -132,6 +136,11 @@ final class EvaluatorCompiler {
       case E_Subtract subtract -> compileArithmetic(Arithmetic.SUBTRACT, subtract, operands);
       case E_Multiply multiply -> compileArithmetic(Arithmetic.MULTIPLY, multiply, operands);
       case E_Divide divide -> compileArithmetic(Arithmetic.DIVIDE, divide, operands);
+      case E_UnaryMinus _ -> compileNumberFunction(NumberFunctions.NEGATE, function, operands);
+      case E_NumAbs _ -> compileNumberFunction(NumberFunctions.ABS, function, operands);
+      case E_NumFloor _ -> compileNumberFunction(NumberFunctions.FLOOR, function, operands);
+      case E_NumCeiling _ -> compileNumberFunction(NumberFunctions.CEIL, function, operands);
+      case E_NumRound _ -> compileNumberFunction(NumberFunctions.ROUND, function, operands);
       case E_IsIRI _ -> compileTest(operands, term -> term.getKind() == TermKind.IRI);
       case E_IsBlank _ -> compileTest(operands, term -> term.getKind() == TermKind.BLANK);
       case E_IsLiteral _ -> compileTest(operands, Value::isLiteral);
@@ -194,14 +203,16 @@ final class EvaluatorCompiler {
     if (iri.equals(ARQConstants.fnPrefix + "replace") && (count == 3 || count == 4)) {
       return new RegexEvaluator(frame, operands, true);
     }
-    byte[] iriBytes = iri.getBytes(StandardCharsets.UTF_8);
-    XsdType type = XsdType.findByIri(iriBytes, 0, iriBytes.length);
-    if (type != null && type.getKind() == TermKind.NUMERIC && count == 1) {
-      TermBatchBuilder buffer = new TermBatchBuilder(1, 32);
-      return compileUnary(
-          operands, (term, r) -> TermFunctions.castNumber(call, type, term, buffer, r));
+    if (!JenaFunctions.isAllowed(call)) {
+      return ERROR;
     }
-    return JenaFunctions.isAllowed(call) ? compileJenaCall(call, operands) : ERROR;
+    Casts cast = Casts.findCast(call);
+    return cast != null ? compileUnary(operands, cast::castTerm) : compileJenaCall(call, operands);
+  }
+
+  private Evaluator compileNumberFunction(
+      NumberFunctions operator, ExprFunction function, List<Evaluator> operands) {
+    return compileUnary(operands, (number, r) -> operator.computeResult(function, number, r));
   }
 
   private Evaluator compileJenaCall(ExprFunction function, List<Evaluator> operands) {

@@ -11,12 +11,14 @@ import org.nunatak.term.TermIds;
 final class ExtremumAccumulator implements Accumulator {
   private static final long FAILED = -1;
 
+  private final QueryTerms terms;
   private final TermOrder order;
   private final int direction;
   private long[] extrema = new long[0];
 
   /** {@code direction} is -1 for MIN and 1 for MAX. */
   ExtremumAccumulator(QueryTerms terms, int direction) {
+    this.terms = terms;
     this.order = new TermOrder(terms);
     this.direction = direction;
   }
@@ -61,7 +63,7 @@ final class ExtremumAccumulator implements Accumulator {
   public long[] getResults(int groupCount, boolean needsStoreIds) {
     long[] results = Arrays.copyOf(extrema, groupCount);
     Arrays.setAll(results, group -> Math.max(TermIds.UNBOUND, results[group]));
-    return results;
+    return needsStoreIds ? terms.canonicalizeIds(results, groupCount) : results;
   }
 
   @Override
@@ -70,7 +72,7 @@ final class ExtremumAccumulator implements Accumulator {
   }
 
   private static void addIfStored(LongOpenHashSet ids, long id) {
-    if (id > TermIds.UNBOUND && !TermIds.isInline(id)) {
+    if (id > TermIds.UNBOUND && !Value.isSelfContained(id)) {
       ids.add(id);
     }
   }

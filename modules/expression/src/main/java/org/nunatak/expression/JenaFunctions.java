@@ -1,6 +1,7 @@
 package org.nunatak.expression;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.expr.E_Function;
@@ -16,7 +17,6 @@ import org.apache.jena.sparql.function.FunctionEnv;
 import org.apache.jena.sparql.function.FunctionEnvBase;
 import org.apache.jena.sparql.function.FunctionRegistry;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.term.TermBytes;
 
 /** Calls Jena for the functions and operand types that have no evaluator of their own. */
 final class JenaFunctions {
@@ -48,30 +48,46 @@ final class JenaFunctions {
   static @Nullable Value callFunction(ExprFunction function, List<Value> arguments, Value result) {
     ExprList constants = new ExprList();
     arguments.forEach(argument -> constants.add(argument.getNodeValue()));
+    Value value =
+        computeResult(
+            () ->
+                switch (function) {
+                  case ExprFunction0 nullary -> nullary.eval(ENVIRONMENT);
+                  case ExprFunction1 unary ->
+                      unary.eval(constants.get(0).getConstant(), ENVIRONMENT);
+                  case ExprFunction2 binary ->
+                      binary.eval(
+                          constants.get(0).getConstant(),
+                          constants.get(1).getConstant(),
+                          ENVIRONMENT);
+                  default ->
+                      ((ExprFunctionN) function)
+                          .copy(constants)
+                          .eval(BindingFactory.empty(), ENVIRONMENT);
+                },
+            function instanceof E_Function,
+            result);
+    return value != null
+            && function instanceof E_StrLang
+            && !LANGUAGE_TAG.matcher(value.getSuffix().toString()).matches()
+        ? null
+        : value;
+  }
+
+  /** Stores the value of {@code call} in {@code result} and returns that, or null on error. */
+  static @Nullable Value computeResult(
+      Supplier<NodeValue> call, boolean normalizesBoolean, Value result) {
     try {
-      NodeValue value =
-          switch (function) {
-            case ExprFunction0 nullary -> nullary.eval(ENVIRONMENT);
-            case ExprFunction1 unary -> unary.eval(constants.get(0).getConstant(), ENVIRONMENT);
-            case ExprFunction2 binary ->
-                binary.eval(
-                    constants.get(0).getConstant(), constants.get(1).getConstant(), ENVIRONMENT);
-            default ->
-                ((ExprFunctionN) function)
-                    .copy(constants)
-                    .eval(BindingFactory.empty(), ENVIRONMENT);
-          };
-      if (value.isBoolean() && (!value.hasNode() || function instanceof E_Function)) {
+      NodeValue value = call.get();
+      if (value.isBoolean() && (!value.hasNode() || normalizesBoolean)) {
         return result.setBoolean(value.getBoolean());
       }
       result.setNodeValue(value);
-      // Jena builds some terms lazily; a malformed one must fail here, as an expression error.
-      boolean hasLanguage = !value.isNumber() && result.getTypeByte() == TermBytes.LANGUAGE_STRING;
-      return hasLanguage
-              && function instanceof E_StrLang
-              && !LANGUAGE_TAG.matcher(result.getSuffix().toString()).matches()
-          ? null
-          : result;
+      if (!value.isNumber()) {
+        // Jena builds some terms lazily; a malformed one must fail here, as an expression error.
+        result.getText();
+      }
+      return result;
     } catch (RuntimeException evaluationError) {
       // Besides ExprEvalException, Jena lets arithmetic and format exceptions escape.
       return null;

@@ -1,88 +1,90 @@
 package org.nunatak.expression;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
-import org.nunatak.term.TermBytes;
-import org.nunatak.term.TermKind;
 
-/** The distinct terms that one query has named or computed, with their IDs. Not thread-safe. */
+/**
+ * One hash partition of the distinct terms that a query has named or computed, with their IDs. An
+ * entry is an address in a {@link TextLog}. Only {@link #readTerm} may run without this object's
+ * lock.
+ */
 final class LocalTermTable {
-  /** The most bytes that the terms of one query may occupy. */
-  private static final long SIZE_LIMIT =
-      Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long ADDRESS_MASK = (1L << TextLog.ADDRESS_BITS) - 1;
+  private static final int MAX_SLOT_BITS = Long.SIZE - TextLog.ADDRESS_BITS;
 
-  private static final int BYTES_PER_ENTRY = 24;
+  private final TermMemory memory;
+  private final TextLog terms;
+  private final Text candidate = new Text();
+  private int slotBits = 2;
+  private int entryCount;
 
-  private final TermBatchBuilder terms = new TermBatchBuilder(8, 512);
-  private long[] ids = new long[8];
+  /** Open addressing. A slot holds the high bits of the hash and an entry, or 0. */
+  private TermMemory.Block slots = TermMemory.Block.allocateOnHeap((long) Long.BYTES << slotBits);
 
-  /** Open addressing; a slot holds an entry index plus 1. */
-  private int[] slots = new int[16];
-
-  static void checkSize(long sizeInBytes) {
-    if (sizeInBytes > SIZE_LIMIT) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "the terms computed by the query exceed the limit of %d MiB".formatted(SIZE_LIMIT >> 20));
-    }
+  LocalTermTable(TermMemory memory) {
+    this.memory = memory;
+    this.terms = new TextLog(memory);
   }
 
-  /** Returns the entry of the term at {@code index} of {@code batch}, and adds it if necessary. */
-  int addTerm(TermBatch batch, int index) {
-    int slot = findSlot(batch.data(), batch.getStart(index), batch.getEnd(index));
-    if (slots[slot] != 0) {
-      return slots[slot] - 1;
+  /** Returns the entry of the term {@code data[start, end)}, and adds it if necessary. */
+  long addTerm(byte[] data, int start, int end, long hash) {
+    MemorySegment table = slots.segment();
+    long mask = (1L << slotBits) - 1;
+    for (long slot = hash >>> -slotBits; ; slot = (slot + 1) & mask) {
+      long value = table.getAtIndex(ValueLayout.JAVA_LONG, slot);
+      if (value == 0) {
+        long entry = terms.appendRecord(data, start, end);
+        table.setAtIndex(ValueLayout.JAVA_LONG, slot, (hash & ~ADDRESS_MASK) | entry);
+        if (2L * ++entryCount > mask) {
+          growTable();
+        }
+        return entry;
+      }
+      if (((value ^ hash) & ~ADDRESS_MASK) == 0) {
+        terms.readRecord(value & ADDRESS_MASK, candidate);
+        if (Arrays.equals(data, start, end, candidate.data, 0, candidate.end)) {
+          return value & ADDRESS_MASK;
+        }
+      }
     }
-    checkSize(getSizeInBytes());
-    int entry = terms.addTerm(batch, index);
-    slots[slot] = entry + 1;
-    if (terms.getCount() == ids.length) {
-      growTable();
-    }
-    return entry;
   }
 
   /** Returns the canonical ID of {@code entry}, or 0 if it has not been looked up. */
-  long getId(int entry) {
-    return ids[entry];
+  long getId(long entry) {
+    return terms.getLink(entry);
   }
 
-  void setId(int entry, long id) {
-    ids[entry] = id;
+  void setId(long entry, long id) {
+    terms.setLink(entry, id);
   }
 
-  TermKind getKind(int entry) {
-    return TermBytes.getKind(terms.getData()[terms.getStart(entry)]);
-  }
-
-  void copyTerm(int entry, TermBatchBuilder target) {
-    target.addTerm(terms.getData(), terms.getStart(entry), terms.getEnd(entry));
-  }
-
-  long getSizeInBytes() {
-    return terms.getSizeInBytes() + (long) BYTES_PER_ENTRY * terms.getCount();
-  }
-
-  private int findSlot(byte[] data, int start, int end) {
-    int mask = slots.length - 1;
-    int slot = (int) TermBytes.computeHash(data, start, end) & mask;
-    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int entry = slots[slot] - 1;
-      if (Arrays.equals(
-          data, start, end, terms.getData(), terms.getStart(entry), terms.getEnd(entry))) {
-        break;
-      }
-    }
-    return slot;
+  /** Copies the bytes of {@code entry} to the array of {@code target}, or to a longer one. */
+  void readTerm(long entry, Text target) {
+    terms.readRecord(entry, target);
   }
 
   private void growTable() {
-    ids = Arrays.copyOf(ids, ids.length * 2);
-    slots = new int[slots.length * 2];
-    for (int entry = 0; entry < terms.getCount(); entry++) {
-      slots[findSlot(terms.getData(), terms.getStart(entry), terms.getEnd(entry))] = entry + 1;
+    int newBits = slotBits + 1;
+    if (newBits > MAX_SLOT_BITS) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED, "the query computes too many distinct terms");
     }
+    TermMemory.Block newSlots = memory.allocateBlock((long) Long.BYTES << newBits);
+    MemorySegment table = newSlots.segment();
+    for (long index = 0; index < 1L << slotBits; index++) {
+      long value = slots.segment().getAtIndex(ValueLayout.JAVA_LONG, index);
+      if (value != 0) {
+        long slot = value >>> -newBits;
+        while (table.getAtIndex(ValueLayout.JAVA_LONG, slot) != 0) {
+          slot = (slot + 1) & ((1L << newBits) - 1);
+        }
+        table.setAtIndex(ValueLayout.JAVA_LONG, slot, value);
+      }
+    }
+    slots.releaser().run();
+    slots = newSlots;
+    slotBits = newBits;
   }
 }

@@ -158,7 +158,7 @@ final class Program {
 
   private static void addTerm(Value value, TermBatchBuilder terms) {
     value.addTo(terms);
-    LocalTermTable.checkSize(terms.getSizeInBytes());
+    QueryTerms.checkBatchSize(terms);
   }
 
   private void moveTo(int position) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.term.InlineLiterals;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermDictionary;
@@ -18,11 +18,19 @@ import org.nunatak.term.TermIds;
  * mints the term meanwhile. Thread-safe.
  */
 public final class QueryTerms {
+  private static final long BATCH_BYTE_LIMIT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 16, StringFunctions.LENGTH_LIMIT + 1024, 512 << 20);
+
+  /** Smaller blocks are not accounted, so that small queries touch no shared counter. */
+  private static final int MAX_UNACCOUNTED_BYTES = 2048;
+
   private final TermDictionary dictionary;
   private final long snapshot;
   private final Deadline deadline;
   private final PortableFilter.@Nullable RemoteTester remoteTester;
-  private final LocalTermTable table = new LocalTermTable();
+  private final LocalTerms table = new LocalTerms(this::allocateBlock);
+  private volatile TermMemory memory = TermMemory.Block::allocateOnHeap;
   private @Nullable Instant now;
 
   public QueryTerms(TermDictionary dictionary, long snapshot, Deadline deadline) {
@@ -43,16 +51,32 @@ public final class QueryTerms {
 
   /** Returns whether {@code id} is bound and is the only ID of its term in the query. */
   static boolean isCanonical(long id) {
-    return TermIds.isLocal(id) ? (TermIds.getLocalIndex(id) & 1) == 0 : id != TermIds.UNBOUND;
+    return id != TermIds.UNBOUND && !TermIds.isComputedNumber(id) && !LocalTerms.isUnresolved(id);
+  }
+
+  /** Fails if the terms of one batch of rows take too much of the heap. */
+  static void checkBatchSize(TermBatchBuilder terms) {
+    if (terms.getSizeInBytes() > BATCH_BYTE_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the terms computed for one batch of rows exceed the limit of %d MiB"
+              .formatted(BATCH_BYTE_LIMIT >> 20));
+    }
   }
 
   public Deadline getDeadline() {
     return deadline;
   }
 
-  /** Returns the heap size of the terms that the query has named or computed. */
-  public synchronized long getSizeInBytes() {
-    return table.getSizeInBytes();
+  /** Stores further terms in {@code newMemory}. Their IDs are valid only as long as that is. */
+  public void setMemory(TermMemory newMemory) {
+    memory = newMemory;
+  }
+
+  TermMemory.Block allocateBlock(long byteCount) {
+    return byteCount <= MAX_UNACCOUNTED_BYTES
+        ? TermMemory.Block.allocateOnHeap(byteCount)
+        : memory.allocateBlock(byteCount);
   }
 
   /** Returns the canonical ID of each node. */
@@ -62,10 +86,11 @@ public final class QueryTerms {
 
   /** Returns the canonical ID of each term: the store's, or a local one. An empty term gives 0. */
   public long[] resolveTerms(TermBatch terms) {
-    long[] ids = registerTerms(terms);
+    long[] ids = new long[terms.getCount()];
+    int[] firstIndexes = table.addTerms(terms, ids);
     TermBatchBuilder missingTerms = null;
     for (int index = 0; index < ids.length; index++) {
-      if (isUnresolved(ids[index])) {
+      if (LocalTerms.isUnresolved(ids[index])) {
         if (missingTerms == null) {
           missingTerms = new TermBatchBuilder(ids.length, terms.getStart(ids.length));
         }
@@ -73,31 +98,44 @@ public final class QueryTerms {
       }
     }
     if (missingTerms != null) {
-      recordIds(ids, dictionary.findIds(missingTerms.buildView(), snapshot));
+      long[] storeIds = dictionary.findIds(missingTerms.buildView(), snapshot);
+      for (int index = 0, missingIndex = 0; index < ids.length; index++) {
+        if (LocalTerms.isUnresolved(ids[index])) {
+          ids[index] = table.recordId(ids[index], storeIds[missingIndex++]);
+        }
+      }
     }
+    Arrays.setAll(ids, index -> ids[firstIndexes[index]]);
     return ids;
+  }
+
+  /** Returns the canonical form of the first {@code count} IDs, which may be {@code ids} itself. */
+  public long[] canonicalizeIds(long[] ids, int count) {
+    long[] otherIds = null;
+    for (int index = 0; index < count; index++) {
+      if (ids[index] != TermIds.UNBOUND && !isCanonical(ids[index])) {
+        otherIds = otherIds == null ? new long[count] : otherIds;
+        otherIds[index] = ids[index];
+      }
+    }
+    if (otherIds == null) {
+      return ids;
+    }
+    long[] resolvedIds = resolveTerms(getTerms(otherIds, count));
+    Arrays.setAll(
+        resolvedIds,
+        index -> resolvedIds[index] != TermIds.UNBOUND ? resolvedIds[index] : ids[index]);
+    return resolvedIds;
   }
 
   /**
    * Returns an ID for each term without asking the store. Such an ID can be decoded, sorted and
    * passed to expressions, but it must not be compared with other IDs.
    */
-  public synchronized long[] registerTerms(TermBatch terms) {
+  public long[] registerTerms(TermBatch terms) {
     long[] ids = new long[terms.getCount()];
-    for (int index = 0; index < ids.length; index++) {
-      if (terms.isUnbound(index)) {
-        continue;
-      }
-      long id = InlineLiterals.encode(terms.data(), terms.getStart(index), terms.getEnd(index));
-      if (id == TermIds.UNBOUND) {
-        int entry = table.addTerm(terms, index);
-        id = table.getId(entry);
-        if (id == TermIds.UNBOUND) {
-          id = TermIds.createLocalId(table.getKind(entry), 2L * entry + 1);
-        }
-      }
-      ids[index] = id;
-    }
+    int[] firstIndexes = table.addTerms(terms, ids);
+    Arrays.setAll(ids, index -> ids[firstIndexes[index]]);
     return ids;
   }
 
@@ -132,38 +170,18 @@ public final class QueryTerms {
     return now;
   }
 
-  private static boolean isUnresolved(long id) {
-    return id != TermIds.UNBOUND && !isCanonical(id);
-  }
-
-  private static int getEntry(long localId) {
-    return (int) (TermIds.getLocalIndex(localId) >> 1);
-  }
-
-  private synchronized void recordIds(long[] ids, long[] foundIds) {
-    int foundIndex = 0;
-    for (int index = 0; index < ids.length; index++) {
-      if (isUnresolved(ids[index])) {
-        int entry = getEntry(ids[index]);
-        long foundId = foundIds[foundIndex++];
-        if (table.getId(entry) == TermIds.UNBOUND) {
-          table.setId(
-              entry,
-              foundId != TermIds.UNBOUND
-                  ? foundId
-                  : TermIds.createLocalId(table.getKind(entry), 2L * entry));
-        }
-        ids[index] = table.getId(entry);
-      }
-    }
-  }
-
-  private synchronized TermBatch mergeLocalTerms(long[] ids, TermBatch storeTerms) {
+  private TermBatch mergeLocalTerms(long[] ids, TermBatch storeTerms) {
     int count = storeTerms.getCount();
     TermBatchBuilder merged = new TermBatchBuilder(count, storeTerms.getStart(count) + 32 * count);
+    Text text = new Text();
+    Value number = new Value();
     for (int index = 0; index < count; index++) {
-      if (TermIds.isLocal(ids[index])) {
-        table.copyTerm(getEntry(ids[index]), merged);
+      if (TermIds.isComputedNumber(ids[index])) {
+        number.setId(ids[index]).addTo(merged);
+      } else if (TermIds.isLocal(ids[index])) {
+        table.readTerm(ids[index], text);
+        merged.addTerm(text.data, 0, text.end);
+        checkBatchSize(merged);
       } else {
         merged.addTerm(storeTerms, index);
       }

@@ -6,7 +6,12 @@ import org.nunatak.term.TermIds;
 
 /** SAMPLE: the first bound value. */
 final class SampleAccumulator implements Accumulator {
+  private final QueryTerms terms;
   private long[] samples = new long[0];
+
+  SampleAccumulator(QueryTerms terms) {
+    this.terms = terms;
+  }
 
   @Override
   public void add(int[] groups, long[] values, int count) {
@@ -27,7 +32,8 @@ final class SampleAccumulator implements Accumulator {
 
   @Override
   public long[] getResults(int groupCount, boolean needsStoreIds) {
-    return Arrays.copyOf(samples, groupCount);
+    long[] results = Arrays.copyOf(samples, groupCount);
+    return needsStoreIds ? terms.canonicalizeIds(results, groupCount) : results;
   }
 
   @Override

@@ -58,7 +58,7 @@ final class SortKeys {
               || (numberType != NumberType.BIG && Math.abs(value.getExactValue()) < MAX_EXACT);
       return fitsDouble
           ? createNumberKey(Section.NUMBER, value.getDouble())
-          : createNumberKey(Section.NUMBER, value.getNodeValue().getDecimal());
+          : createNumberKey(Section.NUMBER, value.getDecimal());
     }
     if (tag == TermIds.TAG_DATE || tag == TermIds.TAG_DATE_TIME) {
       return createNumberKey(
@@ -120,7 +120,7 @@ final class SortKeys {
     return key.putLong(getOrderedBits(0)).array();
   }
 
-  private static long getOrderedBits(double number) {
+  static long getOrderedBits(double number) {
     long bits = Double.doubleToLongBits(number);
     return bits < 0 ? ~bits : bits | Long.MIN_VALUE;
   }

@@ -1,6 +1,7 @@
 package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.apache.jena.sparql.expr.NodeValue;
@@ -9,6 +10,7 @@ import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
 
 /** SUM and AVG. Each numeric type has its own subtotal, so integers and decimals stay exact. */
 final class SumAccumulator implements Accumulator {
@@ -80,24 +82,54 @@ final class SumAccumulator implements Accumulator {
 
   @Override
   public long[] getResults(int groupCount, boolean needsStoreIds) {
-    TermBatchBuilder results = new TermBatchBuilder();
+    long[] ids = new long[groupCount];
+    TermBatchBuilder otherResults = new TermBatchBuilder();
+    IntArrayList otherGroups = new IntArrayList();
     Value result = new Value();
     for (int group = 0; group < groupCount; group++) {
       int offset = reserveGroup(group);
-      long count = states[offset + COUNT];
-      if ((states[offset + FLAGS] & FAILED) != 0) {
-        results.finishTerm();
-      } else if (states[offset + FLAGS] == 0 && !averages && !bigSums.containsKey(group)) {
-        result.setInteger(states[offset + INTEGER_SUM]).addTo(results);
-      } else {
-        NodeValue sum = computeSum(group);
-        boolean divides = averages && count > 0;
-        result.setNodeValue(divides ? XSDFuncOp.numDivide(sum, NodeValue.makeInteger(count)) : sum);
-        result.addTo(results);
+      if ((states[offset + FLAGS] & FAILED) == 0) {
+        ids[group] = computeResult(group, result).getId();
+        if (needsStoreIds ? !QueryTerms.isCanonical(ids[group]) : ids[group] == TermIds.UNBOUND) {
+          result.addTo(otherResults);
+          otherGroups.add(group);
+        }
       }
     }
-    TermBatch batch = results.buildView();
-    return needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+    TermBatch batch = otherResults.buildView();
+    long[] otherIds = needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+    for (int index = 0; index < otherIds.length; index++) {
+      ids[otherGroups.getInt(index)] = otherIds[index];
+    }
+    return ids;
+  }
+
+  /** Groups whose values have one numeric type need no {@link BigDecimal}. */
+  private Value computeResult(int group, Value result) {
+    int offset = group * FIELD_COUNT;
+    long flags = states[offset + FLAGS];
+    long divisor = averages ? states[offset + COUNT] : 0;
+    long integerSum = states[offset + INTEGER_SUM];
+    long decimalSum = states[offset + DECIMAL_SUM];
+    if (!bigSums.containsKey(group)) {
+      if (flags == 0) {
+        return divisor == 0
+            ? result.setInteger(integerSum)
+            : result.setQuotient(integerSum, divisor);
+      }
+      if (flags == HAS_DECIMAL && integerSum == 0 && divisor < Integer.MAX_VALUE) {
+        return result.setQuotient(decimalSum, Math.max(1, divisor) * InlineDecimals.ONE);
+      }
+      if ((flags & (HAS_FLOAT | HAS_DOUBLE)) != 0 && integerSum == 0 && decimalSum == 0) {
+        double sum = Double.longBitsToDouble(states[offset + DOUBLE_SUM]);
+        return (flags & HAS_DOUBLE) != 0
+            ? result.setFloatingPoint(NumberType.DOUBLE, sum / Math.max(1, divisor))
+            : result.setFloatingPoint(NumberType.FLOAT, (float) sum / (float) Math.max(1, divisor));
+      }
+    }
+    NodeValue sum = computeSum(group);
+    return result.setNodeValue(
+        divisor == 0 ? sum : XSDFuncOp.numDivide(sum, NodeValue.makeInteger(divisor)));
   }
 
   @Override
@@ -111,14 +143,14 @@ final class SumAccumulator implements Accumulator {
     switch (type) {
       case INTEGER -> addExact(group, INTEGER_SUM, value.getExactValue());
       case DECIMAL -> addExact(group, DECIMAL_SUM, value.getExactValue());
-      case BIG -> addBig(group, value.getNodeValue().getDecimal());
+      case BIG -> addBig(group, value.getDecimal());
       case FLOAT, DOUBLE -> addDouble(group, value.getDouble());
       case NONE -> {}
     }
     return switch (type) {
       case INTEGER -> 0;
       case DECIMAL -> HAS_DECIMAL;
-      case BIG -> value.getNodeValue().isInteger() ? 0 : HAS_DECIMAL;
+      case BIG -> value.isInteger() ? 0 : HAS_DECIMAL;
       case FLOAT -> HAS_FLOAT;
       case DOUBLE -> HAS_DOUBLE;
       case NONE -> FAILED;

@@ -2,9 +2,9 @@ package org.nunatak.expression;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDate;
 import java.util.List;
 import org.apache.jena.sparql.expr.E_DateTimeDay;
+import org.apache.jena.sparql.expr.E_DateTimeHours;
 import org.apache.jena.sparql.expr.E_DateTimeMonth;
 import org.apache.jena.sparql.expr.E_DateTimeYear;
 import org.apache.jena.sparql.expr.ExprFunction;
@@ -12,7 +12,6 @@ import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineLiterals;
-import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
@@ -20,7 +19,7 @@ import org.nunatak.term.XsdType;
 
 /** Functions that take terms apart or create them. Each returns null for a type error. */
 final class TermFunctions {
-  private static final int MAX_INLINE_LENGTH = 24;
+  private static final int MILLIS_PER_MINUTE = 60_000;
   private static final byte[] XSD_STRING =
       (XsdType.NAMESPACE + "string").getBytes(StandardCharsets.UTF_8);
   private static final byte[] LANG_STRING =
@@ -67,13 +66,18 @@ final class TermFunctions {
   /** Evaluates YEAR, MONTH, DAY, HOURS or MINUTES to a canonical integer. */
   static @Nullable Value getTimeField(ExprFunction function, Value time, Value result) {
     if (TermIds.isInline(time.getId()) && time.getKind() == TermKind.TEMPORAL) {
-      LocalDate date = InlineDates.getLocalDate(time.getId());
+      long id = time.getId();
+      int minutes =
+          TermIds.getTag(id) == TermIds.TAG_DATE_TIME
+              ? InlineDates.getLocalMillisOfDay(id) / MILLIS_PER_MINUTE
+              : -1;
       int field =
           switch (function) {
-            case E_DateTimeYear _ -> date.getYear();
-            case E_DateTimeMonth _ -> date.getMonthValue();
-            case E_DateTimeDay _ -> date.getDayOfMonth();
-            default -> -1;
+            case E_DateTimeYear _ -> InlineDates.getLocalDate(id).getYear();
+            case E_DateTimeMonth _ -> InlineDates.getLocalDate(id).getMonthValue();
+            case E_DateTimeDay _ -> InlineDates.getLocalDate(id).getDayOfMonth();
+            case E_DateTimeHours _ -> Math.floorDiv(minutes, 60);
+            default -> minutes % 60;
           };
       if (field >= 0) {
         return result.setInteger(field);
@@ -83,23 +87,6 @@ final class TermFunctions {
     return field == null || field.getNumberType() != NumberType.INTEGER
         ? field
         : result.setInteger(field.getExactValue());
-  }
-
-  /** Casts to the numeric {@code type}. A string that spells an inline number needs no parser. */
-  static @Nullable Value castNumber(
-      ExprFunction function, XsdType type, Value term, TermBatchBuilder buffer, Value result) {
-    if (TermIds.isInline(term.getId()) && InlineLiterals.getType(term.getId()) == type) {
-      return term;
-    }
-    if (term.getKind() == TermKind.STRING && term.getText().getLength() <= MAX_INLINE_LENGTH) {
-      buffer.clear();
-      term.getText().appendTo(buffer.appendByte(type.getTypeByte()));
-      long id = InlineLiterals.encode(buffer.getData(), 0, buffer.getSizeInBytes());
-      if (id != TermIds.UNBOUND) {
-        return result.setId(id);
-      }
-    }
-    return JenaFunctions.callFunction(function, List.of(term), result);
   }
 
   static Value createBlankNode(Value result) {

@@ -1,6 +1,5 @@
 package org.nunatak.expression;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,6 +14,7 @@ import org.nunatak.term.TermIds;
 /** The total order of ORDER BY on IDs. Equal values compare as equal. Not thread-safe. */
 public final class TermOrder {
   private static final int DECODE_BATCH_SIZE = 8192;
+  private static final int UNDECIDED = 2;
 
   private final QueryTerms terms;
   private final Long2ObjectOpenHashMap<byte[]> keysById = new Long2ObjectOpenHashMap<>();
@@ -32,7 +32,8 @@ public final class TermOrder {
     for (int start = 0; start < count; start += DECODE_BATCH_SIZE) {
       terms.getDeadline().checkActive();
       long[] storedIds = Arrays.copyOfRange(ids, start, Math.min(count, start + DECODE_BATCH_SIZE));
-      Arrays.setAll(storedIds, index -> TermIds.isInline(storedIds[index]) ? 0 : storedIds[index]);
+      Arrays.setAll(
+          storedIds, index -> Value.isSelfContained(storedIds[index]) ? 0 : storedIds[index]);
       TermBatch batch = terms.getTerms(storedIds, storedIds.length);
       for (int index = 0; index < storedIds.length; index++) {
         long id = ids[start + index];
@@ -46,30 +47,47 @@ public final class TermOrder {
     return keys;
   }
 
-  /** Returns a signed number for each ID that has the order of its term among these IDs. */
-  public static long[] rankTerms(QueryTerms terms, long[] ids, int count) {
-    long[] ranks = new long[count];
-    int integerCount = 0;
-    while (integerCount < count && InlineIntegers.isInteger(ids[integerCount])) {
-      ranks[integerCount] = InlineIntegers.getValue(ids[integerCount]);
-      integerCount++;
+  /** Returns a number for each ID that has the order of its term among these IDs. */
+  public static int[] rankTerms(QueryTerms terms, long[] ids, int count) {
+    long[] values = new long[count];
+    if (findOrderedValues(ids, values)) {
+      return rankValues(values);
     }
-    if (integerCount == count) {
-      return ranks;
-    }
-    Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap(Math.min(count, 4096));
+    int[] indexes = new int[count];
+    Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap(count);
     indexesById.defaultReturnValue(-1);
-    LongArrayList distinctIds = new LongArrayList();
+    int distinctCount = 0;
     for (int row = 0; row < count; row++) {
-      int index = indexesById.putIfAbsent(ids[row], distinctIds.size());
-      ranks[row] = index < 0 ? distinctIds.size() : index;
+      int index = indexesById.putIfAbsent(ids[row], distinctCount);
+      indexes[row] = index < 0 ? distinctCount : index;
       if (index < 0) {
-        distinctIds.add(ids[row]);
+        values[distinctCount++] = ids[row];
       }
     }
-    int[] distinctRanks = rankKeys(createKeys(terms, distinctIds.elements(), distinctIds.size()));
-    Arrays.setAll(ranks, row -> distinctRanks[(int) ranks[row]]);
-    return ranks;
+    int[] distinctRanks = KeyRanks.rankKeys(createKeys(terms, values, distinctCount));
+    Arrays.setAll(indexes, row -> distinctRanks[indexes[row]]);
+    return indexes;
+  }
+
+  /** Returns the sign of the comparison of each of {@code ids} with {@code otherId}. */
+  public static int[] compareTerms(QueryTerms terms, long[] ids, long otherId) {
+    int[] orders = new int[ids.length];
+    LongArrayList undecidedIds = LongArrayList.of(otherId);
+    for (int index = 0; index < ids.length; index++) {
+      orders[index] = compareIds(ids[index], otherId);
+      if (orders[index] == UNDECIDED) {
+        undecidedIds.add(ids[index]);
+      }
+    }
+    if (undecidedIds.size() > 1) {
+      byte[][] keys = createKeys(terms, undecidedIds.elements(), undecidedIds.size());
+      for (int index = 0, key = 1; index < ids.length; index++) {
+        if (orders[index] == UNDECIDED) {
+          orders[index] = Integer.signum(Arrays.compareUnsigned(keys[key++], keys[0]));
+        }
+      }
+    }
+    return orders;
   }
 
   /** Decodes the first {@code count} IDs in one batch, for later comparisons. */
@@ -77,7 +95,7 @@ public final class TermOrder {
     LongArrayList missingIds = new LongArrayList();
     for (int index = 0; index < count; index++) {
       long id = ids[index];
-      if (!TermIds.isInline(id) && !keysById.containsKey(id)) {
+      if (!Value.isSelfContained(id) && !keysById.containsKey(id)) {
         missingIds.add(id);
       }
     }
@@ -89,27 +107,59 @@ public final class TermOrder {
 
   /** Compares two terms. An ID that was not prefetched is decoded alone. */
   public int compare(long leftId, long rightId) {
+    int order = compareIds(leftId, rightId);
+    return order != UNDECIDED
+        ? order
+        : Arrays.compareUnsigned(getKey(leftId, left), getKey(rightId, right));
+  }
+
+  /** Returns the sign of a comparison, or {@link #UNDECIDED} if that needs the keys. */
+  private static int compareIds(long leftId, long rightId) {
     if (leftId == rightId) {
       return 0;
     }
-    if (InlineIntegers.isInteger(leftId) && InlineIntegers.isInteger(rightId)) {
-      return Long.compare(InlineIntegers.getValue(leftId), InlineIntegers.getValue(rightId));
-    }
     int tag = TermIds.getTag(leftId);
-    if (tag == TermIds.getTag(rightId)) {
-      if (tag == TermIds.TAG_DECIMAL) {
-        return Long.compare(
-            InlineDecimals.getUnscaledValue(leftId), InlineDecimals.getUnscaledValue(rightId));
-      }
-      if (tag == TermIds.TAG_DOUBLE || tag == TermIds.TAG_FLOAT) {
-        return Double.compare(InlineDoubles.getValue(leftId), InlineDoubles.getValue(rightId));
-      }
-      if (tag == TermIds.TAG_DATE || tag == TermIds.TAG_DATE_TIME) {
-        return Long.compare(
-            InlineDates.getEpochMillis(leftId), InlineDates.getEpochMillis(rightId));
-      }
+    if (tag == TermIds.getTag(rightId) && hasOrderedValues(tag)) {
+      return Long.compare(getOrderedValue(leftId), getOrderedValue(rightId));
     }
-    return Arrays.compareUnsigned(getKey(leftId, left), getKey(rightId, right));
+    int order = ComputedNumbers.compareEstimates(leftId, rightId);
+    return order != 0 ? order : UNDECIDED;
+  }
+
+  /** Returns whether the IDs have one tag with ordered values, and if so stores those. */
+  private static boolean findOrderedValues(long[] ids, long[] values) {
+    for (int index = 0; index < values.length; index++) {
+      int tag = TermIds.getTag(ids[index]);
+      if (tag != TermIds.getTag(ids[0]) || !hasOrderedValues(tag)) {
+        return false;
+      }
+      values[index] = getOrderedValue(ids[index]);
+    }
+    return true;
+  }
+
+  private static boolean hasOrderedValues(int tag) {
+    return tag >= TermIds.TAG_DATE && tag <= TermIds.TAG_FLOAT;
+  }
+
+  /** Returns a number that has the order of an inline literal among those with its tag. */
+  private static long getOrderedValue(long id) {
+    return switch (TermIds.getTag(id)) {
+      case TermIds.TAG_DATE, TermIds.TAG_DATE_TIME -> InlineDates.getEpochMillis(id);
+      case TermIds.TAG_DECIMAL -> InlineDecimals.getUnscaledValue(id);
+      case TermIds.TAG_DOUBLE, TermIds.TAG_FLOAT ->
+          SortKeys.getOrderedBits(InlineDoubles.getValue(id)) ^ Long.MIN_VALUE;
+      default -> InlineIntegers.getValue(id);
+    };
+  }
+
+  /** A binary search ends at the same element for equal values. */
+  private static int[] rankValues(long[] values) {
+    long[] sortedValues = values.clone();
+    Arrays.sort(sortedValues);
+    int[] ranks = new int[values.length];
+    Arrays.setAll(ranks, index -> Arrays.binarySearch(sortedValues, values[index]));
+    return ranks;
   }
 
   /** Forgets the decoded terms. */
@@ -118,7 +168,7 @@ public final class TermOrder {
   }
 
   private byte[] getKey(long id, Value register) {
-    if (TermIds.isInline(id)) {
+    if (Value.isSelfContained(id)) {
       return SortKeys.createKey(register.setId(id));
     }
     byte[] key = keysById.get(id);
@@ -127,17 +177,5 @@ public final class TermOrder {
       keysById.put(id, key);
     }
     return key;
-  }
-
-  private static int[] rankKeys(byte[][] keys) {
-    int[] order = new int[keys.length];
-    Arrays.setAll(order, index -> index);
-    IntArrays.unstableSort(order, (a, b) -> Arrays.compareUnsigned(keys[a], keys[b]));
-    int[] ranks = new int[keys.length];
-    for (int position = 1; position < order.length; position++) {
-      boolean tied = Arrays.equals(keys[order[position - 1]], keys[order[position]]);
-      ranks[order[position]] = tied ? ranks[order[position - 1]] : position;
-    }
-    return ranks;
   }
 }

@@ -118,6 +118,29 @@ final class Text {
     return (bits & Words.HIGH_BITS) == 0;
   }
 
+  /** Returns whether this is {@code -?[0-9]+(\.[0-9]+)?}, with an exponent if that is allowed. */
+  boolean isNumeral(boolean allowsExponent) {
+    int index = skipDigits(start < end && data[start] == '-' ? start + 1 : start);
+    if (index < end && data[index] == '.') {
+      index = skipDigits(index + 1);
+    }
+    if (allowsExponent && index + 1 < end && (data[index] | 0x20) == 'e') {
+      index = skipDigits(data[index + 1] == '-' || data[index + 1] == '+' ? index + 2 : index + 1);
+    }
+    return index == end;
+  }
+
+  /**
+   * Returns the index after the digits at {@code from}, or one beyond the end if there are none.
+   */
+  private int skipDigits(int from) {
+    int index = from;
+    while (index < end && data[index] >= '0' && data[index] <= '9') {
+      index++;
+    }
+    return index > from ? index : end + 1;
+  }
+
   void appendTo(TermBatchBuilder builder) {
     builder.appendBytes(data, start, end);
   }

@@ -2,6 +2,7 @@ package org.nunatak.expression;
 
 import static java.util.Objects.requireNonNull;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.expr.NodeValue;
@@ -47,6 +48,7 @@ final class Value {
 
   private @Nullable NodeValue nodeValue;
   private @Nullable NumberType numberType;
+  private @Nullable BigDecimal decimal;
   private long exactValue;
   private double approximateValue;
 
@@ -58,12 +60,16 @@ final class Value {
     this.loader = loader;
   }
 
-  /** Sets the value to {@code newId}, which must be inline unless there is a loader. */
+  /**
+   * Sets the value to {@code newId}, which must be inline or a computed number unless there is a
+   * loader.
+   */
   Value setId(long newId) {
     id = newId;
     typeByte = 0;
     nodeValue = null;
     numberType = null;
+    decimal = null;
     return this;
   }
 
@@ -81,6 +87,36 @@ final class Value {
     return integerId != TermIds.UNBOUND
         ? setId(integerId)
         : setNodeValue(NodeValue.makeInteger(value));
+  }
+
+  /** Sets the value to a {@code FLOAT}, to which {@code value} is rounded, or a {@code DOUBLE}. */
+  Value setFloatingPoint(NumberType type, double value) {
+    long numberId =
+        type == NumberType.FLOAT
+            ? ComputedNumbers.createFloatId((float) value)
+            : ComputedNumbers.createDoubleId(value);
+    return numberId != TermIds.UNBOUND
+        ? setId(numberId)
+        : setNodeValue(NodeValue.makeDouble(value));
+  }
+
+  Value setDecimal(BigDecimal value) {
+    return setNodeValue(NodeValue.makeDecimal(value));
+  }
+
+  /** Sets the value to the xsd:decimal quotient of two numbers below 2^62. The divisor is not 0. */
+  Value setQuotient(long dividend, long divisor) {
+    long numerator = divisor < 0 ? -dividend : dividend;
+    long denominator = Math.abs(divisor);
+    long scaled = numerator * InlineDecimals.ONE;
+    long quotientId =
+        Math.multiplyHigh(numerator, InlineDecimals.ONE) == scaled >> 63
+                && scaled % denominator == 0
+            ? InlineDecimals.createId(scaled / denominator)
+            : ComputedNumbers.createQuotientId(numerator, denominator);
+    return quotientId != TermIds.UNBOUND
+        ? setId(quotientId)
+        : setDecimal(Arithmetic.divideLongs(numerator, denominator));
   }
 
   Value setNodeValue(NodeValue value) {
@@ -196,10 +232,38 @@ final class Value {
       case DECIMAL ->
           Math.abs(exactValue) < 1L << 53
               ? (double) exactValue / InlineDecimals.ONE
-              : getNodeValue().getDouble();
+              : getDecimal().doubleValue();
       case FLOAT, DOUBLE -> approximateValue;
-      default -> getNodeValue().getDouble();
+      default -> getDecimal().doubleValue();
     };
+  }
+
+  /** Returns the value of an integer or a decimal of any size. */
+  BigDecimal getDecimal() {
+    NumberType type = getNumberType();
+    if (decimal == null) {
+      decimal =
+          switch (type) {
+            case INTEGER -> BigDecimal.valueOf(exactValue);
+            case DECIMAL -> BigDecimal.valueOf(exactValue, InlineDecimals.SCALE);
+            default ->
+                ComputedNumbers.isQuotient(id)
+                    ? Arithmetic.divideLongs(
+                        ComputedNumbers.getNumerator(id), ComputedNumbers.getDenominator(id))
+                    : getNodeValue().getDecimal();
+          };
+    }
+    return decimal;
+  }
+
+  /** Returns whether a number has the datatype xsd:integer or one derived from it. */
+  boolean isInteger() {
+    NumberType type = getNumberType();
+    return type == NumberType.INTEGER
+        || (type == NumberType.BIG
+            && !ComputedNumbers.isQuotient(id)
+            && typeByte != XsdType.DECIMAL.getTypeByte()
+            && getNodeValue().isInteger());
   }
 
   /** Returns the effective boolean value as an inline ID, or 0 for a type error. */
@@ -214,7 +278,7 @@ final class Value {
       return InlineLiterals.fromBoolean(
           switch (getNumberType()) {
             case NONE -> false;
-            case BIG -> getNodeValue().getDecimal().signum() != 0;
+            case BIG -> getDecimal().signum() != 0;
             default -> Math.abs(getDouble()) > 0;
           });
     }
@@ -225,7 +289,14 @@ final class Value {
   }
 
   NodeValue getNodeValue() {
-    if (nodeValue == null) {
+    if (nodeValue == null && TermIds.isComputedNumber(id)) {
+      nodeValue =
+          switch (getNumberType()) {
+            case FLOAT -> NodeValue.makeFloat((float) approximateValue);
+            case DOUBLE -> NodeValue.makeDouble(approximateValue);
+            default -> NodeValue.makeDecimal(getDecimal());
+          };
+    } else if (nodeValue == null) {
       TermBatchBuilder builder = new TermBatchBuilder(1, getText().getLength() + 16);
       addTo(builder);
       Node node = TermNodes.toNode(builder.getData(), 0, builder.getSizeInBytes());
@@ -258,7 +329,7 @@ final class Value {
     if (typeByte != 0) {
       return;
     }
-    if (nodeValue == null && !TermIds.isInline(id)) {
+    if (nodeValue == null && !isSelfContained(id)) {
       requireNonNull(loader).loadTerm(this);
       return;
     }
@@ -266,8 +337,8 @@ final class Value {
       scratch = new TermBatchBuilder(1, 64);
     }
     scratch.clear();
-    if (nodeValue != null) {
-      TermNodes.addNode(scratch, nodeValue.asNode());
+    if (nodeValue != null || TermIds.isComputedNumber(id)) {
+      TermNodes.addNode(scratch, getNodeValue().asNode());
     } else {
       InlineLiterals.addTerm(scratch, id);
     }
@@ -288,8 +359,16 @@ final class Value {
       approximateValue = InlineDoubles.getValue(id);
       return tag == TermIds.TAG_DOUBLE ? NumberType.DOUBLE : NumberType.FLOAT;
     }
-    if (getKind() != TermKind.NUMERIC || !getNodeValue().isNumber()) {
+    if (TermIds.isComputedNumber(id)) {
+      approximateValue = ComputedNumbers.getDouble(id);
+      return ComputedNumbers.getType(id);
+    }
+    if (getKind() != TermKind.NUMERIC) {
       return NumberType.NONE;
+    }
+    NumberType parsedType = nodeValue == null ? parseNumeral() : NumberType.NONE;
+    if (parsedType != NumberType.NONE || !getNodeValue().isNumber()) {
+      return parsedType;
     }
     // Jena's type tests follow promotion: an integer is also a decimal, a float and a double.
     NodeValue number = getNodeValue();
@@ -302,5 +381,30 @@ final class Value {
     }
     approximateValue = number.isFloat() ? number.getFloat() : number.getDouble();
     return number.isFloat() ? NumberType.FLOAT : NumberType.DOUBLE;
+  }
+
+  /**
+   * Parses a plainly written decimal, float or double, in a fraction of the time that Jena takes.
+   */
+  private NumberType parseNumeral() {
+    XsdType type = XsdType.fromTypeByte(getTypeByte());
+    if (type == XsdType.DECIMAL && text.isNumeral(false)) {
+      decimal = new BigDecimal(text.toString());
+      return NumberType.BIG;
+    }
+    if (type == XsdType.DOUBLE && text.isNumeral(true)) {
+      approximateValue = Double.parseDouble(text.toString());
+      return NumberType.DOUBLE;
+    }
+    if (type == XsdType.FLOAT && text.isNumeral(true)) {
+      approximateValue = Float.parseFloat(text.toString());
+      return NumberType.FLOAT;
+    }
+    return NumberType.NONE;
+  }
+
+  /** Returns whether the term of {@code id} can be derived from it without a lookup. */
+  static boolean isSelfContained(long id) {
+    return TermIds.isInline(id) || TermIds.isComputedNumber(id);
   }
 }

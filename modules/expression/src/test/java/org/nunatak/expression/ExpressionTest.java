@@ -84,6 +84,33 @@ class ExpressionTest {
         "xsd:double(STR(?a))",
         "xsd:decimal(?a)",
         "xsd:float(?a)",
+        "xsd:double(?a)",
+        "xsd:int(?a)",
+        "xsd:date(?a)",
+        "xsd:dateTime(STR(?a))",
+        "xsd:decimal(STR(?a))",
+        "xsd:float(xsd:string(?a)) / ?b",
+        "ABS(?a)",
+        "FLOOR(?a)",
+        "CEIL(?a)",
+        "ROUND(?a)",
+        "ROUND(-?a)",
+        "ROUND(?a / 4)",
+        "FLOOR(?a / -3)",
+        "CEIL(?a / 3)",
+        "ABS(?a / -7)",
+        "-(?a / 7)",
+        "ROUND(?a / -14)",
+        "?a / 3 * ?b",
+        "?a / 3 + ?b / 7",
+        "?a / 3 < ?b / 3",
+        "?a / 1024 / 7",
+        "?a * 1e-19 * ?b",
+        "xsd:float(?a) * ?b - 0.1",
+        "STR(?a / 3)",
+        "DATATYPE(?a * ?b)",
+        "xsd:integer(?a / 3)",
+        "IF(DATATYPE(?a) = xsd:dateTime, HOURS(?a) * 100 + MINUTES(?a), 0)",
         "xsd:byte(STR(?a))",
         "IF(ABS(?b) < 9, SUBSTR(?a, ?b, 2), 0)",
         "UCASE(STR(?a))"
@@ -250,7 +277,7 @@ class ExpressionTest {
         }
         if (comparison == Comparison.LESS) {
           assertThat(order.compare(a, b)).as(description).isNegative();
-          long[] ranks = TermOrder.rankTerms(samples.terms, new long[] {a, b}, 2);
+          int[] ranks = TermOrder.rankTerms(samples.terms, new long[] {a, b}, 2);
           assertThat(ranks[0]).as(description).isLessThan(ranks[1]);
         }
       }

@@ -227,12 +227,14 @@ public final class QueryEngine implements AutoCloseable {
     Operator terminal =
         new RowWindow(plan.offset(), plan.limit(), sink::acceptRows)
             .createTerminal(query.getQuery().resultSlots());
+    sink.startRows(resources.running);
     PipelineRun.runPipeline(
         plan.pipeline(),
         execution.createUnitBatch(),
         new Worker(execution),
         LongMath.saturatedAdd(plan.offset(), plan.limit()),
         _ -> terminal);
+    sink.finishRows();
   }
 
   /** Cancels the running queries and stops the engine's threads. */

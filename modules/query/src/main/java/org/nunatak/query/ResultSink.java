@@ -1,5 +1,7 @@
 package org.nunatak.query;
 
+import org.nunatak.query.schedule.RunningQuery;
+
 /** Receives the result of a query. Calls never overlap. Blocking in one applies backpressure. */
 @FunctionalInterface
 public interface ResultSink {
@@ -10,4 +12,10 @@ public interface ResultSink {
    * @return false to end the query without further rows
    */
   boolean acceptRows(long[][] columns, int rowCount);
+
+  /** Offers the helper threads of {@code query}, before the first row. */
+  default void startRows(RunningQuery query) {}
+
+  /** Ends a successful result. Computed terms may not be decoded after this call. */
+  default void finishRows() {}
 }

@@ -41,10 +41,10 @@ public final class GraphStore {
       evaluation.runPattern(
           GraphPatterns.createScan(graph),
           GraphPatterns.TRIPLE_VARIABLES,
-          (columns, rowCount) -> {
+          writer.parallelizeSink((columns, rowCount) -> {
             writer.writeTriples(columns, rowCount, evaluation.getTerms()::getTerms);
             return true;
-          });
+          }));
       writer.finishResult();
       return true;
     }

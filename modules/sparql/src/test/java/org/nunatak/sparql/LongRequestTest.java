@@ -34,7 +34,9 @@ class LongRequestTest {
       delimiter = ';',
       value = {
         "SELECT * { ?s :p ?v FILTER(%s) }; ?v = %d; ||; 3000; 3000",
-        "SELECT * { ?s :p ?v FILTER(%s) }; ?v != %d; &&; 200; 4800",
+        "SELECT * { ?s :p ?v FILTER(%s) }; ?v != %d; &&; 3000; 2000",
+        "SELECT * { ?s :p ?v %s }; FILTER(?v != %d); ''; 3000; 2000",
+        "SELECT * { ?s :p ?v FILTER(%s) }; (?v != %d || ?s = :s7); &&; 3000; 2001",
         "SELECT * { ?s :p ?v FILTER(?s IN (%s)) }; :s%d; ,; 5000; 5000",
         "SELECT * { ?s :p ?v VALUES ?s { %s } }; :s%d; ''; 50000; 5000",
         "SELECT * { %s }; { :s%d :p ?v }; UNION; 3000; 3000",

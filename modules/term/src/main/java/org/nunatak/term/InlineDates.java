@@ -50,6 +50,11 @@ public final class InlineDates {
     return LocalDate.ofEpochDay(getLocalMillis(id) / MILLIS_PER_DAY + FIRST_EPOCH_DAY);
   }
 
+  /** Returns the time of a dateTime as written, in milliseconds since midnight. */
+  public static int getLocalMillisOfDay(long id) {
+    return (int) (getLocalMillis(id) % MILLIS_PER_DAY);
+  }
+
   /** Returns the first ID with {@code tag} at {@code epochMillis}; a date ignores its zone. */
   public static long findLowerBound(int tag, long epochMillis) {
     long clamped = Math.max(0, epochMillis - FIRST_EPOCH_DAY * MILLIS_PER_DAY);

@@ -7,6 +7,7 @@ package org.nunatak.term;
  * minted         tag = 1 + TermKind   counter (50)          shard (8)
  * templated IRI  TAG_TEMPLATED_IRI    template index (18)   number (40)
  * inline         TAG_BOOLEAN and up   see InlineLiterals
+ * local          TAG_COMPUTED_NUMBER  and up: the value of a computed number; never stored
  * local          TAG_LOCAL            index in one query's table; never stored
  * </pre>
  *
@@ -29,6 +30,12 @@ public final class TermIds {
   public static final int TAG_DECIMAL = 15;
   public static final int TAG_DOUBLE = 16;
   public static final int TAG_FLOAT = 17;
+
+  /**
+   * The first of the tags below {@link #TAG_LOCAL} whose IDs hold a number that a query computed.
+   */
+  public static final int TAG_COMPUTED_NUMBER = 20;
+
   public static final int TAG_LOCAL = 30;
   public static final int TAG_COUNT = 32;
 
@@ -87,8 +94,15 @@ public final class TermIds {
     return tag >= TAG_BOOLEAN && tag <= TAG_FLOAT;
   }
 
+  /** Returns whether {@code id} has a meaning only in one query. */
   public static boolean isLocal(long id) {
-    return getTag(id) == TAG_LOCAL;
+    int tag = getTag(id);
+    return tag >= TAG_COMPUTED_NUMBER && tag <= TAG_LOCAL;
+  }
+
+  public static boolean isComputedNumber(long id) {
+    int tag = getTag(id);
+    return tag >= TAG_COMPUTED_NUMBER && tag < TAG_LOCAL;
   }
 
   /** Returns a query-local ID. Like every other ID it reveals the kind of its term. */
@@ -109,7 +123,7 @@ public final class TermIds {
       case TAG_DATE, TAG_DATE_TIME -> TermKind.TEMPORAL;
       case TAG_INTEGER, TAG_DERIVED_INTEGER, TAG_DECIMAL, TAG_DOUBLE, TAG_FLOAT -> TermKind.NUMERIC;
       case TAG_LOCAL -> KINDS[getShard(id)];
-      default -> KINDS[tag - 1];
+      default -> tag >= TAG_COMPUTED_NUMBER ? TermKind.NUMERIC : KINDS[tag - 1];
     };
   }
 

@@ -34,6 +34,7 @@ import org.nunatak.query.table.SlotSet;
 
 /** Translates expressions to formulas and conditions. */
 final class ExpressionTranslator {
+  private static final int MAX_SEPARATE_CONDITION_COUNT = 24;
   private static final int ID_ROW_COST = 3;
   private static final int TEXT_ROW_COST = 40;
 
@@ -65,7 +66,43 @@ final class ExpressionTranslator {
     if (expressions != null) {
       expressions.forEach(expression -> addConjuncts(expression, conditions));
     }
-    return conditions;
+    return conditions.size() > MAX_SEPARATE_CONDITION_COUNT
+        ? mergeConditions(conditions)
+        : conditions;
+  }
+
+  /**
+   * Each condition becomes a step, and so a level of recursion. This bounds them per set of slots.
+   */
+  private List<Condition> mergeConditions(List<Condition> conditions) {
+    List<Condition> result = new ArrayList<>();
+    Map<SlotSet, List<Expr>> conjunctsBySlots = new LinkedHashMap<>();
+    for (Condition condition : conditions) {
+      if (result.size() >= MAX_SEPARATE_CONDITION_COUNT
+          && condition instanceof Condition.Computed(Formula formula, _)
+          && formula.tests().isEmpty()) {
+        conjunctsBySlots
+            .computeIfAbsent(formula.slots(), _ -> new ArrayList<>())
+            .add(formula.source());
+      } else {
+        result.add(condition);
+      }
+    }
+    conjunctsBySlots
+        .values()
+        .forEach(conjuncts ->
+            result.add(
+                new Condition.Computed(translateFormula(createConjunction(conjuncts)), null)));
+    return result;
+  }
+
+  private static Expr createConjunction(List<Expr> conjuncts) {
+    int half = conjuncts.size() / 2;
+    return half == 0
+        ? conjuncts.getFirst()
+        : new E_LogicalAnd(
+            createConjunction(conjuncts.subList(0, half)),
+            createConjunction(conjuncts.subList(half, conjuncts.size())));
   }
 
   Formula translateFormula(Expr expression) {
@@ -95,7 +132,7 @@ final class ExpressionTranslator {
     Symbols symbols = names.symbols();
     return symbols.isConstant(variable) && !usesId(source, variable)
         ? symbols.getTextOperand(variable)
-        : names.getOperand(variable);
+        : names.getReadOperand(variable);
   }
 
   /**

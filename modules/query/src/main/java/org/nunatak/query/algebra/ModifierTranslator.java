@@ -121,7 +121,10 @@ final class ModifierTranslator {
             || aggregator instanceof AggAvgDistinct
             || aggregator instanceof AggGroupConcatDistinct;
     Aggregate function = isCount ? null : Aggregate.compile(aggregator);
-    int slot = names.symbols().recordUse(evaluateInSlot(aggregator.getExprList().get(0)));
+    int slot = evaluateInSlot(aggregator.getExprList().get(0));
+    if (isDistinct) {
+      names.symbols().recordUse(slot);
+    }
     if (isCount && !isDistinct && pattern.scope().certain().contains(slot)) {
       return new AggregateCall(resultSlot, null, new int[0], false, true);
     }

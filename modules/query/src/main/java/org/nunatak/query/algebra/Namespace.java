@@ -20,6 +20,11 @@ record Namespace(Symbols symbols, Map<Var, Integer> slots, int graph) {
         : symbols.recordUse(getSlot(Var.alloc(node)));
   }
 
+  /** Returns the operand of a variable whose term, and not whose ID, an expression reads. */
+  int getReadOperand(Var variable) {
+    return symbols.isConstant(variable) ? symbols.getConstantOperand(variable) : getSlot(variable);
+  }
+
   /** Returns the slots that {@code SELECT *} returns from {@code pattern}. */
   SlotSet getVisibleSlots(Pattern pattern) {
     int[] namedSlots =

@@ -12,8 +12,6 @@ public final class Execution {
   /** The processed rows, about 1 ms of work, after which a query may use several threads. */
   private static final long PARALLEL_ROW_COUNT = 48_000;
 
-  private static final long TERM_ACCOUNTING_BYTES = 1 << 20;
-
   private final Bindings bindings;
   private final int slotCount;
   private final int batchRowLimit;
@@ -22,7 +20,7 @@ public final class Execution {
   private final ServiceCaller serviceCaller;
   private final @Nullable Profile profile;
   private final SharedValues sharedValues = new SharedValues();
-  private long accountedTermBytes;
+
   private NodeRole role = NodeRole.WHOLE_PLAN;
   private volatile boolean isParallel;
   private volatile @Nullable Throwable failure;
@@ -42,6 +40,8 @@ public final class Execution {
     this.memory = memory;
     this.serviceCaller = serviceCaller;
     this.profile = profile;
+    memory.setDeadline(query.getDeadline());
+    bindings.terms().setMemory(memory);
     if (!bindings.source().isLocal()) {
       query.markRemote();
     }
@@ -83,15 +83,6 @@ public final class Execution {
 
   public Batch createUnitBatch() {
     return Batch.createUnit(slotCount);
-  }
-
-  /** Charges the query for the terms that it has computed since the last call. */
-  public synchronized void accountForTerms() {
-    long byteCount = getTerms().getSizeInBytes() - accountedTermBytes;
-    if (byteCount >= TERM_ACCOUNTING_BYTES) {
-      memory.reserveBytes(byteCount);
-      accountedTermBytes += byteCount;
-    }
   }
 
   /** Lets the query use several threads from the start, because it is expected to be long. */

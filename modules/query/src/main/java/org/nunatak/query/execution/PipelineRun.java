@@ -63,23 +63,39 @@ public final class PipelineRun {
 
   /** Applies {@code action} to chunks of the indexes below {@code count}, on several threads. */
   public static void runChunks(Worker worker, int count, ChunkAction action) {
+    runTasks(
+        worker,
+        Math.ceilDiv(count, CHUNK_ROW_COUNT),
+        (chunk, helper) -> {
+          int start = chunk * CHUNK_ROW_COUNT;
+          int end = (int) Math.min(count, (long) start + CHUNK_ROW_COUNT);
+          action.processChunk(start, end);
+          helper.addWork((end - start) / 2);
+        });
+  }
+
+  /** One of several independent parts of some work. */
+  @FunctionalInterface
+  public interface IndexedTask {
+    void runTask(int index, Worker worker);
+  }
+
+  /** Runs {@code task} for each index below {@code count}, on several threads. */
+  public static void runTasks(Worker worker, int count, IndexedTask task) {
     PipelineRun run =
         new PipelineRun(new Pipeline(List.of()), worker.getExecution(), _ -> _ -> true, 0);
-    boolean isParallel = count > 2 * CHUNK_ROW_COUNT && run.getParallelism() > 1;
     Lane callerLane = new Lane(worker, 0, run);
-    for (long start = 0; start < count; start += CHUNK_ROW_COUNT) {
-      int first = (int) start;
-      int end = (int) Math.min(count, start + CHUNK_ROW_COUNT);
-      Predicate<Lane> task =
+    for (int next = 0; next < count && !run.isStopped; next++) {
+      int index = next;
+      Predicate<Lane> action =
           lane -> {
-            action.processChunk(first, end);
-            lane.getWorker().addWork((end - first) / 2);
+            task.runTask(index, lane.getWorker());
             return true;
           };
-      if (isParallel) {
-        run.submitTask(task);
+      if (count > 2 && run.getParallelism() > 1) {
+        run.submitTask(action);
       } else {
-        run.runTask(task, callerLane);
+        run.runTask(action, callerLane);
       }
     }
     run.finishTasks(callerLane);

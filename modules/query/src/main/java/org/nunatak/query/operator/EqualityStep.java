@@ -43,7 +43,7 @@ public final class EqualityStep extends Step {
     return batch -> {
       long[] ids = Arrays.copyOf(batch.getColumn(sourceSlot), batch.getRowCount());
       Arrays.setAll(ids, row -> equalsOnlyItself(ids[row]) ? ids[row] : TermIds.UNBOUND);
-      targets.setColumn(targetSlot, ids);
+      targets.setColumn(targetSlot, lane.getBindings().terms().canonicalizeIds(ids, ids.length));
       return writer.pushRows(batch, Batch.ALL_ROWS, targets, Batch.ALL_ROWS, ids.length);
     };
   }

@@ -20,7 +20,7 @@ public final class ExtendStep extends Step {
   private final Formula formula;
   private final boolean needsStoreIds;
 
-  /** Whether the formula is a variable. Reading it made that variable hold store IDs. */
+  /** Whether the formula is a variable. */
   private final boolean isCopy;
 
   /** If {@code needsStoreIds} is false, no later step compares the results by ID. */
@@ -50,7 +50,7 @@ public final class ExtendStep extends Step {
       int rowCount = batch.getRowCount();
       long[] values =
           isCopy
-              ? batch.getColumn(formula.operands()[0])
+              ? copyColumn(lane, batch)
               : evaluateFormula(lane, inputs.getColumns(batch), rowCount, results.findColumn(slot));
       results.setColumn(slot, values);
       long[] existing = batch.findColumn(slot);
@@ -65,13 +65,20 @@ public final class ExtendStep extends Step {
     };
   }
 
+  private long[] copyColumn(Lane lane, Batch batch) {
+    long[] ids = batch.getColumn(formula.operands()[0]);
+    return needsStoreIds
+        ? lane.getBindings().terms().canonicalizeIds(ids, batch.getRowCount())
+        : ids;
+  }
+
   private long[] evaluateFormula(
       Lane lane, long[][] columns, int rowCount, long @Nullable [] buffer) {
     long[] values = Buffers.ensureLength(buffer, rowCount);
     formula
         .expression()
         .evaluate(columns, rowCount, values, lane.getBindings().terms(), needsStoreIds);
-    lane.getExecution().accountForTerms();
+
     return values;
   }
 }

@@ -89,7 +89,6 @@ public final class ServiceStep extends Step {
       }
       results.setRowCount(part.size());
       table.addRows(results);
-      execution.accountForTerms();
     }
     return new JoinProbe(lane, table, writer, null, false).pushBatch(batch);
   }

@@ -14,6 +14,8 @@ public final class LongStore implements AutoCloseable {
   private static final int MAX_UNACCOUNTED_LENGTH = 1024;
 
   private static final int MAX_HEAP_LENGTH = 1 << 30;
+  private static final int WRITES_PER_DEADLINE_CHECK = 256;
+  private static final long COPIED_BYTES_PER_DEADLINE_CHECK = 4 << 20;
 
   private final QueryMemory memory;
   private long[] array = Buffers.NO_LONGS;
@@ -35,6 +37,9 @@ public final class LongStore implements AutoCloseable {
     if (file == null) {
       array[(int) index] = value;
     } else {
+      if (index % WRITES_PER_DEADLINE_CHECK == 0) {
+        memory.checkDeadline();
+      }
       file.memory().setAtIndex(ValueLayout.JAVA_LONG, index, value);
     }
   }
@@ -61,7 +66,16 @@ public final class LongStore implements AutoCloseable {
       array = newArray;
     } else {
       SpillFile newFile = memory.createSpillFile(newCapacity * Long.BYTES);
-      newFile.memory().copyFrom(file == null ? MemorySegment.ofArray(array) : file.memory());
+      MemorySegment source = file == null ? MemorySegment.ofArray(array) : file.memory();
+      for (long offset = 0; offset < source.byteSize(); offset += COPIED_BYTES_PER_DEADLINE_CHECK) {
+        memory.checkDeadline();
+        MemorySegment.copy(
+            source,
+            offset,
+            newFile.memory(),
+            offset,
+            Math.min(COPIED_BYTES_PER_DEADLINE_CHECK, source.byteSize() - offset));
+      }
       close();
       file = newFile;
     }

@@ -7,11 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
+import org.nunatak.expression.TermMemory;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 
 /** The memory and spill files of one query. Thread-safe. Closing it releases all of them. */
-public final class QueryMemory implements AutoCloseable {
+public final class QueryMemory implements AutoCloseable, TermMemory {
+  /** Unmapping and deleting gigabytes takes seconds, for which no client should wait. */
+  private static final long MIN_DEFERRED_DELETION_BYTES = 32 << 20;
+
   private final MemoryLimits limits;
   private final MemoryPool pool;
   private final List<SpillFile> spillFiles = new ArrayList<>();
@@ -20,11 +25,37 @@ public final class QueryMemory implements AutoCloseable {
   private long heapByteCount;
   private long spillByteCount;
   private long peakSpillByteCount;
+  private @Nullable Deadline deadline;
+  private boolean isClosed;
 
   public QueryMemory(MemoryLimits limits, ArrayPool arrayPool) {
     this.arrayPool = arrayPool;
     this.limits = limits;
     this.pool = limits.pool();
+  }
+
+  /** Makes writes to spill files, which can each wait for the disk, end at {@code newDeadline}. */
+  public void setDeadline(Deadline newDeadline) {
+    deadline = newDeadline;
+  }
+
+  void checkDeadline() {
+    if (deadline != null) {
+      deadline.checkActive();
+    }
+  }
+
+  @Override
+  public synchronized Block allocateBlock(long byteCount) {
+    if (isClosed) {
+      return Block.allocateOnHeap(byteCount);
+    }
+    checkDeadline();
+    if (byteCount < Integer.MAX_VALUE && tryReserveBytes(byteCount)) {
+      return new Block(Block.allocateOnHeap(byteCount).segment(), () -> releaseBytes(byteCount));
+    }
+    SpillFile file = createSpillFile(byteCount);
+    return new Block(file.memory(), () -> deleteSpillFile(file));
   }
 
   /** Reserves heap for state that cannot spill, or fails the query. */
@@ -42,8 +73,10 @@ public final class QueryMemory implements AutoCloseable {
   }
 
   public synchronized void releaseBytes(long byteCount) {
-    heapByteCount -= byteCount;
-    pool.release(byteCount);
+    if (!isClosed) {
+      heapByteCount -= byteCount;
+      pool.release(byteCount);
+    }
   }
 
   public synchronized long getPeakSpillByteCount() {
@@ -93,15 +126,26 @@ public final class QueryMemory implements AutoCloseable {
   }
 
   synchronized void deleteSpillFile(SpillFile file) {
-    spillFiles.remove(file);
-    spillByteCount -= file.memory().byteSize();
-    file.arena().close();
+    if (spillFiles.remove(file)) {
+      spillByteCount -= file.memory().byteSize();
+      deleteFiles(List.of(file), file.memory().byteSize());
+    }
+  }
+
+  private static void deleteFiles(List<SpillFile> files, long byteCount) {
+    Runnable deletion = () -> files.forEach(file -> file.arena().close());
+    if (byteCount < MIN_DEFERRED_DELETION_BYTES) {
+      deletion.run();
+    } else {
+      Thread.ofPlatform().name("spill-deletion").daemon().start(deletion);
+    }
   }
 
   @Override
   public synchronized void close() {
-    while (!spillFiles.isEmpty()) {
-      deleteSpillFile(spillFiles.getLast());
+    if (!spillFiles.isEmpty()) {
+      deleteFiles(List.copyOf(spillFiles), spillByteCount);
+      spillFiles.clear();
     }
     if (arrays != null) {
       arrays.forEach(arrayPool::returnArray);
@@ -110,5 +154,6 @@ public final class QueryMemory implements AutoCloseable {
     if (heapByteCount != 0) {
       releaseBytes(heapByteCount);
     }
+    isClosed = true;
   }
 }

@@ -50,7 +50,10 @@ final class Describer {
   }
 
   void addResource(long id) {
-    if (id != TermIds.UNBOUND && !TermIds.isLiteral(id) && seenIds.add(id)) {
+    if (id != TermIds.UNBOUND
+        && !TermIds.isLocal(id)
+        && !TermIds.isLiteral(id)
+        && seenIds.add(id)) {
       pendingIds.enqueue(id);
       if (seenIds.size() > RESOURCE_LIMIT) {
         throw new StoreException(
@@ -66,10 +69,7 @@ final class Describer {
     while (!pendingIds.isEmpty()) {
       long[] subjectIds = new long[BATCH_SIZE];
       Arrays.setAll(subjectIds, _ -> pendingIds.isEmpty() ? PADDING_ID : pendingIds.dequeueLong());
-      if (Arrays.stream(subjectIds).anyMatch(TermIds::isLocal)) {
-        // A computed IRI that is only projected has not been looked up yet.
-        subjectIds = terms.resolveTerms(terms.getTerms(subjectIds, BATCH_SIZE));
-      }
+
       evaluation
           .setParameterIds(subjectIds)
           .runPlan(

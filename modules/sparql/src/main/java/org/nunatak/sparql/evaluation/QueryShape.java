@@ -113,13 +113,13 @@ public final class QueryShape {
 
       evaluation.runPlan(
           plan,
-          (columns, rowCount) -> {
+          writer.parallelizeSink((columns, rowCount) -> {
             writer.writeColumns(
                 columns,
                 rowCount,
                 (part, count) -> projection.projectRows(evaluation, part, count));
             return true;
-          });
+          }));
       writer.finishResult();
     };
   }
@@ -129,7 +129,9 @@ public final class QueryShape {
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);
       TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
       evaluation.runPlan(
-          plan, template.createInstantiator(evaluation, terms, new GraphOutput(writer, terms)));
+          plan,
+          writer.parallelizeSink(
+              template.createInstantiator(evaluation, terms, new GraphOutput(writer, terms))));
       writer.finishResult();
     };
   }
@@ -151,7 +153,11 @@ public final class QueryShape {
             plan,
             (columns, rowCount) -> {
               for (int column = 0; column < columnCount; column++) {
-                Arrays.stream(columns[column], 0, rowCount).forEach(describer::addResource);
+                Arrays.stream(
+                        evaluation.getTerms().canonicalizeIds(columns[column], rowCount),
+                        0,
+                        rowCount)
+                    .forEach(describer::addResource);
               }
               return true;
             });

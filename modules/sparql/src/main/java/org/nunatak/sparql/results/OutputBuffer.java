@@ -16,6 +16,7 @@ final class OutputBuffer {
   private final ResponseSink sink;
   private final byte[] buffer = takeBuffer();
   private int size;
+  private long sentByteCount;
 
   OutputBuffer(ResponseSink sink) {
     this.sink = sink;
@@ -66,7 +67,21 @@ final class OutputBuffer {
     return writeBytes(data, position, end);
   }
 
+  long getByteCount() {
+    return sentByteCount + size;
+  }
+
+  /** Writes {@code chunk} without copying it. */
+  void writeChunk(byte[] chunk) {
+    if (size > 0) {
+      drainBuffer();
+    }
+    sink.write(chunk, chunk.length, false);
+    sentByteCount += chunk.length;
+  }
+
   void drainBuffer() {
+    sentByteCount += size;
     sink.write(buffer, size, false);
     size = 0;
   }

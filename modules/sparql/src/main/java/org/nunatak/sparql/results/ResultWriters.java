@@ -15,24 +15,28 @@ public final class ResultWriters {
     this.jsonLayout = new JsonResultWriter.Layout(names);
   }
 
-  public RowWriter createTableWriter(ResultFormat format, ResponseSink sink) {
-    return switch (format) {
-      case JSON -> new JsonResultWriter(sink, jsonLayout);
-      case XML -> new XmlResultWriter(sink, names);
-      case CSV -> new CsvResultWriter(sink, names);
-      case TSV -> new TsvResultWriter(sink, names);
-      default -> throw new IllegalArgumentException("not a table format: " + format);
-    };
+  public RowWriter createTableWriter(ResultFormat format, ResponseSink response) {
+    return RowWriter.createWriter(
+        switch (format) {
+          case JSON -> sink -> new JsonResultWriter(sink, jsonLayout);
+          case XML -> sink -> new XmlResultWriter(sink, names);
+          case CSV -> sink -> new CsvResultWriter(sink, names);
+          case TSV -> sink -> new TsvResultWriter(sink, names);
+          default -> throw new IllegalArgumentException("not a table format: " + format);
+        },
+        response);
   }
 
   public static RowWriter createGraphWriter(ResultFormat format, ResponseSink sink) {
-    return switch (format) {
-      case TURTLE -> new TurtleWriter(sink);
-      case N_TRIPLES -> new NTriplesWriter(sink);
-      case JSON_LD -> new JsonLdWriter(sink);
-      case RDF_XML -> new RdfXmlWriter(sink);
-      default -> throw new IllegalArgumentException("not a graph format: " + format);
-    };
+    return RowWriter.createWriter(
+        switch (format) {
+          case TURTLE -> TurtleWriter::new;
+          case N_TRIPLES -> NTriplesWriter::new;
+          case JSON_LD -> JsonLdWriter::new;
+          case RDF_XML -> RdfXmlWriter::new;
+          default -> throw new IllegalArgumentException("not a graph format: " + format);
+        },
+        sink);
   }
 
   /** Writes an ASK result. CSV and TSV define none, so they get the table that Jena reads. */

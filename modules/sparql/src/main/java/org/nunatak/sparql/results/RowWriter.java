@@ -1,11 +1,24 @@
 package org.nunatak.sparql.results;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.ResultSink;
+import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResponseSink;
 
 /** Writes a result, batch by batch. The rows of a graph are triples. Not thread-safe. */
 public abstract class RowWriter {
+  /** The size from which a result is serialized on several threads. */
+  private static final int PARALLEL_BYTE_COUNT = 128 << 10;
+
+  private static final int SERIAL_ROW_COUNT = 512;
+
   final OutputBuffer output;
   final TermCursor cursor;
 
@@ -13,6 +26,10 @@ public abstract class RowWriter {
   boolean isFirstRow = true;
 
   private final String footer;
+  private @Nullable Function<ResponseSink, RowWriter> factory;
+  private @Nullable RunningQuery query;
+  private @Nullable ParallelEncoder encoder;
+  private long writtenRowCount;
 
   RowWriter(ResponseSink sink, String header, String footer) {
     output = new OutputBuffer(sink);
@@ -26,8 +43,82 @@ public abstract class RowWriter {
     TermRows decodeRows(long[][] columns, int rowCount);
   }
 
-  /** Decodes and writes rows. A batch whose terms exceed a size limit is written in halves. */
+  /** Returns a writer from {@code factory} that can create others for parts of its result. */
+  static RowWriter createWriter(Function<ResponseSink, RowWriter> factory, ResponseSink sink) {
+    RowWriter writer = factory.apply(sink);
+    writer.factory = factory;
+    return writer;
+  }
+
+  /** Returns {@code sink}, which calls this writer, with the query's threads serializing for it. */
+  public final ResultSink parallelizeSink(ResultSink sink) {
+    return new ResultSink() {
+      @Override
+      public void startRows(RunningQuery runningQuery) {
+        query = runningQuery;
+      }
+
+      @Override
+      public boolean acceptRows(long[][] columns, int rowCount) {
+        return sink.acceptRows(columns, rowCount);
+      }
+
+      @Override
+      public void finishRows() {
+        if (encoder != null) {
+          encoder.flushParts();
+        }
+        encoder = null;
+        query = null;
+      }
+    };
+  }
+
+  /** Decodes and writes rows, or queues them if the result is large. */
   public final void writeColumns(long[][] columns, int rowCount, RowDecoder decoder) {
+    if (encoder == null
+        && query != null
+        && writtenRowCount > 0
+        && output.getByteCount() >= PARALLEL_BYTE_COUNT) {
+      encoder = new ParallelEncoder(this, query, output.getByteCount() / writtenRowCount);
+    }
+    if (encoder != null) {
+      encoder.addRows(columns, rowCount, decoder);
+      return;
+    }
+    int count = query != null && rowCount > 2 * SERIAL_ROW_COUNT ? SERIAL_ROW_COUNT : rowCount;
+    writeDirectly(columns, count, decoder);
+    if (count < rowCount) {
+      writeColumns(copyRows(columns, count, rowCount), rowCount - count, decoder);
+    }
+  }
+
+  /** Returns the bytes of rows that follow other rows. Any thread may call it. */
+  final List<byte[]> encodeRows(long[][] columns, int rowCount, RowDecoder decoder, int byteLimit) {
+    List<byte[]> chunks = new ArrayList<>();
+    int[] byteCount = {0};
+    RowWriter part =
+        requireNonNull(factory)
+            .apply((data, length, _) -> {
+              byteCount[0] += length;
+              if (byteCount[0] > byteLimit) {
+                throw new StoreException(
+                    StoreException.Code.LIMIT_EXCEEDED,
+                    "the rows exceed %d bytes".formatted(byteLimit));
+              }
+              chunks.add(Arrays.copyOf(data, length));
+            });
+    // The header is discarded.
+    part.output.drainBuffer();
+    chunks.clear();
+    part.isFirstRow = false;
+    part.writeRows(decoder.decodeRows(columns, rowCount));
+    part.output.finishOutput();
+    return chunks;
+  }
+
+  /** Decodes and writes rows. A batch whose terms exceed a size limit is written in halves. */
+  final void writeDirectly(long[][] columns, int rowCount, RowDecoder decoder) {
     TermRows rows;
     try {
       rows = decoder.decodeRows(columns, rowCount);
@@ -36,10 +127,8 @@ public abstract class RowWriter {
         throw failure;
       }
       int half = rowCount / 2;
-      long[][] secondHalf = new long[columns.length][];
-      Arrays.setAll(secondHalf, column -> Arrays.copyOfRange(columns[column], half, rowCount));
-      writeColumns(columns, half, decoder);
-      writeColumns(secondHalf, rowCount - half, decoder);
+      writeDirectly(columns, half, decoder);
+      writeDirectly(copyRows(columns, half, rowCount), rowCount - half, decoder);
       return;
     }
     writeRows(rows);
@@ -51,7 +140,14 @@ public abstract class RowWriter {
         columns, rowCount, (part, count) -> TermRows.decodeColumns(decoder, part, 3, count));
   }
 
+  private static long[][] copyRows(long[][] columns, int start, int end) {
+    long[][] copies = new long[columns.length][];
+    Arrays.setAll(copies, column -> Arrays.copyOfRange(columns[column], start, end));
+    return copies;
+  }
+
   private void writeRows(TermRows rows) {
+    writtenRowCount += rows.rowCount();
     cursor.setBatch(rows.terms());
     for (int row = 0; row < rows.rowCount(); row++) {
       writeRow(rows.termIndexes(), row * rows.columnCount());

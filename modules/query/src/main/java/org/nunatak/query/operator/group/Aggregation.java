@@ -121,7 +121,7 @@ final class Aggregation implements AutoCloseable {
       resultSlots[i] = calls.get(i).resultSlot();
       results[i] = states.computeResults(i, groupCount, needsStoreIds.test(resultSlots[i]));
     }
-    execution.accountForTerms();
+
     int[] slots = Ints.concat(keySlots, resultSlots);
     long[][] columns = new long[slots.length][];
     for (int start = 0; start < groupCount; start += Batch.MAX_ROW_COUNT) {

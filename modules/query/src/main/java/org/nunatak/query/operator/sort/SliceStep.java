@@ -120,7 +120,8 @@ public final class SliceStep extends Step {
   }
 
   private void sortRows(Lane lane, Batch seed, RowWindow window) {
-    try (Sorter sorter = new Sorter(lane.getExecution(), slice.keys(), rowSlots, getEndIndex())) {
+    try (Sorter sorter =
+        Sorter.createSorter(lane.getExecution(), slice.keys(), rowSlots, getEndIndex())) {
       PipelineRun.runPipeline(
           pipeline, seed, lane.getWorker(), Long.MAX_VALUE, sorter::createBuffer);
       sorter.emitRows(lane.getWorker(), window);
