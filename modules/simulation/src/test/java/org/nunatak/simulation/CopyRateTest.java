@@ -70,7 +70,8 @@ final class CopyRateTest {
             defaults.rangeByteLimit(),
             true,
             0,
-            bytesPerSecond);
+            bytesPerSecond,
+            defaults.relayThreshold());
     context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     Checkers checkers = Checkers.start(context);
