@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.FutureTask;
@@ -15,7 +16,7 @@ final class ReloadScenario {
   private static final int CLUSTER_SIZE = 5;
   private static final int LOAD_COUNT = 10;
   private static final long CURATED_TRIPLE_COUNT = 500_000;
-  private static final int COMPACTION_SECONDS = 60;
+  private static final int COMPACTION_POLL_SECONDS = 20;
   private static final String QUERY = "SELECT ?s ?o { ?s " + ItemGraph.LABEL + " ?o }";
 
   private final ScenarioCluster cluster;
@@ -91,17 +92,16 @@ final class ReloadScenario {
         loadIndex + 1, peakMemoryByLoad[loadIndex], cluster.measureDiskBytes() / 1e6);
   }
 
-  private void compareWithFreshLoad() throws IOException, InterruptedException {
-    Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
-    DiskUsage usage = DiskUsage.measureCluster(cluster);
+  private void compareWithFreshLoad()
+      throws IOException, InterruptedException, GeneralSecurityException {
+    DiskUsage usage = measureAfterCompaction(cluster);
     Path export = cluster.resolveFile("export.nq");
     cluster.runCommand("export", "--endpoint=" + cluster.getUrl(0, ""), "--output=" + export);
     cluster.close();
     try (ScenarioCluster fresh = new ScenarioCluster(cluster.resolveFile("fresh"), options)) {
       fresh.startNodes(CLUSTER_SIZE);
       fresh.loadFile(export);
-      Thread.sleep(Duration.ofSeconds(options.retentionSeconds + COMPACTION_SECONDS));
-      DiskUsage freshUsage = DiskUsage.measureCluster(fresh);
+      DiskUsage freshUsage = measureAfterCompaction(fresh);
       printComparison("statements", usage.statementBytes(), freshUsage.statementBytes());
       printComparison("lexicon", usage.lexiconBytes(), freshUsage.lexiconBytes());
       printComparison("logs and other files", usage.getOtherBytes(), freshUsage.getOtherBytes());
@@ -109,6 +109,23 @@ final class ReloadScenario {
           "disk use over that of a fresh load",
           (double) usage.totalBytes() / freshUsage.totalBytes(),
           1.5);
+    }
+  }
+
+  /** Waits for the retention, and then until the disk use has stopped falling. */
+  private DiskUsage measureAfterCompaction(ScenarioCluster measured) throws InterruptedException {
+    Thread.sleep(Duration.ofSeconds(options.retentionSeconds));
+    long previousBytes = Long.MAX_VALUE;
+    for (int seconds = COMPACTION_POLL_SECONDS; ; seconds += COMPACTION_POLL_SECONDS) {
+      Thread.sleep(Duration.ofSeconds(COMPACTION_POLL_SECONDS));
+      DiskUsage usage = DiskUsage.measureCluster(measured);
+      targets.printProgress(
+          "%d s after the retention: disk %.0f MB, of which statements %.0f MB",
+          seconds, usage.totalBytes() / 1e6, usage.statementBytes() / 1e6);
+      if (usage.totalBytes() > 0.999 * previousBytes) {
+        return usage;
+      }
+      previousBytes = usage.totalBytes();
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -20,25 +21,31 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.bench.driver.Report;
+import org.nunatak.bench.http.ConnectionOptions;
 import org.nunatak.bench.http.ConnectionSettings;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
+import picocli.CommandLine;
 
 /** A cluster that is operated as a user would: by the command line and over HTTP. */
 final class ScenarioCluster implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final ConnectionSettings CONNECTION_SETTINGS =
-      new ConnectionSettings(Duration.ofMinutes(2), null, null);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
   private final ScenarioOptions options;
+  private final ConnectionSettings connectionSettings;
 
   /** The base URLs of the nodes, in the order in which they were added. */
   private List<URI> nodeUrls = List.of();
 
-  ScenarioCluster(Path directory, ScenarioOptions options) throws IOException {
+  ScenarioCluster(Path directory, ScenarioOptions options)
+      throws IOException, GeneralSecurityException {
     this.directory = Files.createDirectories(directory);
     this.options = options;
+    // Credentials come from the environment, which the commands that are started here inherit.
+    connectionSettings =
+        CommandLine.populateCommand(new ConnectionOptions()).createSettings(REQUEST_TIMEOUT);
   }
 
   /**
@@ -104,7 +111,7 @@ final class ScenarioCluster implements AutoCloseable {
   /** Returns a connection to one of the nodes, which {@code clientIndex} selects. */
   HttpConnection connect(int clientIndex, String path) {
     return new HttpConnection(
-        List.of(getUrl(clientIndex % nodeUrls.size(), path)), 0, CONNECTION_SETTINGS);
+        List.of(getUrl(clientIndex % nodeUrls.size(), path)), 0, connectionSettings);
   }
 
   /** Loads {@code file} and deletes it. */
@@ -144,9 +151,9 @@ final class ScenarioCluster implements AutoCloseable {
     return fetchStatus(nodeUrls.getFirst());
   }
 
-  private static JsonNode fetchStatus(URI nodeUrl) throws IOException {
+  private JsonNode fetchStatus(URI nodeUrl) throws IOException {
     try (HttpConnection connection =
-        new HttpConnection(List.of(nodeUrl.resolve("/status")), 0, CONNECTION_SETTINGS)) {
+        new HttpConnection(List.of(nodeUrl.resolve("/status")), 0, connectionSettings)) {
       HttpResponse response = connection.sendGet();
       if (!response.isSuccessful()) {
         throw new IOException(response.describe());
