@@ -33,6 +33,8 @@ final class LexiconSegment implements AutoCloseable {
   private final SymbolTables symbolTables;
   private final List<SegmentRun> runs = new ArrayList<>();
 
+  private long cachedByteCount;
+
   private LexiconSegment(long number, MappedFile file) {
     this.number = number;
     name = getFileName(number);
@@ -86,6 +88,28 @@ final class LexiconSegment implements AutoCloseable {
   /** Returns the runs in shard and index order, including those of dropped shards. */
   List<SegmentRun> getRuns() {
     return runs;
+  }
+
+  /**
+   * Copies the filters to the heap if they take at most {@code byteLimit} bytes. There they are
+   * never evicted, and cost no miss of the address translation cache. Precedes the publication of
+   * the runs.
+   */
+  void cacheFilters(long byteLimit) {
+    long wordCount = runs.stream().mapToLong(SegmentRun::getFilterWordCount).sum();
+    if (wordCount * Long.BYTES <= byteLimit) {
+      long[] words = new long[Math.toIntExact(wordCount)];
+      int offset = 0;
+      for (SegmentRun run : runs) {
+        run.cacheFilter(words, offset);
+        offset += run.getFilterWordCount();
+      }
+      cachedByteCount = wordCount * Long.BYTES;
+    }
+  }
+
+  long getCachedByteCount() {
+    return cachedByteCount;
   }
 
   /** Appends unverified bytes of the file to {@code target}. */

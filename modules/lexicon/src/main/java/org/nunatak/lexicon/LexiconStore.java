@@ -30,7 +30,7 @@ import org.nunatak.term.TermIds;
  */
 public final class LexiconStore implements Lexicon {
   private final Environment environment;
-  private final long memoryByteLimit;
+  private final long termByteLimit;
   private final ShardTable shards = new ShardTable();
   private final MemoryRunPool runPool;
   private final SegmentSet segments;
@@ -48,11 +48,10 @@ public final class LexiconStore implements Lexicon {
 
   private LexiconStore(Environment environment, Disk directory, long memoryByteLimit) {
     this.environment = environment;
-    this.memoryByteLimit = memoryByteLimit;
-    // Reused arrays alone must not make a checkpoint due.
-    runPool = new MemoryRunPool(memoryByteLimit / 4);
+    termByteLimit = memoryByteLimit * 5 / 8;
+    runPool = new MemoryRunPool(memoryByteLimit / 8);
     Executor executor = environment.getBackgroundExecutor();
-    segments = new SegmentSet(directory, executor, shards);
+    segments = new SegmentSet(directory, executor, shards, memoryByteLimit / 4);
     flushExecutor = MoreExecutors.newSequentialExecutor(executor);
     mergeExecutor = MoreExecutors.newSequentialExecutor(executor);
   }
@@ -60,7 +59,7 @@ public final class LexiconStore implements Lexicon {
   /**
    * Recovers the last checkpoint in {@code directory}, which the lexicon uses exclusively.
    *
-   * @param memoryByteLimit the heap for terms that are not yet in a segment
+   * @param memoryByteLimit the heap for terms that are not yet in a segment, and for filters
    * @throws CorruptDataException if the manifest or the metadata of a segment is damaged
    */
   public static Lexicon open(Environment environment, Disk directory, long memoryByteLimit) {
@@ -148,12 +147,12 @@ public final class LexiconStore implements Lexicon {
 
   @Override
   public boolean needsCheckpoint() {
-    return unflushedByteCount >= memoryByteLimit / 2;
+    return unflushedByteCount >= termByteLimit / 2;
   }
 
   @Override
   public boolean isFull() {
-    return unflushedByteCount + frozenByteCount.get() >= memoryByteLimit;
+    return unflushedByteCount + frozenByteCount.get() >= termByteLimit;
   }
 
   @Override

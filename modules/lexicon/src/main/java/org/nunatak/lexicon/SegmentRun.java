@@ -5,6 +5,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.MappedFile;
@@ -67,6 +68,12 @@ final class SegmentRun implements TermRun {
   private final long slotsOffset;
   private final BloomFilter filter;
   private final SlotTable slots;
+  private final int filterWordCount;
+
+  /** A copy of the filter's words from {@link #cachedFilterOffset} on, or null. */
+  private long @Nullable [] cachedFilter;
+
+  private int cachedFilterOffset;
 
   SegmentRun(LexiconSegment segment, Layout layout) {
     this.segment = segment;
@@ -82,6 +89,7 @@ final class SegmentRun implements TermRun {
     int filterLineCount = BloomFilter.getLineCount(termCount);
     filter =
         new BloomFilter(new CheckedLines(file, filterOffset, filterLineCount, segment.getName()));
+    filterWordCount = filter.getWordCount();
     slotsOffset = filterOffset + (long) filterLineCount * CheckedLines.LINE_BYTES;
     slots =
         new SlotTable(
@@ -121,9 +129,23 @@ final class SegmentRun implements TermRun {
         - termsOffset;
   }
 
+  int getFilterWordCount() {
+    return filterWordCount;
+  }
+
+  /** Copies the filter to {@code words[offset...]} and reads it there. Precedes publication. */
+  void cacheFilter(long[] words, int offset) {
+    filter.copyWords(words, offset);
+    cachedFilter = words;
+    cachedFilterOffset = offset;
+  }
+
   @Override
   public boolean mayContain(int hash) {
-    return filter.mayContain(getFilterHash(hash));
+    long filterHash = getFilterHash(hash);
+    return cachedFilter == null
+        ? filter.mayContain(filterHash)
+        : (BloomFilter.getBits(filterHash) & ~readCachedWord(cachedFilter, filterHash)) == 0;
   }
 
   @Override
@@ -165,7 +187,10 @@ final class SegmentRun implements TermRun {
 
   @Override
   public int prefetchFilter(int hash) {
-    return filter.touchLine(getFilterHash(hash));
+    long filterHash = getFilterHash(hash);
+    return cachedFilter == null
+        ? filter.touchLine(filterHash)
+        : (int) readCachedWord(cachedFilter, filterHash);
   }
 
   @Override
@@ -228,5 +253,9 @@ final class SegmentRun implements TermRun {
 
   private long getAddressOffset(int block) {
     return addressesOffset + (long) Integer.BYTES * block;
+  }
+
+  private long readCachedWord(long[] words, long filterHash) {
+    return words[cachedFilterOffset + BloomFilter.getWordIndex(filterHash, filterWordCount)];
   }
 }

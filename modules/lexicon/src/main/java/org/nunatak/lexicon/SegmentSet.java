@@ -41,6 +41,7 @@ final class SegmentSet {
   private final Disk directory;
   private final Executor executor;
   private final ShardTable shards;
+  private final long filterByteLimit;
 
   /**
    * The runs that a restart recovers. Unlike in {@link #shards}, a drop applies at its checkpoint.
@@ -54,8 +55,11 @@ final class SegmentSet {
 
   /**
    * Opens the segments of the manifest, adds their runs to {@code shards} and deletes other files.
+   *
+   * @param filterByteLimit the heap for copies of filters
    */
-  SegmentSet(Disk directory, Executor executor, ShardTable shards) {
+  SegmentSet(Disk directory, Executor executor, ShardTable shards, long filterByteLimit) {
+    this.filterByteLimit = filterByteLimit;
     this.directory = directory;
     this.executor = executor;
     this.shards = shards;
@@ -79,6 +83,8 @@ final class SegmentSet {
   private void recoverSegment(ManifestEntry entry) {
     LexiconSegment segment = LexiconSegment.open(directory, entry.number());
     segments.add(segment);
+    segment.getRuns().forEach(SegmentRun::prefetchIndexes);
+    cacheFilters(segment, List.of());
     nextNumber.accumulateAndGet(entry.number() + 1, Math::max);
     for (SegmentRun run : segment.getRuns()) {
       if (entry.liveShards().contains(run.getShard())) {
@@ -91,7 +97,7 @@ final class SegmentSet {
                       entry.number(),
                       shards.getTermCount(run.getShard())));
         }
-        run.prefetchIndexes();
+
         shards.appendRun(run.getShard(), run);
         durableShards.appendRun(run.getShard(), run);
       }
@@ -100,7 +106,7 @@ final class SegmentSet {
 
   /** Makes the drops durable, and then the frozen memory runs, which a new segment replaces. */
   void flushRuns(BitSet droppedShards, Map<Integer, List<TermRun>> runsByShard) {
-    LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTables());
+    LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTables(), List.of());
     synchronized (this) {
       droppedShards.stream().forEach(durableShards::clearShard);
       runsByShard.forEach(
@@ -122,7 +128,8 @@ final class SegmentSet {
             run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
     LexiconSegment largest =
         Collections.max(inputs, Comparator.comparingLong(LexiconSegment::getByteCount));
-    installSegment(writeSegment(runsByShard, largest.getSymbolTables()), runsByShard, inputs);
+    installSegment(
+        writeSegment(runsByShard, largest.getSymbolTables(), inputs), runsByShard, inputs);
     return true;
   }
 
@@ -159,7 +166,9 @@ final class SegmentSet {
 
   /** Returns null if there are no runs, or if writes were cancelled. */
   private @Nullable LexiconSegment writeSegment(
-      Map<Integer, List<TermRun>> runsByShard, SymbolTables preferredTables) {
+      Map<Integer, List<TermRun>> runsByShard,
+      SymbolTables preferredTables,
+      List<LexiconSegment> inputs) {
     if (runsByShard.isEmpty()) {
       return null;
     }
@@ -170,7 +179,24 @@ final class SegmentSet {
       }
     }
     directory.syncDirectory();
-    return LexiconSegment.open(directory, number);
+    LexiconSegment output = LexiconSegment.open(directory, number);
+    cacheFilters(output, inputs);
+    return output;
+  }
+
+  /**
+   * A segment gets at most half of the unused heap, so that later and smaller ones also get some.
+   */
+  private void cacheFilters(LexiconSegment segment, List<LexiconSegment> replacedSegments) {
+    long usedBytes;
+    synchronized (this) {
+      usedBytes =
+          segments.stream()
+              .filter(other -> !replacedSegments.contains(other))
+              .mapToLong(LexiconSegment::getCachedByteCount)
+              .sum();
+    }
+    segment.cacheFilters((filterByteLimit - usedBytes) / 2);
   }
 
   private synchronized void installSegment(

@@ -48,7 +48,7 @@ final class SlotTable {
     int tag = hash << offsetBits;
     int lineCount = lines.getLineCount();
     for (int line = getHomeLine(hash, lineCount); ; line = (line + 1) % lineCount) {
-      lines.readLine(line, words);
+      lines.readLine(line, words, 0);
       for (int index = 0; index < SLOTS_PER_LINE; index++) {
         int slot = (int) (words[index >>> 1] >>> ((index & 1) * Integer.SIZE));
         if (slot == 0) {

@@ -10,8 +10,11 @@ record SymbolTables(SymbolTable resources, SymbolTable literals) {
 
   private static final int MIN_SAMPLE_COUNT = 12;
 
-  /** An existing table is kept unless a new one encodes the sample this much shorter. */
-  private static final double MIN_RETRAINING_GAIN = 1.04;
+  /**
+   * An existing table is kept unless a new one encodes the sample this much shorter. Every change
+   * of table makes later merges encode terms again, so sampling noise must not cause one.
+   */
+  private static final double MIN_RETRAINING_GAIN = 1.12;
 
   static boolean isLiteral(byte typeByte) {
     return typeByte != TermBytes.IRI && typeByte != TermBytes.BLANK;

@@ -27,6 +27,7 @@ final class TermLookup {
 
   /** The state of one term of a group. */
   private static final class Probe {
+    int termIndex;
     int hash;
     int shard;
     TermRun[] runs = {};
@@ -43,30 +44,58 @@ final class TermLookup {
   }
 
   long[] findIds(TermBatch terms, AbsentTermHandler absentTermHandler) {
-    long[] ids = new long[terms.getCount()];
+    long[] probeKeys = new long[terms.getCount()];
+    int[] hashes = new int[probeKeys.length];
+    for (int index = 0; index < hashes.length; index++) {
+      checkArgument(!terms.isUnbound(index), "term %s of the batch is empty", index);
+      long hash = TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
+      hashes[index] = (int) hash;
+      probeKeys[index] =
+          (long) TermBytes.getShard(terms.data()[terms.getStart(index)], hash) << Integer.SIZE
+              | index;
+    }
+    probeKeys = sortByShard(probeKeys);
+    long[] ids = new long[hashes.length];
     Probe[] probes = new Probe[Math.min(GROUP_SIZE, ids.length)];
     Arrays.setAll(probes, _ -> new Probe());
     for (int groupStart = 0; groupStart < ids.length; groupStart += GROUP_SIZE) {
       int groupSize = Math.min(GROUP_SIZE, ids.length - groupStart);
       for (int index = 0; index < groupSize; index++) {
-        prepareProbe(terms, groupStart + index, probes[index]);
+        Probe probe = probes[index];
+        probe.termIndex = (int) probeKeys[groupStart + index];
+        probe.shard = (int) (probeKeys[groupStart + index] >>> Integer.SIZE);
+        probe.hash = hashes[probe.termIndex];
+        probe.runs = shards.getRuns(probe.shard);
+        probe.excludedRuns = 0;
       }
       selectCandidates(probes, groupSize);
       for (int index = 0; index < groupSize; index++) {
-        ids[groupStart + index] =
-            findId(terms, groupStart + index, probes[index], absentTermHandler);
+        ids[probes[index].termIndex] = findId(terms, probes[index], absentTermHandler);
       }
     }
     return ids;
   }
 
-  private void prepareProbe(TermBatch terms, int index, Probe probe) {
-    checkArgument(!terms.isUnbound(index), "term %s of the batch is empty", index);
-    long hash = TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
-    probe.hash = (int) hash;
-    probe.shard = TermBytes.getShard(terms.data()[terms.getStart(index)], hash);
-    probe.runs = shards.getRuns(probe.shard);
-    probe.excludedRuns = 0;
+  /**
+   * Groups (shard, term index) pairs by shard if shards repeat, so that consecutive lookups share
+   * runs and pages. The order within a shard, which decides the minted IDs, stays.
+   */
+  private static long[] sortByShard(long[] keys) {
+    if (keys.length < TermIds.SHARD_COUNT) {
+      return keys;
+    }
+    int[] starts = new int[TermIds.SHARD_COUNT + 1];
+    for (long key : keys) {
+      starts[(int) (key >>> Integer.SIZE) + 1]++;
+    }
+    for (int shard = 1; shard < starts.length; shard++) {
+      starts[shard] += starts[shard - 1];
+    }
+    long[] sortedKeys = new long[keys.length];
+    for (long key : keys) {
+      sortedKeys[starts[(int) (key >>> Integer.SIZE)]++] = key;
+    }
+    return sortedKeys;
   }
 
   /** Applies the filters, and prefetches what the remaining runs will read. */
@@ -99,11 +128,10 @@ final class TermLookup {
   }
 
   @SuppressWarnings("ReferenceEquality") // Runs have identity.
-  private long findId(
-      TermBatch terms, int index, Probe probe, AbsentTermHandler absentTermHandler) {
+  private long findId(TermBatch terms, Probe probe, AbsentTermHandler absentTermHandler) {
     byte[] data = terms.data();
-    int start = terms.getStart(index);
-    int end = terms.getEnd(index);
+    int start = terms.getStart(probe.termIndex);
+    int end = terms.getEnd(probe.termIndex);
     // An earlier term of the group may have added a run.
     TermRun[] runs = shards.getRuns(probe.shard);
     for (int runIndex = 0; runIndex < runs.length; runIndex++) {

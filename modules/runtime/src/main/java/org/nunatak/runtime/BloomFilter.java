@@ -40,8 +40,19 @@ public record BloomFilter(CheckedLines lines) {
         | 1L << (hash >>> 25);
   }
 
+  public int getWordCount() {
+    return lines.getLineCount() * CheckedLines.WORD_COUNT;
+  }
+
+  /** Copies the verified words to {@code target[offset...]}. */
+  public void copyWords(long[] target, int offset) {
+    for (int line = 0; line < lines.getLineCount(); line++) {
+      lines.readLine(line, target, offset + line * CheckedLines.WORD_COUNT);
+    }
+  }
+
   public boolean mayContain(long hash) {
-    int word = getWordIndex(hash, lines.getLineCount() * CheckedLines.WORD_COUNT);
+    int word = getWordIndex(hash, getWordCount());
     long bits = lines.readWord(word / CheckedLines.WORD_COUNT, word % CheckedLines.WORD_COUNT);
     return (getBits(hash) & ~bits) == 0;
   }

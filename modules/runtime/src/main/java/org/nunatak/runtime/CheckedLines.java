@@ -63,13 +63,13 @@ public final class CheckedLines {
     return result;
   }
 
-  /** Copies the words of {@code line} to the start of {@code target}. */
-  public void readLine(int line, long[] target) {
+  /** Copies the words of {@code line} to {@code target[targetOffset...]}. */
+  public void readLine(int line, long[] target, int targetOffset) {
     long start = getLineOffset(line);
     long checksum = getSeed(line);
     for (int i = 0; i < WORD_COUNT; i++) {
-      target[i] = memory.get(WORD, start + (long) i * Long.BYTES);
-      checksum = mixWord(checksum, target[i]);
+      target[targetOffset + i] = memory.get(WORD, start + (long) i * Long.BYTES);
+      checksum = mixWord(checksum, target[targetOffset + i]);
     }
     verifyChecksum(start, checksum);
   }

@@ -27,7 +27,12 @@ final class PageCache {
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
-  /** The cache counts as cold for this many samples after the last disk read. */
+  /** Fewer page reads in a sample cost less than the system calls that would prefetch them. */
+  private static final int COLD_READ_COUNT = 16;
+
+  private static final int INPUT_BLOCKS_PER_PAGE = 8;
+
+  /** The cache counts as cold for this many samples after the last one with that many reads. */
   private static final int COLD_SAMPLE_COUNT = 10;
 
   private static final @Nullable MethodHandle MADVISE =
@@ -83,11 +88,11 @@ final class PageCache {
         var _ = (int) GETRUSAGE.invokeExact(RUSAGE_SELF, usage);
         long readCount =
             usage.get(ValueLayout.JAVA_LONG, MAJOR_FAULTS_OFFSET)
-                + usage.get(ValueLayout.JAVA_LONG, INPUT_BLOCKS_OFFSET);
-        if (readCount != lastReadCount) {
-          lastReadCount = readCount;
+                + usage.get(ValueLayout.JAVA_LONG, INPUT_BLOCKS_OFFSET) / INPUT_BLOCKS_PER_PAGE;
+        if (readCount - lastReadCount >= COLD_READ_COUNT) {
           idleSampleCount = 0;
         }
+        lastReadCount = readCount;
         if (isCold != idleSampleCount < COLD_SAMPLE_COUNT) {
           isCold = !isCold;
         }

@@ -19,6 +19,9 @@ final class Compactor {
    */
   private static final int PRESSURE_PAUSE_FACTOR = 3;
 
+  /** After this long without a new version, optional jobs do not wait. */
+  private static final Duration IDLE_DELAY = Duration.ofSeconds(5);
+
   private final StateManager states;
   private final SegmentDirectory directory;
   private final EventLoop eventLoop;
@@ -30,6 +33,8 @@ final class Compactor {
   private long timerDeadlineNanos;
   private long lastEndNanos;
   private long lastDurationNanos;
+  private long lastMaxTimestamp;
+  private long lastWriteNanos;
   private volatile BooleanSupplier isUnderPressure = () -> false;
   private final AtomicLong compactedRowCount = new AtomicLong();
 
@@ -40,6 +45,7 @@ final class Compactor {
     this.eventLoop = eventLoop;
     this.segmentRowCount = segmentRowCount;
     lastEndNanos = eventLoop.getNanoTime();
+    lastWriteNanos = lastEndNanos;
   }
 
   void setPressureSignal(BooleanSupplier signal) {
@@ -145,9 +151,18 @@ final class Compactor {
   }
 
   private int getPauseFactor(CompactionJob job) {
-    int factor = job.isRequired() ? 0 : OPTIONAL_PAUSE_FACTOR;
+    int factor = (isStoreIdle() || job.isRequired()) ? 0 : OPTIONAL_PAUSE_FACTOR;
     return !job.isOverdue() && isUnderPressure.getAsBoolean()
         ? (factor + 1) * (PRESSURE_PAUSE_FACTOR + 1) - 1
         : factor;
+  }
+
+  private boolean isStoreIdle() {
+    long maxTimestamp = states.getMaxTimestamp();
+    if (maxTimestamp != lastMaxTimestamp) {
+      lastMaxTimestamp = maxTimestamp;
+      lastWriteNanos = eventLoop.getNanoTime();
+    }
+    return eventLoop.getNanoTime() - lastWriteNanos >= IDLE_DELAY.toNanos();
   }
 }

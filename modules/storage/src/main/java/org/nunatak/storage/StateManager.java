@@ -95,6 +95,13 @@ final class StateManager {
     return watermark;
   }
 
+  /** Returns the timestamp of the newest version. */
+  long getMaxTimestamp() {
+    synchronized (timestampLock) {
+      return maxTimestamp;
+    }
+  }
+
   long getChangeCount() {
     return changeCount.get();
   }
