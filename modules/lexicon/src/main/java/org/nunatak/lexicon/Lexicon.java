@@ -13,7 +13,15 @@ import org.nunatak.term.TermBatch;
  */
 public interface Lexicon extends AutoCloseable {
   /** Returns the ID of each term, minting IDs for absent terms in batch order. */
-  long[] intern(TermBatch terms);
+  default long[] intern(TermBatch terms) {
+    return intern(terms, SearchStarts.NONE);
+  }
+
+  /** Like the other form, for some or all of the terms that {@code starts} were found for. */
+  long[] intern(TermBatch terms, SearchStarts starts);
+
+  /** Does most of the reading that interning {@code terms} needs, in advance. Thread-safe. */
+  SearchStarts findSearchStarts(TermBatch terms);
 
   /** Empties a shard. Only a later checkpoint makes this durable. */
   void dropShard(int shard);

@@ -41,6 +41,10 @@ public final class LexiconStore implements Lexicon {
   private final ReadWriteLock taskLock = new ReentrantReadWriteLock();
 
   private final AtomicLong frozenByteCount = new AtomicLong();
+
+  /** Incremented before and after a shard is dropped. */
+  private final AtomicLong dropCount = new AtomicLong();
+
   private final @Nullable MemoryRun[] activeRuns = new MemoryRun[TermIds.SHARD_COUNT];
   private Map<Integer, List<TermRun>> unflushedRuns = new TreeMap<>();
   private BitSet unflushedDrops = new BitSet();
@@ -67,8 +71,25 @@ public final class LexiconStore implements Lexicon {
   }
 
   @Override
-  public long[] intern(TermBatch terms) {
-    return read(lookup -> lookup.findIds(terms, this::mintId));
+  public long[] intern(TermBatch terms, SearchStarts starts) {
+    return read(lookup -> lookup.findIds(terms, starts, this::mintId));
+  }
+
+  @Override
+  public SearchStarts findSearchStarts(TermBatch terms) {
+    long dropCountBefore = dropCount.get();
+    long[] indexByShard = new long[TermIds.SHARD_COUNT];
+    Arrays.setAll(indexByShard, shards::getTermCount);
+    for (long id : findIds(terms)) {
+      if (id != TermIds.UNBOUND) {
+        int shard = TermIds.getShard(id);
+        indexByShard[shard] = Math.min(indexByShard[shard], TermIds.getCounter(id));
+      }
+    }
+    // The lookup has missed the terms of a shard that was dropped after it was counted.
+    return dropCount.get() == dropCountBefore && dropCountBefore % 2 == 0
+        ? new SearchStarts(indexByShard)
+        : SearchStarts.NONE;
   }
 
   private long mintId(byte[] bytes, int start, int end, int shard, int hash) {
@@ -90,7 +111,9 @@ public final class LexiconStore implements Lexicon {
     activeRuns[shard] = null;
     unflushedRuns.remove(shard);
     unflushedDrops.set(shard);
+    dropCount.incrementAndGet();
     shards.clearShard(shard);
+    dropCount.incrementAndGet();
   }
 
   @Override
@@ -157,7 +180,8 @@ public final class LexiconStore implements Lexicon {
 
   @Override
   public long[] findIds(TermBatch terms) {
-    return read(lookup -> lookup.findIds(terms, (_, _, _, _, _) -> TermIds.UNBOUND));
+    return read(
+        lookup -> lookup.findIds(terms, SearchStarts.NONE, (_, _, _, _, _) -> TermIds.UNBOUND));
   }
 
   @Override

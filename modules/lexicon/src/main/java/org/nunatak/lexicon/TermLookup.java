@@ -32,7 +32,12 @@ final class TermLookup {
     int shard;
     TermRun[] runs = {};
 
-    /** One bit for each of the first runs, set if its filter rules the term out. */
+    /** The runs before this one end before the search start. */
+    int firstRunIndex;
+
+    /**
+     * One bit for each of the first runs, set if the search start or its filter rules the term out.
+     */
     long excludedRuns;
   }
 
@@ -43,7 +48,7 @@ final class TermLookup {
     this.shards = shards;
   }
 
-  long[] findIds(TermBatch terms, AbsentTermHandler absentTermHandler) {
+  long[] findIds(TermBatch terms, SearchStarts starts, AbsentTermHandler absentTermHandler) {
     long[] probeKeys = new long[terms.getCount()];
     int[] hashes = new int[probeKeys.length];
     for (int index = 0; index < hashes.length; index++) {
@@ -56,6 +61,7 @@ final class TermLookup {
     }
     probeKeys = sortByShard(probeKeys);
     long[] ids = new long[hashes.length];
+
     Probe[] probes = new Probe[Math.min(GROUP_SIZE, ids.length)];
     Arrays.setAll(probes, _ -> new Probe());
     for (int groupStart = 0; groupStart < ids.length; groupStart += GROUP_SIZE) {
@@ -66,7 +72,7 @@ final class TermLookup {
         probe.shard = (int) (probeKeys[groupStart + index] >>> Integer.SIZE);
         probe.hash = hashes[probe.termIndex];
         probe.runs = shards.getRuns(probe.shard);
-        probe.excludedRuns = 0;
+        skipRunsBefore(starts.indexByShard()[probe.shard], probe);
       }
       selectCandidates(probes, groupSize);
       for (int index = 0; index < groupSize; index++) {
@@ -98,17 +104,31 @@ final class TermLookup {
     return sortedKeys;
   }
 
+  private static void skipRunsBefore(long startIndex, Probe probe) {
+    int runIndex = 0;
+    // A run that ends exactly at the start may still grow.
+    while (runIndex < Math.min(probe.runs.length, Long.SIZE - 1)
+        && probe.runs[runIndex].getEndIndex() < startIndex) {
+      runIndex++;
+    }
+    probe.firstRunIndex = runIndex;
+    probe.excludedRuns = (1L << runIndex) - 1;
+  }
+
   /** Applies the filters, and prefetches what the remaining runs will read. */
   private void selectCandidates(Probe[] probes, int probeCount) {
     int prefetchSum = 0;
     for (int index = 0; index < probeCount; index++) {
-      for (TermRun run : probes[index].runs) {
-        prefetchSum += run.prefetchFilter(probes[index].hash);
+      Probe probe = probes[index];
+      for (int runIndex = probe.firstRunIndex; runIndex < probe.runs.length; runIndex++) {
+        prefetchSum += probe.runs[runIndex].prefetchFilter(probe.hash);
       }
     }
     for (int index = 0; index < probeCount; index++) {
       Probe probe = probes[index];
-      for (int runIndex = 0; runIndex < Math.min(probe.runs.length, Long.SIZE); runIndex++) {
+      for (int runIndex = probe.firstRunIndex;
+          runIndex < Math.min(probe.runs.length, Long.SIZE);
+          runIndex++) {
         if (probe.runs[runIndex].mayContain(probe.hash)) {
           prefetchSum += probe.runs[runIndex].prefetchSlots(probe.hash);
         } else {

@@ -77,6 +77,23 @@ class LexiconStoreTest {
   }
 
   @Test
+  void searchStartsStayValidWhileOtherBatchesAreInternedAndFlushed() {
+    MemoryDictionary expected = new MemoryDictionary();
+    Random random = new Random(2);
+    for (int round = 0; round < 20; round++) {
+      TermBatch terms = createBatch(random.longs(2_000, round * 3_000L, round * 3_000L + 4_000));
+      SearchStarts starts = lexicon.findSearchStarts(terms);
+      TermBatch otherTerms =
+          createBatch(random.longs(1_000, round * 3_000L, round * 3_000L + 4_000));
+      assertThat(lexicon.intern(otherTerms)).isEqualTo(expected.internTerms(otherTerms));
+      if (random.nextBoolean()) {
+        lexicon.checkpoint().join();
+      }
+      assertThat(lexicon.intern(terms, starts)).isEqualTo(expected.internTerms(terms));
+    }
+  }
+
+  @Test
   void returnsEmptyEntriesForUnknownIds() {
     long id = lexicon.intern(createBatch(LongStream.of(1)))[0];
     long otherKindId = TermIds.createMintedId(TermBytes.TYPED, 0, TermIds.getShard(id));

@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.VersionBatch;
@@ -34,6 +36,8 @@ final class RecordApplier {
   private final Map<TransactionId, ReplicaMethods.StagedTerms> stagedTermsById =
       new LinkedHashMap<>();
 
+  private final Map<TransactionId, SearchStarts> searchStartsById = new HashMap<>();
+
   /** The versions of consecutive commits, which share one sort and one merge into the store. */
   private final VersionBatch versions = new VersionBatch();
 
@@ -51,7 +55,7 @@ final class RecordApplier {
     Coverage coverage =
         Coverage.of(cluster.getRangeMap().getStoredSpans(nodeId), checkpoint.gaps());
     state = new AppliedState(checkpoint.position(), checkpoint.hash(), cluster, coverage);
-    checkpoint.stagedTerms().forEach(this::stageTerms);
+    checkpoint.stagedTerms().forEach(staged -> stageTerms(staged, SearchStarts.NONE));
     updateWatermark();
   }
 
@@ -87,13 +91,15 @@ final class RecordApplier {
     state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
   }
 
-  void stageTerms(ReplicaMethods.StagedTerms staged) {
+  void stageTerms(ReplicaMethods.StagedTerms staged, SearchStarts starts) {
+    searchStartsById.put(staged.id(), starts);
     if (stagedTermsById.putIfAbsent(staged.id(), staged) == null) {
       stagedTermBytes += staged.terms().data().length;
     }
   }
 
   ReplicaMethods.@Nullable StagedTerms removeStagedTerms(TransactionId id) {
+    searchStartsById.remove(id);
     ReplicaMethods.StagedTerms staged = stagedTermsById.remove(id);
     if (staged != null) {
       stagedTermBytes -= staged.terms().data().length;
@@ -157,7 +163,7 @@ final class RecordApplier {
         addVersions(commit.adds(), position, false);
         addVersions(commit.retractions(), position, true);
       }
-      case LogRecord.Intern(TermBatch terms) -> internTerms(terms);
+      case LogRecord.Intern(TermBatch terms) -> internTerms(terms, SearchStarts.NONE);
       case LogRecord.InternStaged intern -> internStagedTerms(intern, position);
       case LogRecord.Publish publish -> publishLoad(publish, position);
       case LogRecord.AbortLoad _ -> discardEndedLoads(position);
@@ -187,7 +193,7 @@ final class RecordApplier {
   }
 
   /** Minting depends on order, so a shard with a gap must not see the batch. */
-  private void internTerms(TermBatch terms) {
+  private void internTerms(TermBatch terms, SearchStarts starts) {
     if (recordedTerms != null) {
       recordedTerms.add(terms);
     }
@@ -195,15 +201,17 @@ final class RecordApplier {
     lexicon.intern(
         served.containsAll(Keyspace.LEXICON)
             ? terms
-            : TermShards.filter(terms, served::containsShard));
+            : TermShards.filter(terms, served::containsShard),
+        starts);
   }
 
   private void internStagedTerms(LogRecord.InternStaged intern, long position) {
+    SearchStarts starts = searchStartsById.getOrDefault(intern.id(), SearchStarts.NONE);
     ReplicaMethods.StagedTerms staged = removeStagedTerms(intern.id());
     SpanSet missing = SpanSet.of(intern.spans());
     if (staged != null) {
       missing = missing.subtract(SpanSet.of(staged.spans()));
-      internTerms(staged.terms());
+      internTerms(staged.terms(), starts);
     }
     // The node has lost the batch, or was assigned a range after the batch was staged.
     List<Span> missingSpans = missing.intersect(state.coverage().stored());
@@ -264,6 +272,7 @@ final class RecordApplier {
       store.setWatermark(watermark);
     }
     stagedTermsById.values().removeIf(staged -> staged.basePosition() < watermark);
+    searchStartsById.keySet().retainAll(stagedTermsById.keySet());
     stagedTermBytes =
         stagedTermsById.values().stream().mapToLong(staged -> staged.terms().data().length).sum();
   }

@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -67,7 +68,8 @@ public final class ReplicaStorage implements AutoCloseable {
 
   private static void replayRecord(RecordApplier applier, WalRecord record) {
     switch (record) {
-      case WalRecord.Staging(ReplicaMethods.StagedTerms terms) -> applier.stageTerms(terms);
+      case WalRecord.Staging(ReplicaMethods.StagedTerms terms) ->
+          applier.stageTerms(terms, SearchStarts.NONE);
       case WalRecord.Delivery(long afterPosition, LogFetch.Advance advance) -> {
         long position = applier.getState().position();
         if (afterPosition > position) {

@@ -13,6 +13,7 @@ import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.PositionWaiters;
 import org.nunatak.cluster.SpanSet;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.term.TermIds;
@@ -121,8 +122,8 @@ final class ReplicaWriter {
     publishProgress();
   }
 
-  CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms) {
-    applier.stageTerms(terms);
+  CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms, SearchStarts starts) {
+    applier.stageTerms(terms, starts);
     CompletableFuture<Void> synced = storage.wal.append(new WalRecord.Staging(terms));
     storage.wal.flush();
     return synced;

@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Futures;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -24,7 +25,8 @@ final class StagingServer {
     Transport transport = context.transport();
     transport.register(ReplicaMethods.STAGE_SEGMENT, Runnable::run, this::stageSegment);
     transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
-    transport.register(ReplicaMethods.STAGE_TERMS, context.loop(), this::stageTerms);
+    transport.register(
+        ReplicaMethods.STAGE_TERMS, context.environment().getIoExecutor(), this::prepareTerms);
     transport.register(
         ReplicaMethods.DISCARD_TERMS,
         context.loop(),
@@ -57,12 +59,22 @@ final class StagingServer {
                 : CompletableFuture.completedFuture(false));
   }
 
-  private CompletableFuture<Empty> stageTerms(ReplicaMethods.StagedTerms staged) {
+  /**
+   * Searches the lexicon's segments now, so that commits do not wait for that on the apply loop.
+   */
+  private CompletableFuture<Empty> prepareTerms(ReplicaMethods.StagedTerms staged) {
+    return CompletableFuture.completedFuture(
+            context.storage().lexicon.findSearchStarts(staged.terms()))
+        .thenComposeAsync(starts -> stageTerms(staged, starts), context.loop());
+  }
+
+  private CompletableFuture<Empty> stageTerms(
+      ReplicaMethods.StagedTerms staged, SearchStarts starts) {
     if (context.storage().applier.getStagedTermBytes() > stagedTermByteLimit) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
           "more than %d bytes of terms are staged".formatted(stagedTermByteLimit));
     }
-    return context.writer().stageTerms(staged).thenApply(_ -> Empty.INSTANCE);
+    return context.writer().stageTerms(staged, starts).thenApply(_ -> Empty.INSTANCE);
   }
 }

@@ -7,8 +7,12 @@ import java.util.Deque;
 /** Maps hashes to the latest position at which they occurred, forgetting the oldest in bulk. */
 final class PositionWindow {
   private static final class Generation {
-    final Long2LongOpenHashMap positionsByHash = new Long2LongOpenHashMap();
+    final Long2LongOpenHashMap positionsByHash;
     long lastPosition;
+
+    Generation(Long2LongOpenHashMap positionsByHash) {
+      this.positionsByHash = positionsByHash;
+    }
   }
 
   private final int generationSize;
@@ -27,10 +31,7 @@ final class PositionWindow {
   /** Records an occurrence. Positions must not decrease. */
   void put(long hash, long position) {
     if (generations.isEmpty() || generations.getFirst().positionsByHash.size() >= generationSize) {
-      generations.addFirst(new Generation());
-      if (generations.size() > generationLimit) {
-        horizon = Math.max(horizon, generations.removeLast().lastPosition);
-      }
+      generations.addFirst(new Generation(obtainEmptyMap()));
     }
     Generation newest = generations.getFirst();
     newest.positionsByHash.put(hash, position);
@@ -66,5 +67,18 @@ final class PositionWindow {
     while (!generations.isEmpty() && generations.getLast().lastPosition <= horizon) {
       generations.removeLast();
     }
+  }
+
+  /** Reuses the oldest generation's map, which would otherwise be grown and collected again. */
+  private Long2LongOpenHashMap obtainEmptyMap() {
+    if (generations.size() < generationLimit) {
+      return generations.isEmpty()
+          ? new Long2LongOpenHashMap()
+          : new Long2LongOpenHashMap(generationSize);
+    }
+    Generation oldest = generations.removeLast();
+    horizon = Math.max(horizon, oldest.lastPosition);
+    oldest.positionsByHash.clear();
+    return oldest.positionsByHash;
   }
 }

@@ -55,13 +55,6 @@ final class Rows {
     return left[leftOffset] - right[rightOffset] + (difference >> 63) < 0;
   }
 
-  static int compareRows(long[] left, int leftOffset, long[] right, int rightOffset) {
-    int comparison = compareKeys(left, leftOffset, right, rightOffset);
-    return comparison != 0
-        ? comparison
-        : Long.compare(right[rightOffset + VERSION_COLUMN], left[leftOffset + VERSION_COLUMN]);
-  }
-
   static void copyKey(long[] source, int sourceOffset, long[] target, int targetOffset) {
     target[targetOffset] = source[sourceOffset];
     target[targetOffset + 1] = source[sourceOffset + 1];

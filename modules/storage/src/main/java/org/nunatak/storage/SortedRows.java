@@ -1,6 +1,5 @@
 package org.nunatak.storage;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
@@ -21,13 +20,10 @@ final class SortedRows {
 
   /** Returns the first {@code rowCount} of {@code rows}, sorted and without duplicates. */
   static long[] sortRows(long[] rows, int rowCount) {
-    int[] offsets = new int[rowCount];
-    Arrays.setAll(offsets, row -> row * Rows.WIDTH);
-    IntArrays.mergeSort(offsets, (left, right) -> Rows.compareRows(rows, left, rows, right));
     long[] sorted = new long[rowCount * Rows.WIDTH];
     int length = 0;
-    for (int offset : offsets) {
-      if (length == 0 || Rows.compareRows(rows, offset, sorted, length - Rows.WIDTH) != 0) {
+    for (int offset : sortOffsets(rows, rowCount)) {
+      if (length == 0 || Rows.isRowBefore(sorted, length - Rows.WIDTH, rows, offset)) {
         Rows.copyKey(rows, offset, sorted, length);
         sorted[length + Rows.VERSION_COLUMN] = rows[offset + Rows.VERSION_COLUMN];
         length += Rows.WIDTH;
@@ -75,6 +71,47 @@ final class SortedRows {
         .put(start, run, end, run.limit() - end);
   }
 
+  /** A merge sort without branches on the data, half of which would be mispredicted. */
+  private static int[] sortOffsets(long[] rows, int rowCount) {
+    int[] source = new int[rowCount];
+    int[] target = new int[rowCount];
+    Arrays.setAll(source, row -> row * Rows.WIDTH);
+    for (int width = 1; width < rowCount; width *= 2) {
+      for (int start = 0; start < rowCount; start += 2 * width) {
+        mergeOffsets(
+            rows,
+            source,
+            target,
+            start,
+            Math.min(start + width, rowCount),
+            Math.min(start + 2 * width, rowCount));
+      }
+      int[] merged = target;
+      target = source;
+      source = merged;
+    }
+    return source;
+  }
+
+  private static void mergeOffsets(
+      long[] rows, int[] source, int[] target, int start, int middle, int end) {
+    int left = start;
+    int right = middle;
+    int next = start;
+    while (left < middle && right < end) {
+      int rightStep = Rows.isRowBefore(rows, source[right], rows, source[left]) ? 1 : 0;
+      target[next++] = source[left + ((right - left) & -rightStep)];
+      right += rightStep;
+      left += 1 - rightStep;
+    }
+    while (left < middle) {
+      target[next++] = source[left++];
+    }
+    while (right < end) {
+      target[next++] = source[right++];
+    }
+  }
+
   private static int findRow(LongBuffer run, long[] key, int from, int to) {
     int low = from;
     for (int high = to; low < high; ) {
@@ -103,7 +140,7 @@ final class SortedRows {
     int longerOffset = 0;
     for (int offset = 0; offset < shorter.length; offset += Rows.WIDTH) {
       int spanEnd = longerOffset;
-      while (spanEnd < longer.length && Rows.compareRows(longer, spanEnd, shorter, offset) < 0) {
+      while (spanEnd < longer.length && Rows.isRowBefore(longer, spanEnd, shorter, offset)) {
         spanEnd += Rows.WIDTH;
       }
       if (spanEnd > longerOffset) {

@@ -1,0 +1,11 @@
+package org.nunatak.lexicon;
+
+import org.nunatak.term.TermIds;
+
+/**
+ * For each shard, an index before which it has none of the terms of one batch. That stays true
+ * forever, since a shard's sequence is determined by the log.
+ */
+public record SearchStarts(long[] indexByShard) {
+  public static final SearchStarts NONE = new SearchStarts(new long[TermIds.SHARD_COUNT]);
+}
