@@ -104,7 +104,8 @@ public final class Rows {
             Multisets.difference(actualRows, expectedRows).stream().limit(3).toList());
   }
 
-  private long computeDigest() {
+  /** Returns a hash of the rows that does not depend on their order. */
+  public long computeDigest() {
     long digest = 0;
     for (List<@Nullable Object> row : rows) {
       long rowHash = 0;
