@@ -13,27 +13,49 @@ import org.apache.jena.sparql.expr.aggregate.AggSampleDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggSum;
 import org.apache.jena.sparql.expr.aggregate.AggSumDistinct;
 import org.apache.jena.sparql.expr.aggregate.Aggregator;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
-/** SUM, AVG, MIN, MAX, SAMPLE or GROUP_CONCAT. The caller evaluates the argument and DISTINCT. */
-@FunctionalInterface
-public interface Aggregate {
-  Accumulator newAccumulator(QueryTerms terms);
+/**
+ * An aggregate function other than COUNT. The caller evaluates the argument and DISTINCT.
+ *
+ * @param separator that of GROUP_CONCAT; null for its default and for other kinds
+ */
+public record Aggregate(Kind kind, @Nullable String separator) {
+  public static final Aggregate SUM = new Aggregate(Kind.SUM, null);
+
+  /** The functions. */
+  public enum Kind {
+    SUM,
+    AVG,
+    MIN,
+    MAX,
+    SAMPLE,
+    GROUP_CONCAT
+  }
 
   /** Compiles {@code aggregator}, which must not be COUNT. */
-  static Aggregate compile(Aggregator aggregator) {
+  public static Aggregate compile(Aggregator aggregator) {
     return switch (aggregator) {
-      case AggSum _, AggSumDistinct _ -> terms -> new SumAccumulator(terms, false);
-      case AggAvg _, AggAvgDistinct _ -> terms -> new SumAccumulator(terms, true);
-      case AggMin _, AggMinDistinct _ -> terms -> new ExtremumAccumulator(terms, -1);
-      case AggMax _, AggMaxDistinct _ -> terms -> new ExtremumAccumulator(terms, 1);
-      case AggSample _, AggSampleDistinct _ -> SampleAccumulator::new;
-      case AggGroupConcat concat -> terms -> new ConcatAccumulator(terms, concat.getSeparator());
-      case AggGroupConcatDistinct concat ->
-          terms -> new ConcatAccumulator(terms, concat.getSeparator());
+      case AggSum _, AggSumDistinct _ -> SUM;
+      case AggAvg _, AggAvgDistinct _ -> new Aggregate(Kind.AVG, null);
+      case AggMin _, AggMinDistinct _ -> new Aggregate(Kind.MIN, null);
+      case AggMax _, AggMaxDistinct _ -> new Aggregate(Kind.MAX, null);
+      case AggSample _, AggSampleDistinct _ -> new Aggregate(Kind.SAMPLE, null);
+      case AggGroupConcat concat -> new Aggregate(Kind.GROUP_CONCAT, concat.getSeparator());
+      case AggGroupConcatDistinct concat -> new Aggregate(Kind.GROUP_CONCAT, concat.getSeparator());
       default ->
           throw new StoreException(
               StoreException.Code.INVALID_INPUT, "unsupported aggregate: " + aggregator);
+    };
+  }
+
+  public Accumulator newAccumulator(QueryTerms terms) {
+    return switch (kind) {
+      case SUM, AVG -> new SumAccumulator(terms, kind == Kind.AVG);
+      case MIN, MAX -> new ExtremumAccumulator(terms, kind == Kind.MIN ? -1 : 1);
+      case SAMPLE -> new SampleAccumulator(terms);
+      case GROUP_CONCAT -> new ConcatAccumulator(terms, separator);
     };
   }
 }

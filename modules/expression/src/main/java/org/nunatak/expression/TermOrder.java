@@ -113,8 +113,8 @@ public final class TermOrder {
         : Arrays.compareUnsigned(getKey(leftId, left), getKey(rightId, right));
   }
 
-  /** Returns the sign of a comparison, or {@link #UNDECIDED} if that needs the keys. */
-  private static int compareIds(long leftId, long rightId) {
+  /** Returns the sign of a comparison, or 2 if the IDs alone do not decide it. */
+  public static int compareIds(long leftId, long rightId) {
     if (leftId == rightId) {
       return 0;
     }

@@ -60,6 +60,29 @@ class DifferentialTest {
     assertNoDifferences();
   }
 
+  /** The joins are large enough for eager aggregation, sort cutoffs and parallel serialization. */
+  @Test
+  void agreesWithJenaOnDenseGraph() {
+    int eagerPlanCount = 0;
+    try (TestCluster cluster = new TestCluster(directory, Integer.getInteger("nodeCount", 1))) {
+      for (int seed : getSeeds(1)) {
+        RandomAnalytics generator = new RandomAnalytics(seed);
+        String update = "DROP ALL ; INSERT DATA { " + generator.generateTriples() + " }";
+        DatasetGraph expected = DatasetGraphFactory.create();
+        UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
+        long snapshot = cluster.runUpdate(update);
+        for (int index = 0; index < 30; index++) {
+          String query = generator.generateQuery();
+          compareQuery(cluster, query, expected, snapshot);
+          eagerPlanCount +=
+              cluster.explainQuery(query).matches("(?s).*Group by.*Group by.*") ? 1 : 0;
+        }
+      }
+    }
+    assertNoDifferences();
+    assertThat(eagerPlanCount).isPositive();
+  }
+
   private static int[] getSeeds(int defaultCount) {
     int firstSeed = Integer.getInteger("firstSeed", 0);
     return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", defaultCount))

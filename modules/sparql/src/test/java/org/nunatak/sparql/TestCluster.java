@@ -121,6 +121,12 @@ final class TestCluster implements AutoCloseable {
     return body.toByteArray();
   }
 
+  String explainQuery(String text) {
+    SparqlService service = getService();
+    RequestOptions options = createOptions();
+    return service.explainQuery(service.parseQuery(PREFIXES + text, options), options, false);
+  }
+
   RowSetRewindable selectRows(String text, RequestOptions options) {
     byte[] body = runQuery(text, ResultFormat.JSON, options);
     return RowSet.adapt(ResultSetMgr.read(new ByteArrayInputStream(body), ResultSetLang.RS_JSON))

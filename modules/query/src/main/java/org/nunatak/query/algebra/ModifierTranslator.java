@@ -96,11 +96,14 @@ final class ModifierTranslator {
     for (ExprAggregator aggregator : group.getAggregators()) {
       calls.add(translateAggregate(aggregator, visibleSlots));
     }
-    if (keySlots.isEmpty()) {
-      return repeatPerGraph(Patterns.createGroup(pattern, new int[0], calls));
+    if (!keySlots.isEmpty()) {
+      keySlots.add(names.graph());
     }
-    keySlots.add(names.graph());
-    return Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
+    Pattern.Group result = Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
+    if (EagerAggregation.findJoin(result) != null) {
+      names.symbols().addSpareSlots(2 * EagerAggregation.countNewSlots(result));
+    }
+    return keySlots.isEmpty() ? repeatPerGraph(result) : result;
   }
 
   private AggregateCall translateAggregate(ExprAggregator call, SlotSet visibleSlots) {

@@ -99,12 +99,14 @@ public final class Patterns {
 
   static Group createGroup(Pattern input, int[] keySlots, List<AggregateCall> calls) {
     SlotSet keys = SlotSet.of(keySlots);
-    SlotSet output = keys.add(calls.stream().mapToInt(AggregateCall::resultSlot).toArray());
+    SlotSet output =
+        keys.intersect(input.scope().possible())
+            .add(calls.stream().mapToInt(AggregateCall::resultSlot).toArray());
     SlotSet arguments = SlotSet.EMPTY;
     for (AggregateCall call : calls) {
       arguments = arguments.add(call.argumentSlots());
     }
-    Scope scope = input.scope().readSlots(arguments).projectSlots(output, keys);
+    Scope scope = input.scope().readSlots(arguments.union(keys)).projectSlots(output, keys);
     return new Group(input, keys.toArray(), List.copyOf(calls), scope);
   }
 

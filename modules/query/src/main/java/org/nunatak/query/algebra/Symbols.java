@@ -14,7 +14,10 @@ import org.nunatak.query.table.Batch;
 
 /** Numbers the variables and constants of a query. The parameters are the first constants. */
 public final class Symbols {
+  private static final int MAX_SPARE_SLOT_COUNT = 64;
+
   private final List<Node> constants = new ArrayList<>();
+  private final IntArrayList spareSlots = new IntArrayList();
   private final Map<Node, Integer> constantIndexes = new HashMap<>();
   private final List<String> slotNames = new ArrayList<>();
   private final IntArrayList useCounts = new IntArrayList();
@@ -84,6 +87,17 @@ public final class Symbols {
 
   int createHiddenSlot() {
     return createSlot("?_" + slotNames.size());
+  }
+
+  /** Returns the slots that no pattern uses, for the planner's rewrites. */
+  public int[] getSpareSlots() {
+    return spareSlots.toIntArray();
+  }
+
+  void addSpareSlots(int count) {
+    for (int i = 0; i < count && spareSlots.size() < MAX_SPARE_SLOT_COUNT; i++) {
+      spareSlots.add(createHiddenSlot());
+    }
   }
 
   /** Records that {@code slot} is bound or compared by one more operator, and returns it. */

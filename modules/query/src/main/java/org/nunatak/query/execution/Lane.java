@@ -16,6 +16,9 @@ public final class Lane {
   private static final int MIN_FORKED_ROW_COUNT = 512;
   private static final int MAX_MORSEL_COUNT = 2048;
 
+  /** The least estimated work, about 0.1 ms, that is worth a task of its own. */
+  private static final double MIN_TASK_COST = 25_000;
+
   private final Worker worker;
   private final int firstBatchRowCount;
 
@@ -51,8 +54,10 @@ public final class Lane {
   public Operator createChain(Pipeline pipeline, Operator next) {
     Profile profile = getExecution().getProfile();
     Operator operator = next;
+    double rowCost = 0;
     for (Step step : getExecution().getRole().getPipeline(pipeline).steps().reversed()) {
-      Operator link = new Link(operator);
+      Operator link = new Link(operator, rowCost);
+      rowCost = step.getInputRowCost();
       if (profile == null) {
         operator = step.createOperator(this, link);
       } else {
@@ -117,13 +122,16 @@ public final class Lane {
         });
   }
 
-  /** Connects two operators, and hands a large batch to another thread if one is idle. */
+  /** Connects two operators. If threads are idle, it divides a large or costly batch among them. */
   private final class Link implements Operator {
     private final Operator next;
     private final int index = addEntryPoint(this);
 
-    Link(Operator next) {
+    private final double rowCost;
+
+    Link(Operator next, double rowCost) {
       this.next = next;
+      this.rowCost = getBindings().source().isLocal() ? rowCost : 0;
     }
 
     @Override
@@ -134,13 +142,24 @@ public final class Lane {
         if (run.isStopped()) {
           return false;
         }
-        if (rowCount >= MIN_FORKED_ROW_COUNT && run.needsTasks(next)) {
-          Batch copy = batch.copyRows();
-          deferWork(null, index, Link.class, link -> link.next.pushBatch(copy));
+        int taskCount = (int) Math.min(rowCount, rowCount * rowCost / MIN_TASK_COST);
+        if ((rowCount >= MIN_FORKED_ROW_COUNT || taskCount > 1) && run.needsTasks(next)) {
+          int idleCount = run.getParallelism() - run.getPendingTaskCount();
+          deferParts(batch, Math.max(1, Math.min(taskCount, 2 * idleCount - 1)));
           return true;
         }
       }
       return next.pushBatch(batch);
+    }
+
+    private void deferParts(Batch batch, int partCount) {
+      for (int part = 0; part < partCount; part++) {
+        Batch copy =
+            batch.copyRange(
+                batch.getRowCount() * part / partCount,
+                batch.getRowCount() * (part + 1) / partCount);
+        deferWork(null, index, Link.class, link -> link.next.pushBatch(copy));
+      }
     }
   }
 }

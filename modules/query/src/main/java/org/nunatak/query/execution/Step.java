@@ -13,6 +13,7 @@ import org.nunatak.query.table.Buffers;
  */
 public abstract class Step {
   private double estimatedRowCount;
+  private double inputRowCost;
   private int[] liveSlots = Buffers.NO_INTS;
 
   /** Creates the operator of one thread, which pushes its output to {@code next}. */
@@ -35,6 +36,15 @@ public abstract class Step {
 
   public final void setEstimatedRowCount(double rowCount) {
     estimatedRowCount = rowCount;
+  }
+
+  /** Returns the estimated work for each input row, in scanned rows. */
+  protected double getInputRowCost() {
+    return inputRowCost;
+  }
+
+  public final void setInputRowCost(double cost) {
+    inputRowCost = cost;
   }
 
   /** Returns the variables that later steps read. */

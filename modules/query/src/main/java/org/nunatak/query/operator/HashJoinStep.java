@@ -83,6 +83,12 @@ public final class HashJoinStep extends Step {
     };
   }
 
+  /** The table is built once, whatever the input. */
+  @Override
+  protected double getInputRowCost() {
+    return 0;
+  }
+
   /** Only the estimate of a plain scan is reliable enough to allocate for. */
   private int getExpectedRowCount() {
     List<Step> steps = pipeline.steps();

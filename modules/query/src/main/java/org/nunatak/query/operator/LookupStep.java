@@ -55,6 +55,7 @@ public final class LookupStep extends Step {
   private final SlotSet boundSlots;
   private final boolean isLargeScan;
   private boolean filtersDuplicates;
+  private @Nullable SortCutoff cutoff;
   private IndexOrder starOrder = IndexOrder.SPO;
   private @Nullable Star star;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
@@ -105,6 +106,10 @@ public final class LookupStep extends Step {
     star = operands;
   }
 
+  void setCutoff(SortCutoff newCutoff) {
+    cutoff = newCutoff;
+  }
+
   private RowReader openReader(Bindings bindings, AccessPath path, boolean isDense) {
     StatementSource source = bindings.source();
     if (source.isLocal()) {
@@ -147,8 +152,10 @@ public final class LookupStep extends Step {
 
   @Override
   protected Operator createOperator(Lane lane, Operator next) {
+    Operator output =
+        filtersDuplicates ? new DuplicateFilter(lane, this, getLiveSlots(), next) : next;
     return new LookupOperator(
-        lane, filtersDuplicates ? new DuplicateFilter(lane, this, getLiveSlots(), next) : next);
+        lane, cutoff == null ? output : cutoff.createFilter(lane, getLiveSlots(), output));
   }
 
   private final class LookupOperator implements Operator, BoundMasks.MaskConsumer {
@@ -227,7 +234,7 @@ public final class LookupStep extends Step {
 
     private void deferMorsels(int variantKey, ScanKeys keys, Batch input) {
       AccessPath path = keys.path();
-      for (List<KeyInterval> morsel :
+      List<List<KeyInterval>> morsels =
           Morsels.splitIntervals(
               lane.getBindings().source(),
               path.order(),
@@ -235,7 +242,10 @@ public final class LookupStep extends Step {
               lane.getBindings().source().isLocal()
                   ? MIN_MORSEL_ROW_COUNT
                   : MIN_REMOTE_MORSEL_ROW_COUNT,
-              MORSELS_PER_THREAD * lane.getParallelism())) {
+              MORSELS_PER_THREAD * lane.getParallelism());
+      // The rows that a sort needs should come first, so that its cutoff drops the others.
+      for (List<KeyInterval> morsel :
+          cutoff != null && cutoff.isDescending() ? morsels.reversed() : morsels) {
         lane.deferWork(
             LookupStep.this,
             entryIndex,

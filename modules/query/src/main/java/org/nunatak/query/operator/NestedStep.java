@@ -38,12 +38,19 @@ public final class NestedStep extends Step {
     }
   }
 
+  private static final int MIN_UNGROUPED_ROW_COUNT = 128;
+  private static final int UNGROUPED_BATCH_COUNT = 7;
+  private static final double MAX_USEFUL_GROUP_SHARE = 0.9;
+
   private final Kind kind;
   private final Pipeline pipeline;
   private final int[] passedSlots;
   private final SlotSet outputSlots;
   private final int[] checkedSlots;
   private final boolean isPerRow;
+
+  /** A lookup groups its input itself, if it needs to. */
+  private final boolean isOneLookup;
 
   /**
    * Creates a step.
@@ -66,6 +73,10 @@ public final class NestedStep extends Step {
     this.outputSlots = outputSlots;
     this.checkedSlots = checkedSlots.toArray();
     this.isPerRow = isPerRow;
+    this.isOneLookup =
+        pipeline.steps().size() == 1
+            && pipeline.steps().getFirst() instanceof LookupStep lookup
+            && lookup.getQuad().scope().certain().intersects(passedSlots);
   }
 
   /** Returns the variables that the pipeline sees. */
@@ -118,6 +129,12 @@ public final class NestedStep extends Step {
     private boolean[] isMatched = new boolean[0];
     private int[] selectedRows = Buffers.NO_INTS;
     private int unmatchedGroupCount;
+
+    /**
+     * The batches that are still to be passed as they are, because a recent one had few repeats.
+     */
+    private int ungroupedBatchCount;
+
     private boolean needsMoreRows;
 
     NestedOperator(Lane lane, Operator next) {
@@ -151,7 +168,21 @@ public final class NestedStep extends Step {
     }
 
     private int collectKeys() {
-      groups.groupRows(input.getColumns(passedSlots, keyColumns), input.getRowCount());
+      int rowCount = input.getRowCount();
+      input.getColumns(passedSlots, keyColumns);
+      if (rowCount >= MIN_UNGROUPED_ROW_COUNT
+          && !isPerRow
+          && (isOneLookup || ungroupedBatchCount > 0)) {
+        ungroupedBatchCount--;
+        groups.separateRows(rowCount);
+      } else {
+        groups.groupRows(keyColumns, rowCount);
+        ungroupedBatchCount =
+            rowCount >= MIN_UNGROUPED_ROW_COUNT
+                    && groups.getGroupCount() > rowCount * MAX_USEFUL_GROUP_SHARE
+                ? UNGROUPED_BATCH_COUNT
+                : 0;
+      }
       int groupCount = groups.getGroupCount();
       for (int i = 0; i < passedSlots.length; i++) {
         long[] column = Buffers.ensureLength(keys.findColumn(passedSlots[i]), groupCount);

@@ -85,6 +85,7 @@ final class ConditionPlanner {
     }
     return switch (condition.formula().source()) {
       case E_NotEquals _, E_NotOneOf _ -> INEQUALITY_SELECTIVITY;
+
       default -> DEFAULT_SELECTIVITY;
     };
   }

@@ -25,6 +25,13 @@ final class CostModel {
   static final double HASH_PROBE_COST = 3;
 
   private static final double LOCAL_SEEK_COST = 50;
+
+  /** The statements of consecutive subjects with one predicate are in different blocks. */
+  private static final double LOCAL_SUBJECT_SEEK_COST = 120;
+
+  private static final double AGGREGATE_ROW_COST = 2;
+  private static final double CACHED_GROUP_COUNT = 2048;
+
   private static final double REMOTE_SEEK_COST = 80;
   private static final double REMOTE_ROW_COST = 3;
   private static final int MIN_SWITCH_ROW_COUNT = 256;
@@ -94,7 +101,14 @@ final class CostModel {
     double fanout = estimateFanout(quad, input);
     double rowCount = input.rowCount() * fanout;
     SlotSet boundSlots = input.possible();
-    double seekCost = inputs.isLocal() ? LOCAL_SEEK_COST : REMOTE_SEEK_COST;
+    boolean isBySubject =
+        boundSlots.contains(quad.operands()[Pattern.Quad.SUBJECT])
+            && Operands.isVariable(quad.operands()[Pattern.Quad.OBJECT])
+            && !boundSlots.contains(quad.operands()[Pattern.Quad.OBJECT]);
+    double seekCost =
+        !inputs.isLocal()
+            ? REMOTE_SEEK_COST
+            : isBySubject ? LOCAL_SUBJECT_SEEK_COST : LOCAL_SEEK_COST;
     double readCost = inputs.isLocal() ? 1 : REMOTE_ROW_COST;
     boolean hasKeys = quad.scope().certain().intersects(boundSlots);
     double buildCost = estimate.rowCount() * (readCost + HASH_BUILD_COST);
@@ -175,6 +189,16 @@ final class CostModel {
             cost)
         .bindSlots(build.certain().intersect(outputSlots), outputSlots)
         .addOrigins(build);
+  }
+
+  /** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
+  static double estimateGroupCost(Pattern.Group group, double rowCount, double groupCount) {
+    double aggregateCost = AGGREGATE_ROW_COST * group.calls().size();
+    double keyCost =
+        group.keySlots().length == 0
+            ? 0
+            : groupCount > CACHED_GROUP_COUNT ? 2 * HASH_PROBE_COST : HASH_PROBE_COST;
+    return rowCount * (keyCost + aggregateCost) + groupCount * (HASH_BUILD_COST + aggregateCost);
   }
 
   /** Estimates the distinct combinations of {@code slots} in the output of {@code plan}. */

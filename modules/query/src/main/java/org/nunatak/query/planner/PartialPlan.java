@@ -73,6 +73,7 @@ record PartialPlan(
           stepAdder.accept(steps);
           steps.add(factory.get());
           steps.getLast().setEstimatedRowCount(rows);
+          steps.getLast().setInputRowCost(stepCost / rowCount);
         };
     return new PartialPlan(
         adder, rows, cost + stepCost, certain, possible, substituted, origins, false);

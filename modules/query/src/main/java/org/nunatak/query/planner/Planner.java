@@ -56,12 +56,14 @@ final class Planner {
   private final CostModel costs;
 
   private final PartialPlan unit;
+  private final AggregationPlanner aggregations;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
 
   private Planner(Symbols symbols, CostModel costs) {
     this.symbols = symbols;
     this.costs = costs;
+    this.aggregations = new AggregationPlanner(this, symbols);
 
     this.unit = PartialPlan.createUnit(symbols.getSlotCount());
   }
@@ -213,6 +215,8 @@ final class Planner {
       case Pattern.Closure closure -> new ClosurePlanner(this, closure).addClosure(input);
       case Pattern.Service service -> addService(input, service);
       case Pattern.PerGraph perGraph -> addPerGraph(input, perGraph);
+      case Pattern.Group group when input.isUnit() ->
+          aggregations.improvePlan(input, group, addModifier(input, group));
       case Pattern.Modifier modifier -> addModifier(input, modifier);
     };
   }
@@ -287,11 +291,13 @@ final class Planner {
     double cost = inner.cost() + inner.rowCount() * CostModel.HASH_PROBE_COST;
     PartialPlan result =
         switch (modifier) {
-          case Pattern.Group group ->
-              input.addStep(
-                  () -> new GroupStep(inner.buildPipeline(), group, symbols::needsStoreIds),
-                  estimateGroupCount(input, inner, group.keySlots()),
-                  cost);
+          case Pattern.Group group -> {
+            double groupCount = estimateGroupCount(input, inner, group.keySlots());
+            yield input.addStep(
+                () -> new GroupStep(inner.buildPipeline(), group, symbols::needsStoreIds),
+                groupCount,
+                inner.cost() + CostModel.estimateGroupCost(group, inner.rowCount(), groupCount));
+          }
           case Pattern.Distinct distinct ->
               input.addStep(
                   () -> new DistinctStep(inner.buildPipeline(), distinct.slots()),
@@ -299,7 +305,10 @@ final class Planner {
                   cost);
           case Pattern.Slice slice ->
               input.addStep(
-                  () -> new SliceStep(inner.buildPipeline(), slice),
+                  () -> {
+                    SliceStep step = new SliceStep(inner.buildPipeline(), slice);
+                    return input.isUnit() ? step.enableCutoff() : step;
+                  },
                   Math.min(inner.rowCount(), input.rowCount() * slice.limit()),
                   cost);
         };

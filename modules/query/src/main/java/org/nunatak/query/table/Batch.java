@@ -1,5 +1,6 @@
 package org.nunatak.query.table;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,12 @@ public final class Batch {
   /** Returns a batch that owns a copy of the rows. */
   public Batch copyRows() {
     return selectRows(ALL_ROWS, rowCount);
+  }
+
+  /** Returns a batch that owns a copy of the rows from {@code start} to {@code end}. */
+  public Batch copyRange(int start, int end) {
+    return selectRows(
+        start == 0 ? ALL_ROWS : Arrays.copyOfRange(ALL_ROWS, start, end), end - start);
   }
 
   /** Returns a batch that owns a copy of the rows {@code rows[0..count)}. */

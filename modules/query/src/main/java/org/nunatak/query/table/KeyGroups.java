@@ -39,6 +39,15 @@ public final class KeyGroups {
     findGroups(keys);
   }
 
+  /** Makes each of the first {@code count} rows a group of its own, in their order. */
+  public void separateRows(int count) {
+    rowCount = count;
+    groupCount = count;
+    rows = Batch.ALL_ROWS;
+    groupStarts = Batch.ALL_ROWS;
+    firstRows = Batch.ALL_ROWS;
+  }
+
   public int getGroupCount() {
     return groupCount;
   }

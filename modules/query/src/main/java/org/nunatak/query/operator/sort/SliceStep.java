@@ -4,9 +4,11 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
@@ -15,6 +17,7 @@ import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.ResultEmitter;
+import org.nunatak.query.operator.SortCutoff;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.RowStore;
@@ -24,6 +27,8 @@ import org.nunatak.query.table.SlotSet;
 public final class SliceStep extends Step {
   private final Pipeline pipeline;
   private final Pattern.Slice slice;
+  private @Nullable SortCutoff cutoff;
+  private boolean preservesOrder = true;
 
   /** The sort keys, then the other variables that are needed. */
   private int[] rowSlots = Buffers.NO_INTS;
@@ -37,8 +42,18 @@ public final class SliceStep extends Step {
     return slice;
   }
 
+  /** Lets earlier steps drop the rows beyond the limit. The step must run once per execution. */
+  public SliceStep enableCutoff() {
+    if (!slice.keys().isEmpty() && getEndIndex() <= Sorter.MAX_TOP_ROW_COUNT) {
+      cutoff = new SortCutoff(this, slice.keys().getFirst());
+      cutoff.attachTo(pipeline);
+    }
+    return this;
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
+    preservesOrder = !demand.isJoinedLater();
     int[] keySlots = slice.keys().stream().mapToInt(Pattern.SortKey::slot).toArray();
     SlotSet otherSlots =
         demand.slots().intersect(slice.scope().possible()).subtract(SlotSet.of(keySlots));
@@ -73,7 +88,7 @@ public final class SliceStep extends Step {
       boolean[] needsMoreRows = {true};
       RowWindow.RowConsumer consumer =
           (columns, count) -> needsMoreRows[0] = emitter.emitRows(rowSlots, columns, count);
-      if (!slice.keys().isEmpty() || endsInSort(pipeline)) {
+      if (preservesOrder && (!slice.keys().isEmpty() || endsInSort(pipeline))) {
         lane.preserveOrder();
       }
       if (slice.keys().isEmpty()) {
@@ -120,8 +135,16 @@ public final class SliceStep extends Step {
   }
 
   private void sortRows(Lane lane, Batch seed, RowWindow window) {
+    Execution execution = lane.getExecution();
     try (Sorter sorter =
-        Sorter.createSorter(lane.getExecution(), slice.keys(), rowSlots, getEndIndex())) {
+        getEndIndex() <= Sorter.MAX_TOP_ROW_COUNT
+            ? new TopSorter(
+                execution.getTerms(),
+                slice.keys(),
+                rowSlots,
+                (int) getEndIndex(),
+                cutoff == null ? _ -> {} : cutoff.createReporter(execution))
+            : new SampleSorter(execution, slice.keys(), rowSlots)) {
       PipelineRun.runPipeline(
           pipeline, seed, lane.getWorker(), Long.MAX_VALUE, sorter::createBuffer);
       sorter.emitRows(lane.getWorker(), window);

@@ -3,6 +3,7 @@ package org.nunatak.query.operator.sort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
@@ -22,9 +23,17 @@ final class TopSorter implements Sorter {
   private final List<Pattern.SortKey> keys;
   private final int[] slots;
   private final int rowLimit;
+  private final LongConsumer cutoffReporter;
   private final List<TopBuffer> buffers = new ArrayList<>(1);
 
-  TopSorter(QueryTerms terms, List<Pattern.SortKey> keys, int[] slots, int rowLimit) {
+  /** {@code cutoffReporter} receives the first key of a row after which none is needed. */
+  TopSorter(
+      QueryTerms terms,
+      List<Pattern.SortKey> keys,
+      int[] slots,
+      int rowLimit,
+      LongConsumer cutoffReporter) {
+    this.cutoffReporter = cutoffReporter;
     this.terms = terms;
     this.keys = keys;
     this.slots = slots;
@@ -85,6 +94,7 @@ final class TopSorter implements Sorter {
       if (rowCount >= capacity && rowLimit > 0) {
         sortRows(worker);
         cutoff = IntStream.range(0, keys.size()).mapToLong(k -> columns[k][rowCount - 1]).toArray();
+        cutoffReporter.accept(cutoff[0]);
       }
     }
 

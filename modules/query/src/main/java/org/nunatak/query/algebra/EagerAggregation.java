@@ -1,0 +1,294 @@
+package org.nunatak.query.algebra;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_Bound;
+import org.apache.jena.sparql.expr.E_Divide;
+import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_If;
+import org.apache.jena.sparql.expr.E_Multiply;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Aggregate;
+import org.nunatak.query.algebra.Pattern.AggregateCall;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Aggregates a part of a join before it is joined with the rest, so that the rest multiplies one
+ * row per key and not all of them. The planner decides whether that pays.
+ *
+ * <pre>
+ * Group(Join(A, B), keys, AVG(b))  =>
+ *     Group(Join(A, Group(B, shared, s = SUM(b), n = COUNT(*))), keys, SUM(s) / SUM(n))
+ * </pre>
+ */
+public final class EagerAggregation {
+  /** The most slots that one rewrite takes for each aggregate. */
+  static final int SLOTS_PER_CALL = 3;
+
+  private final Symbols symbols;
+  private final Pattern.Group group;
+  private final Pattern.Join join;
+  private final IntSupplier newSlots;
+
+  /** The BINDs above the join that are not moved into the part, innermost first. */
+  private final List<Pattern.Extend> outerBinds = new ArrayList<>();
+
+  private final List<AggregateCall> partialCalls = new ArrayList<>();
+  private final List<AggregateCall> finalCalls = new ArrayList<>();
+  private final List<UnaryOperator<Pattern>> argumentBinds = new ArrayList<>();
+  private final List<UnaryOperator<Pattern>> resultBinds = new ArrayList<>();
+  private int countSlot = Operands.NONE;
+
+  private EagerAggregation(Symbols symbols, Pattern.Group group, IntSupplier newSlots) {
+    this.symbols = symbols;
+    this.group = group;
+    this.join = requireNonNull(findJoin(group));
+    this.newSlots = newSlots;
+  }
+
+  /** Returns the most slots that {@link #rewriteGroup} takes for {@code group}. */
+  public static int countNewSlots(Pattern.Group group) {
+    return 1 + SLOTS_PER_CALL * group.calls().size();
+  }
+
+  /**
+   * Returns the parts that can be aggregated first, as sets of indexes of the join's items. A part
+   * is connected to the other items through one variable, and has variables of its own.
+   */
+  public static List<SlotSet> findParts(Pattern.Group group) {
+    Pattern.Join join = findJoin(group);
+    if (join == null) {
+      return List.of();
+    }
+    List<Pattern> items = join.items();
+    Set<SlotSet> parts = new LinkedHashSet<>();
+    for (int slot : join.scope().certain().toArray()) {
+      for (int first = 0; first < items.size(); first++) {
+        if (items.get(first).scope().certain().contains(slot)) {
+          SlotSet part = findComponent(items, first, SlotSet.of(slot));
+          List<Pattern> others = selectItems(items, part, false);
+          List<Pattern> own = selectItems(items, part, true);
+          SlotSet otherSlots = getPossibleSlots(others);
+          if (otherSlots.contains(slot)
+              && !otherSlots.add(group.keySlots()).containsAll(getPossibleSlots(own))
+              && !(own.size() == 1 && own.getFirst() instanceof Pattern.Group)) {
+            parts.add(part);
+          }
+        }
+      }
+    }
+    return List.copyOf(parts);
+  }
+
+  /** Returns a pattern that equals {@code group} and aggregates {@code part} first. */
+  public static Pattern rewriteGroup(
+      Symbols symbols, Pattern.Group group, SlotSet part, IntSupplier newSlots) {
+    return new EagerAggregation(symbols, group, newSlots).createPattern(part);
+  }
+
+  /** Returns the join below the BINDs below {@code group}, or null if the rewrite is not valid. */
+  public static Pattern.@Nullable Join findJoin(Pattern.Group group) {
+    Pattern input = group.input();
+    while (input instanceof Pattern.Extend(Pattern inner, int slot, Formula formula, _)
+        && formula.expression().isDeterministic()
+        && formula.tests().isEmpty()
+        && !inner.scope().mentioned().contains(slot)) {
+      input = inner;
+    }
+    if (!(input instanceof Pattern.Join join)
+        || join.items().size() < 2
+        || !join.conditions().stream().allMatch(Condition::isDeterministic)
+        || group.calls().stream().allMatch(AggregateCall::isDistinct)
+        || group.calls().stream().anyMatch(call -> hasKind(call, Aggregate.Kind.GROUP_CONCAT))) {
+      return null;
+    }
+    boolean[] hasService = {false};
+    Patterns.visitPatterns(join, pattern -> hasService[0] |= pattern instanceof Pattern.Service);
+    return hasService[0] ? null : join;
+  }
+
+  private Pattern createPattern(SlotSet part) {
+    List<Pattern> outerItems = new ArrayList<>(selectItems(join.items(), part, false));
+    List<Pattern> innerItems = selectItems(join.items(), part, true);
+    SlotSet outerSlots = getPossibleSlots(outerItems);
+    // The slots whose values can change after the part has been evaluated.
+    SlotSet openSlots =
+        outerSlots.subtract(Patterns.createJoin(innerItems, List.of()).scope().certain());
+    List<Condition> innerConditions = new ArrayList<>();
+    List<Condition> outerConditions = new ArrayList<>();
+    for (Condition condition : join.conditions()) {
+      (condition.getSlots().intersects(openSlots) ? outerConditions : innerConditions)
+          .add(condition);
+    }
+    Pattern inner = Patterns.createJoin(innerItems, innerConditions);
+    SlotSet readSlots = outerSlots.union(Patterns.getSlots(outerConditions)).add(group.keySlots());
+    for (Pattern.Extend bind : getBinds(group.input())) {
+      if (bind.formula().slots().intersects(openSlots)) {
+        outerBinds.add(bind);
+        openSlots = openSlots.add(bind.slot());
+        readSlots = readSlots.union(bind.formula().slots());
+      } else {
+        inner = Patterns.createExtend(inner, bind.slot(), bind.formula());
+      }
+    }
+    for (AggregateCall call : group.calls()) {
+      if (call.isDistinct() || openSlots.intersects(SlotSet.of(call.argumentSlots()))) {
+        readSlots = readSlots.add(call.argumentSlots());
+        addWeightedCall(call);
+      } else {
+        addCombinedCall(call);
+      }
+    }
+    int[] innerKeys = readSlots.intersect(inner.scope().possible()).toArray();
+    outerItems.add(Patterns.createGroup(inner, innerKeys, partialCalls));
+    Pattern result = Patterns.createJoin(outerItems, outerConditions);
+    for (Pattern.Extend bind : outerBinds) {
+      result = Patterns.createExtend(result, bind.slot(), bind.formula());
+    }
+    for (UnaryOperator<Pattern> bind : argumentBinds) {
+      result = bind.apply(result);
+    }
+    result = Patterns.createGroup(result, group.keySlots(), finalCalls);
+    for (UnaryOperator<Pattern> bind : resultBinds) {
+      result = bind.apply(result);
+    }
+    return result;
+  }
+
+  /** Adds an aggregate of the part's own values, which combines partial results. */
+  private void addCombinedCall(AggregateCall call) {
+    Aggregate function = call.function();
+    if (call.countsRows()) {
+      finalCalls.add(createCall(call.resultSlot(), Aggregate.SUM, getCountSlot()));
+      return;
+    }
+    int partialSlot = newSlots.getAsInt();
+    boolean isAverage = hasKind(call, Aggregate.Kind.AVG);
+    partialCalls.add(
+        createCall(partialSlot, isAverage ? Aggregate.SUM : function, call.argumentSlots()[0]));
+    if (isAverage) {
+      addAverage(call.resultSlot(), partialSlot);
+    } else {
+      finalCalls.add(
+          createCall(call.resultSlot(), function == null ? Aggregate.SUM : function, partialSlot));
+    }
+  }
+
+  /** Adds an aggregate of other values, each of which stands for as many rows as the part had. */
+  private void addWeightedCall(AggregateCall call) {
+    boolean isAverage = hasKind(call, Aggregate.Kind.AVG);
+    if (call.isDistinct()
+        || !(call.function() == null || isAverage || hasKind(call, Aggregate.Kind.SUM))) {
+      finalCalls.add(call);
+      return;
+    }
+    Expr argument = createVariable(call.argumentSlots()[0]);
+    Expr count = createVariable(getCountSlot());
+    int weightedSlot = newSlots.getAsInt();
+    argumentBinds.add(
+        createBind(
+            weightedSlot,
+            call.function() == null
+                ? new E_If(new E_Bound(argument), count, NodeValue.nvZERO)
+                : new E_Multiply(argument, count)));
+    if (isAverage) {
+      addAverage(call.resultSlot(), weightedSlot);
+    } else {
+      finalCalls.add(createCall(call.resultSlot(), Aggregate.SUM, weightedSlot));
+    }
+  }
+
+  private void addAverage(int resultSlot, int partialSumSlot) {
+    int sumSlot = newSlots.getAsInt();
+    int totalSlot = newSlots.getAsInt();
+    finalCalls.add(createCall(sumSlot, Aggregate.SUM, partialSumSlot));
+    finalCalls.add(createCall(totalSlot, Aggregate.SUM, getCountSlot()));
+    Expr total = createVariable(totalSlot);
+    resultBinds.add(
+        createBind(
+            resultSlot,
+            new E_If(
+                new E_Equals(total, NodeValue.nvZERO),
+                NodeValue.nvZERO,
+                new E_Divide(createVariable(sumSlot), total))));
+  }
+
+  private int getCountSlot() {
+    if (countSlot == Operands.NONE) {
+      countSlot = newSlots.getAsInt();
+      partialCalls.add(new AggregateCall(countSlot, null, new int[0], false, true));
+    }
+    return countSlot;
+  }
+
+  private UnaryOperator<Pattern> createBind(int slot, Expr expression) {
+    Map<Var, Integer> slots = new HashMap<>();
+    expression
+        .getVarsMentioned()
+        .forEach(v -> slots.put(v, Integer.parseInt(v.getName().substring(1))));
+    Formula formula =
+        new ExpressionTranslator(new Namespace(symbols, slots, Operands.NONE), _ -> Patterns.UNIT)
+            .translateFormula(expression);
+    return input -> Patterns.createExtend(input, slot, formula);
+  }
+
+  private static Expr createVariable(int slot) {
+    return new ExprVar("_" + slot);
+  }
+
+  private static AggregateCall createCall(
+      int resultSlot, @Nullable Aggregate function, int argumentSlot) {
+    return new AggregateCall(resultSlot, function, new int[] {argumentSlot}, false, false);
+  }
+
+  private static boolean hasKind(AggregateCall call, Aggregate.Kind kind) {
+    return call.function() != null && call.function().kind() == kind;
+  }
+
+  private static List<Pattern.Extend> getBinds(Pattern input) {
+    List<Pattern.Extend> binds = new ArrayList<>();
+    for (Pattern next = input; next instanceof Pattern.Extend bind; next = bind.input()) {
+      binds.addFirst(bind);
+    }
+    return binds;
+  }
+
+  /** Returns the items that variables other than {@code cut} connect to the item {@code first}. */
+  private static SlotSet findComponent(List<Pattern> items, int first, SlotSet cut) {
+    SlotSet component = SlotSet.of(first);
+    SlotSet slots = items.get(first).scope().possible().subtract(cut);
+    for (int index = 0; index < items.size(); index++) {
+      SlotSet itemSlots = items.get(index).scope().possible().subtract(cut);
+      if (!component.contains(index) && itemSlots.intersects(slots)) {
+        component = component.add(index);
+        slots = slots.union(itemSlots);
+        index = -1;
+      }
+    }
+    return component;
+  }
+
+  private static List<Pattern> selectItems(List<Pattern> items, SlotSet part, boolean isInPart) {
+    return IntStream.range(0, items.size())
+        .filter(index -> part.contains(index) == isInPart)
+        .mapToObj(items::get)
+        .toList();
+  }
+
+  private static SlotSet getPossibleSlots(List<Pattern> items) {
+    return Patterns.createJoin(items, List.of()).scope().possible();
+  }
+}
