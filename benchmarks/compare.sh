@@ -28,8 +28,9 @@ run_driver() {
   warmup_seconds=$((WARMUP_SECONDS / 4))
   awk -v prefix="$running_store $name" '
     NF == 5 && /^(interactive|analytic|commits) / { latency[$1 ":"] = "p50 " $3 " p99 " $4 }
-    /requests\/s/ { print prefix, $1, $2 "/s", latency[$1], "worst-window", $8, "geomean", $13 }
+    /requests\/s/ { print prefix, $1, $2 "/s", latency[$1], "worst-window", $8, "geomean", $13, "driver-delay", $(NF - 1) }
     /^load:/ { print prefix, $1, $2 "/s" }
+    /^driver:/ { print prefix, $0 }
     /wrong answers/ && ($1 > 0 || $4 > 0) { print prefix, $0 }' "$report.txt"
 }
 

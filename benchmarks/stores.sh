@@ -61,7 +61,11 @@ stop_store() {
   case $running_store in
     '') ;;
     nunatak-*) "$nunatak" cluster stop --data-dir "$(get_store_directory "$running_store")" >>"$work_directory/stores.log" ;;
-    *) run_peer_script "$running_store" stop ;;
+    *)
+      run_peer_script "$running_store" stop
+      # A large process keeps its listener for a moment after its main thread has exited.
+      while [[ -n $(ss -Hltn "sport = :$PORT") ]]; do sleep 0.1; done
+      ;;
   esac
   running_store=
 }

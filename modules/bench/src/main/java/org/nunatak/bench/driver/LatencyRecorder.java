@@ -64,7 +64,7 @@ final class LatencyRecorder {
     return true;
   }
 
-  synchronized Report.StreamSummary summarize() {
+  synchronized Report.StreamSummary summarize(double sendDelayP99) {
     double worstWindowP99 = 0;
     for (int first = 0; first <= Math.max(0, seconds.size() - WINDOW_SECONDS); first++) {
       List<Histogram> window =
@@ -88,6 +88,7 @@ final class LatencyRecorder {
         Math.max(longestStallNanos, schedule.endNanos() - lastSuccessNanos) / 1e6,
         errorCount,
         unsentCount,
+        sendDelayP99,
         shapeLatencies,
         seconds.stream().map(histogram -> histogram.getValueAtPercentile(99) / 1e3).toList());
   }

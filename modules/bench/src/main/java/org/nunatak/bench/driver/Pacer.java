@@ -2,6 +2,8 @@ package org.nunatak.bench.driver;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
 
 /**
  * Assigns send times to the clients of one stream. In an open loop the times are evenly spaced,
@@ -14,6 +16,7 @@ final class Pacer {
   private final Schedule schedule;
   private final double ratePerSecond;
   private final AtomicLong nextIndex = new AtomicLong();
+  private final Histogram sendDelayMicros = new SynchronizedHistogram(2);
 
   Pacer(Schedule schedule, double ratePerSecond) {
     this.schedule = schedule;
@@ -34,7 +37,15 @@ final class Pacer {
       return FINISHED;
     }
     Schedule.sleepUntil(sendNanos);
+    if (sendNanos > now && sendNanos >= schedule.measurementStartNanos()) {
+      sendDelayMicros.recordValue((System.nanoTime() - sendNanos) / 1_000);
+    }
     return sendNanos;
+  }
+
+  /** Returns the p99 of how late an idle client woke up, which the driver adds to latencies. */
+  double getSendDelayP99Millis() {
+    return sendDelayMicros.getValueAtPercentile(99) / 1e3;
   }
 
   /** Passes each send time that no client took to {@code consumer}. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
     long baseTripleCount,
     double durationSeconds,
+    double driverCoreCount,
     Map<String, StreamSummary> streams,
     @Nullable LoadSummary load,
     long wrongAnswerCount,
@@ -28,6 +29,7 @@ public record Report(
    * @param worstWindowP99 the highest p99 of any 10 consecutive seconds
    * @param longestStall the longest time without a successful response
    * @param unsentCount scheduled requests that no client was free to send; they count as failed
+   * @param sendDelayP99 how late the driver sent requests although a client was idle
    * @param p99BySecond the p99 of the requests scheduled in each second
    */
   public record StreamSummary(
@@ -38,6 +40,7 @@ public record Report(
       double longestStall,
       long errorCount,
       long unsentCount,
+      double sendDelayP99,
       Map<String, Latency> shapes,
       List<Double> p99BySecond) {}
 
@@ -60,14 +63,15 @@ public record Report(
     streams.forEach((name, stream) ->
         output.printf(
             Locale.ROOT,
-            "%s: %.1f requests/s, worst 10 s p99 %.1f ms, geometric mean p50 %.2f ms, longest stall %.0f ms, %d failed, %d unsent%n",
+            "%s: %.1f requests/s, worst 10 s p99 %.1f ms, geometric mean p50 %.2f ms, longest stall %.0f ms, %d failed, %d unsent, driver delay p99 %.1f ms%n",
             name,
             stream.requestsPerSecond(),
             stream.worstWindowP99(),
             stream.geometricMeanP50(),
             stream.longestStall(),
             stream.errorCount(),
-            stream.unsentCount()));
+            stream.unsentCount(),
+            stream.sendDelayP99()));
     if (load != null) {
       output.printf(
           Locale.ROOT,
@@ -76,6 +80,7 @@ public record Report(
           load.tripleCount(),
           load.loadCount());
     }
+    output.printf(Locale.ROOT, "driver: %.1f cores%n", driverCoreCount);
     problems.forEach(output::println);
     output.printf("%d wrong answers, %d errors%n", wrongAnswerCount, errorCount);
     output.flush();

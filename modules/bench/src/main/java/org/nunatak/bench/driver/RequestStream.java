@@ -109,6 +109,6 @@ abstract class RequestStream {
   /** Returns the figures. Call it once, after all clients have finished. */
   final Report.StreamSummary summarize() {
     pacer.drainBacklog(recorder::recordUnsent);
-    return recorder.summarize();
+    return recorder.summarize(pacer.getSendDelayP99Millis());
   }
 }

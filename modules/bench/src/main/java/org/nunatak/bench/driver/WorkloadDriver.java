@@ -45,7 +45,11 @@ public final class WorkloadDriver {
       streams.put(
           "commits", new CommitStream(context, workload.commits(), workload.shard().count()));
     }
+    long startCpuNanos = getProcessCpuNanos();
     Report.LoadSummary loadSummary = runStreams(workload, context, streams.values());
+    double driverCoreCount =
+        (double) (getProcessCpuNanos() - startCpuNanos)
+            / (System.nanoTime() - context.schedule().startNanos());
 
     Map<String, Report.StreamSummary> summaries = new LinkedHashMap<>();
     streams.forEach((name, stream) -> {
@@ -59,11 +63,16 @@ public final class WorkloadDriver {
     return new Report(
         context.timeline().getGraph(0).getBaseRelease().getTripleCount(),
         context.schedule().getMeasuredSeconds(),
+        driverCoreCount,
         summaries,
         loadSummary,
         problems.getWrongAnswerCount(),
         problems.getErrorCount(),
         problems.getExamples());
+  }
+
+  private static long getProcessCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 
   private static RunContext createContext(Workload workload) throws IOException {
