@@ -13,6 +13,7 @@ import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
@@ -70,11 +71,16 @@ final class MintedTermReader {
 
   /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
   CompletableFuture<long[]> findIds(TermBatch terms, long position) {
+    return findIds(terms, position, SearchStarts.NONE);
+  }
+
+  /** Like the other form; {@code starts} shortens the search of the local lexicon. */
+  CompletableFuture<long[]> findIds(TermBatch terms, long position, SearchStarts starts) {
     Replica replica = context.replica();
     boolean isCurrent = replica.getAppliedPosition() >= position;
     SpanSet served = replica.getServedSpans();
     // Even a shard that is not served holds only true mappings, so a hit needs no check.
-    long[] ids = lexicon.findIds(terms);
+    long[] ids = lexicon.findIds(terms, starts);
     SpanSet authoritative =
         isCurrent && served == replica.getServedSpans() ? served : SpanSet.EMPTY;
     if (authoritative.containsAll(Keyspace.LEXICON)) {

@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.Placeholders;
 import org.nunatak.cluster.TermShards;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
@@ -137,6 +139,7 @@ final class TermEncoder {
   }
 
   private CompletableFuture<long[]> internMintedTerms(TermBatch terms) {
+    Supplier<SearchStarts> shardEnds = context.replica().getLexicon().recordShardEnds();
     return reader
         .findIds(terms, RangeReader.ANY_SNAPSHOT)
         .thenCompose(ids -> {
@@ -147,18 +150,20 @@ final class TermEncoder {
           if (missing.length == 0) {
             return CompletableFuture.completedFuture(ids);
           }
+          SearchStarts starts = shardEnds.get();
           return resolveInto(
               ids,
               terms,
               missing,
               newTerms ->
                   minter
-                      .mintTerms(newTerms)
-                      .thenCompose(position -> findMintedIds(newTerms, position)));
+                      .mintTerms(newTerms, starts)
+                      .thenCompose(position -> findMintedIds(newTerms, position, starts)));
         });
   }
 
-  private CompletableFuture<long[]> findMintedIds(TermBatch terms, long position) {
+  private CompletableFuture<long[]> findMintedIds(
+      TermBatch terms, long position, SearchStarts starts) {
     // A long lookup must not run on the apply loop, which completes the wait.
     Executor executor =
         terms.getCount() > ShardedRead.SMALL_BATCH_SIZE
@@ -166,7 +171,7 @@ final class TermEncoder {
             : Runnable::run;
     return context
         .waitBrieflyForApplied(position)
-        .thenComposeAsync(_ -> reader.findIds(terms, position), executor)
+        .thenComposeAsync(_ -> reader.findIds(terms, position, starts), executor)
         .thenApply(ids -> {
           checkState(
               Arrays.stream(ids).allMatch(id -> id != TermIds.UNBOUND),

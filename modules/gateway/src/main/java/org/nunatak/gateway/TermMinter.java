@@ -28,6 +28,7 @@ import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Empty;
@@ -63,11 +64,11 @@ final class TermMinter {
    * Returns a committed position at which all {@code terms} have IDs. Terms of one shard that fit
    * into one batch are minted in the given order, on which a restore relies.
    */
-  CompletableFuture<Long> mintTerms(TermBatch terms) {
+  CompletableFuture<Long> mintTerms(TermBatch terms, SearchStarts starts) {
     // The limits apply to a replica's part, which shrinks as the cluster grows.
     ClusterState state = context.getState();
     int scale = Math.max(1, state.getNodes().size() / Math.max(1, state.getReplicationFactor()));
-    return orderBatches(terms, scale, batch -> stageBatch(batch, STAGING_ATTEMPT_LIMIT));
+    return orderBatches(terms, scale, batch -> stageBatch(batch, starts, STAGING_ATTEMPT_LIMIT));
   }
 
   private CompletableFuture<Long> logTerms(TermBatch terms) {
@@ -106,7 +107,8 @@ final class TermMinter {
     return findLastPosition(positions);
   }
 
-  private CompletableFuture<Long> stageBatch(TermBatch terms, int attemptsLeft) {
+  private CompletableFuture<Long> stageBatch(
+      TermBatch terms, SearchStarts starts, int attemptsLeft) {
     if (attemptsLeft == 0 || isSmall(terms)) {
       return logTerms(terms);
     }
@@ -142,7 +144,11 @@ final class TermMinter {
       receipts.add(
           context
               .transport()
-              .call(peers.getLast(), ReplicaMethods.STAGE_TERMS, staged, STAGING_TIMEOUT));
+              .call(
+                  peers.getLast(),
+                  ReplicaMethods.STAGE_TERMS,
+                  new ReplicaMethods.TermStaging(staged, starts),
+                  STAGING_TIMEOUT));
     });
     Function<Long, CompletableFuture<Long>> retry =
         position -> {
@@ -150,7 +156,8 @@ final class TermMinter {
           return context
               .waitBrieflyForApplied(position)
               .thenComposeAsync(
-                  _ -> stageBatch(terms, attemptsLeft - 1), context.environment().getIoExecutor());
+                  _ -> stageBatch(terms, starts, attemptsLeft - 1),
+                  context.environment().getIoExecutor());
         };
     CompletableFuture<Long> stagedPosition =
         Futures.collect(receipts)

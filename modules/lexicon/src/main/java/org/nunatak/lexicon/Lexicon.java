@@ -1,6 +1,7 @@
 package org.nunatak.lexicon;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -20,8 +21,17 @@ public interface Lexicon extends AutoCloseable {
   /** Like the other form, for some or all of the terms that {@code starts} were found for. */
   long[] intern(TermBatch terms, SearchStarts starts);
 
-  /** Does most of the reading that interning {@code terms} needs, in advance. Thread-safe. */
-  SearchStarts findSearchStarts(TermBatch terms);
+  /**
+   * Does most of the reading that interning {@code terms} needs, in advance, by advancing {@code
+   * knownStarts}. Thread-safe.
+   */
+  SearchStarts findSearchStarts(TermBatch terms, SearchStarts knownStarts);
+
+  /**
+   * Records the ends of the shards before a lookup. Called after that lookup, the result gives the
+   * starts for the terms that were absent. Thread-safe.
+   */
+  Supplier<SearchStarts> recordShardEnds();
 
   /** Empties a shard. Only a later checkpoint makes this durable. */
   void dropShard(int shard);
@@ -39,7 +49,12 @@ public interface Lexicon extends AutoCloseable {
   boolean isFull();
 
   /** Returns the ID of each term, or 0 for an absent one. Thread-safe. */
-  long[] findIds(TermBatch terms);
+  default long[] findIds(TermBatch terms) {
+    return findIds(terms, SearchStarts.NONE);
+  }
+
+  /** Like the other form, for some or all of the terms that {@code starts} were found for. */
+  long[] findIds(TermBatch terms, SearchStarts starts);
 
   /**
    * Returns the terms of the first {@code count} IDs; an unknown ID gets an empty entry. Fails with

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -76,20 +77,31 @@ public final class LexiconStore implements Lexicon {
   }
 
   @Override
-  public SearchStarts findSearchStarts(TermBatch terms) {
-    long dropCountBefore = dropCount.get();
-    long[] indexByShard = new long[TermIds.SHARD_COUNT];
-    Arrays.setAll(indexByShard, shards::getTermCount);
-    for (long id : findIds(terms)) {
+  public SearchStarts findSearchStarts(TermBatch terms, SearchStarts knownStarts) {
+    Supplier<SearchStarts> shardEnds = recordShardEnds();
+    long[] ids = findIds(terms, knownStarts);
+    long[] indexByShard = shardEnds.get().indexByShard().clone();
+    Arrays.setAll(
+        indexByShard, shard -> Math.max(indexByShard[shard], knownStarts.indexByShard()[shard]));
+    for (long id : ids) {
       if (id != TermIds.UNBOUND) {
         int shard = TermIds.getShard(id);
         indexByShard[shard] = Math.min(indexByShard[shard], TermIds.getCounter(id));
       }
     }
-    // The lookup has missed the terms of a shard that was dropped after it was counted.
-    return dropCount.get() == dropCountBefore && dropCountBefore % 2 == 0
-        ? new SearchStarts(indexByShard)
-        : SearchStarts.NONE;
+    return new SearchStarts(indexByShard);
+  }
+
+  @Override
+  public Supplier<SearchStarts> recordShardEnds() {
+    long dropCountBefore = dropCount.get();
+    long[] indexByShard = new long[TermIds.SHARD_COUNT];
+    Arrays.setAll(indexByShard, shards::getTermCount);
+    // A lookup misses the terms of a shard that is dropped after it was counted.
+    return () ->
+        dropCount.get() == dropCountBefore && dropCountBefore % 2 == 0
+            ? new SearchStarts(indexByShard)
+            : SearchStarts.NONE;
   }
 
   private long mintId(byte[] bytes, int start, int end, int shard, int hash) {
@@ -179,9 +191,8 @@ public final class LexiconStore implements Lexicon {
   }
 
   @Override
-  public long[] findIds(TermBatch terms) {
-    return read(
-        lookup -> lookup.findIds(terms, SearchStarts.NONE, (_, _, _, _, _) -> TermIds.UNBOUND));
+  public long[] findIds(TermBatch terms, SearchStarts starts) {
+    return read(lookup -> lookup.findIds(terms, starts, (_, _, _, _, _) -> TermIds.UNBOUND));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,15 +83,27 @@ class LexiconStoreTest {
     Random random = new Random(2);
     for (int round = 0; round < 20; round++) {
       TermBatch terms = createBatch(random.longs(2_000, round * 3_000L, round * 3_000L + 4_000));
-      SearchStarts starts = lexicon.findSearchStarts(terms);
+      SearchStarts starts = lexicon.findSearchStarts(terms, SearchStarts.NONE);
       TermBatch otherTerms =
           createBatch(random.longs(1_000, round * 3_000L, round * 3_000L + 4_000));
       assertThat(lexicon.intern(otherTerms)).isEqualTo(expected.internTerms(otherTerms));
       if (random.nextBoolean()) {
         lexicon.checkpoint().join();
       }
-      assertThat(lexicon.intern(terms, starts)).isEqualTo(expected.internTerms(terms));
+      long[] expectedIds = expected.internTerms(terms);
+      assertThat(lexicon.intern(terms, lexicon.findSearchStarts(terms, starts)))
+          .isEqualTo(expectedIds);
+      assertThat(lexicon.findIds(terms, starts)).isEqualTo(expectedIds);
     }
+  }
+
+  @Test
+  void shardEndsAreNoSearchStartsOnceAShardWasDropped() {
+    lexicon.intern(createBatch(new Random(3).longs(2_000)));
+    Supplier<SearchStarts> shardEnds = lexicon.recordShardEnds();
+    assertThat(shardEnds.get().indexByShard()[1]).isPositive().isEqualTo(lexicon.getTermCount(1));
+    lexicon.dropShard(1);
+    assertThat(shardEnds.get().indexByShard()).containsOnly(0);
   }
 
   @Test

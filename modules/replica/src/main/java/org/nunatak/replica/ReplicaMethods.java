@@ -4,6 +4,7 @@ import java.util.List;
 import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.TransactionId;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.IndexOrder;
@@ -26,6 +27,9 @@ public final class ReplicaMethods {
    */
   public record StagedTerms(
       TransactionId id, long basePosition, List<Span> spans, TermBatch terms) {}
+
+  /** {@code knownStarts} holds what the sender's own lookup has ruled out. */
+  public record TermStaging(StagedTerms staged, SearchStarts knownStarts) {}
 
   /** The size at which a copied chunk ends, and whether it counts toward the copy rate. */
   record ChunkLimit(int byteCount, boolean isThrottled) {}
@@ -81,8 +85,8 @@ public final class ReplicaMethods {
       RpcMethod.of("replica.sealLoad", Seal.class, Boolean.class);
 
   /** Returns once the terms are fsynced. */
-  public static final RpcMethod<StagedTerms, Empty> STAGE_TERMS =
-      RpcMethod.ofBulk("replica.stageTerms", StagedTerms.class, Empty.class);
+  public static final RpcMethod<TermStaging, Empty> STAGE_TERMS =
+      RpcMethod.ofBulk("replica.stageTerms", TermStaging.class, Empty.class);
 
   /** Frees staged terms to which no record will ever refer. */
   public static final RpcMethod<TransactionId, Empty> DISCARD_TERMS =

@@ -62,9 +62,10 @@ final class StagingServer {
   /**
    * Searches the lexicon's segments now, so that commits do not wait for that on the apply loop.
    */
-  private CompletableFuture<Empty> prepareTerms(ReplicaMethods.StagedTerms staged) {
+  private CompletableFuture<Empty> prepareTerms(ReplicaMethods.TermStaging staging) {
+    ReplicaMethods.StagedTerms staged = staging.staged();
     return CompletableFuture.completedFuture(
-            context.storage().lexicon.findSearchStarts(staged.terms()))
+            context.storage().lexicon.findSearchStarts(staged.terms(), staging.knownStarts()))
         .thenComposeAsync(starts -> stageTerms(staged, starts), context.loop());
   }
 

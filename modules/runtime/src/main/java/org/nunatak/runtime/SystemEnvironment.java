@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * a task halts the node. Tasks submitted after a halt or a close are discarded.
  */
 public final class SystemEnvironment implements Environment, AutoCloseable {
+  public static final int BACKGROUND_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 3, 12);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
   private static final int IO_THREAD_COUNT = 8;
@@ -48,11 +51,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     this.haltHandler = haltHandler;
     ioExecutor = createPool("io-", IO_THREAD_COUNT, ThreadClass.PROTOCOL);
     ioExecutor.prestartAllCoreThreads();
-    backgroundExecutor =
-        createPool(
-            "background-",
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 3, 8),
-            ThreadClass.BACKGROUND);
+    backgroundExecutor = createPool("background-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
   }
 
   @Override

@@ -43,6 +43,7 @@ final class DataServices implements AutoCloseable {
     closer.register(bulkWriters::close);
     bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
     node.getStoreMaintenance().setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
+    node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);
     loadService = new LoadService(bulkWriters, settings.loadTimeout, node::isReady);
     closer.register(loadService::close);
     new LoadRoutes(loadService).addTo(routes);

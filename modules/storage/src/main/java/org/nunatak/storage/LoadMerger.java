@@ -5,7 +5,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -14,9 +18,6 @@ import java.util.stream.Stream;
  * other is only verified, which also warms it. The others are merged in short background steps.
  */
 final class LoadMerger {
-  /** Leaves background threads for flushes and compactions. */
-  private static final int PARALLELISM = 2;
-
   private static final int SEGMENTS_PER_STEP = 4;
   private static final int SAMPLES_PER_SEGMENT = 64;
 
@@ -58,18 +59,41 @@ final class LoadMerger {
     }
   }
 
-  /** Returns the runs by order ordinal. The caller owns one reference to each file. */
-  CompletableFuture<List<List<SegmentFile>>> mergeSegments() {
-    CompletableFuture<?>[] chains = new CompletableFuture<?>[PARALLELISM];
-    Arrays.fill(chains, CompletableFuture.completedFuture(null));
-    for (int i = 0; i < steps.size(); i++) {
-      Step step = steps.get(i);
-      chains[i % PARALLELISM] =
-          chains[i % PARALLELISM].thenCompose(
-              _ -> directory.runTask(() -> step.output().addAll(step.task().get())));
-    }
+  /**
+   * Returns the runs by order ordinal. The caller owns one reference to each file.
+   *
+   * @param threadLimit gives the number of steps that may run at a time; it may fall
+   */
+  CompletableFuture<List<List<SegmentFile>>> mergeSegments(IntSupplier threadLimit) {
+    Queue<Step> pendingSteps = new ConcurrentLinkedQueue<>(steps);
+    CompletableFuture<?>[] chains = new CompletableFuture<?>[threadLimit.getAsInt()];
+    Arrays.setAll(chains, chain -> runSteps(pendingSteps, () -> chain < threadLimit.getAsInt()));
     return CompletableFuture.allOf(chains)
         .thenApply(_ -> Stream.of(IndexOrder.values()).map(this::collectRun).toList());
+  }
+
+  private CompletableFuture<Void> runSteps(Queue<Step> pendingSteps, BooleanSupplier mayRun) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    runNextStep(pendingSteps, mayRun, result);
+    return result;
+  }
+
+  private void runNextStep(
+      Queue<Step> pendingSteps, BooleanSupplier mayRun, CompletableFuture<Void> result) {
+    Step step = mayRun.getAsBoolean() ? pendingSteps.poll() : null;
+    if (step == null) {
+      result.complete(null);
+      return;
+    }
+    directory
+        .runTask(() -> step.output().addAll(step.task().get()))
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            runNextStep(pendingSteps, mayRun, result);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
   }
 
   private List<SegmentFile> collectRun(IndexOrder order) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -43,9 +44,15 @@ final class LoadStager {
   /** Orders the writes and deletions of load files, whose names can repeat. */
   private CompletableFuture<Void> lastFileOperation = CompletableFuture.completedFuture(null);
 
+  private volatile IntSupplier mergeThreadLimit = () -> 2;
+
   LoadStager(SegmentDirectory directory, int segmentRowCount) {
     this.directory = directory;
     this.segmentRowCount = segmentRowCount;
+  }
+
+  void setMergeThreadLimit(IntSupplier limit) {
+    mergeThreadLimit = limit;
   }
 
   /**
@@ -128,7 +135,7 @@ final class LoadStager {
     load.sealResult =
         directory
             .runTask(() -> planMerge(merger, segments))
-            .thenCompose(_ -> merger.mergeSegments())
+            .thenCompose(_ -> merger.mergeSegments(mergeThreadLimit))
             .thenCompose(runs -> finishSeal(load, new SealedLoad(loadId, segmentIds, runs)))
             .whenComplete((_, _) -> releaseSegments(allSegments));
     return load.sealResult.copy();

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
@@ -246,6 +247,11 @@ public final class LsmStore implements StatementStore {
   @Override
   public void setPressureSignal(BooleanSupplier isUnderPressure) {
     compactor.setPressureSignal(isUnderPressure);
+  }
+
+  @Override
+  public void setLoadThreadLimit(IntSupplier threadLimit) {
+    loads.setMergeThreadLimit(threadLimit);
   }
 
   /** Returns the current state, whose files must not be read. */

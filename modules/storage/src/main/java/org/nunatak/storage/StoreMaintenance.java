@@ -1,6 +1,7 @@
 package org.nunatak.storage;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** Observes and paces the background work of a store. Thread-safe. */
 public interface StoreMaintenance {
@@ -22,4 +23,7 @@ public interface StoreMaintenance {
 
   /** Slows compaction down to its guaranteed share while {@code isUnderPressure} holds. */
   void setPressureSignal(BooleanSupplier isUnderPressure);
+
+  /** Sets the number of background threads, at least 1, that may merge the segments of a load. */
+  void setLoadThreadLimit(IntSupplier threadLimit);
 }

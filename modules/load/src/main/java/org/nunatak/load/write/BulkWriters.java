@@ -12,6 +12,7 @@ import org.apache.jena.sys.JenaSystem;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.SegmentEncoder;
 
@@ -27,6 +28,8 @@ public final class BulkWriters implements AutoCloseable {
 
   /** The unsorted quads of all writers together fill at most this many runs. */
   private static final int PENDING_RUN_COUNT = 2;
+
+  private static final int SERVING_MERGE_THREAD_COUNT = 2;
 
   private final Gateway gateway;
   private final Disk directory;
@@ -106,6 +109,14 @@ public final class BulkWriters implements AutoCloseable {
 
   int getMergerCount() {
     return Math.clamp(memoryByteLimit >> 24, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Returns the threads with which this node's replicas may merge staged segments now. */
+  public int getMergeThreadLimit() {
+    // One background thread stays free for flushes and compactions.
+    return throttle.isServingClients()
+        ? SERVING_MERGE_THREAD_COUNT
+        : SystemEnvironment.BACKGROUND_THREAD_COUNT - 1;
   }
 
   Executor getMergeExecutor() {
