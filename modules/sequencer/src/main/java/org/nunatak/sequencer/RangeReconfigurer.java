@@ -16,17 +16,21 @@ import org.nunatak.term.TermIds;
 /**
  * Carries out splits, merges and moves. A replica joins as a learner, becomes a non-voter when it
  * is filled, and then a voter. An outgoing voter stays as a non-voter until a majority of the new
- * voters has fsynced the switch.
+ * voters has fsynced the switch. A switch that would fail a staging load waits for its end, unless
+ * the range lacks a majority.
  */
 final class RangeReconfigurer {
   private final LeaderContext context;
+  private final StagedLayouts stagedLayouts;
 
   RangeReconfigurer(LeaderContext context) {
     this.context = context;
+    stagedLayouts = new StagedLayouts(context.getState());
   }
 
   /** Starts the range actions that still apply, all in one record. */
   void startActions(List<PlacementAction> actions) {
+    observeLoads();
     List<Range> changed = new ArrayList<>();
     for (PlacementAction action : actions) {
       List<Range> result =
@@ -46,6 +50,7 @@ final class RangeReconfigurer {
 
   /** Takes the next step for each range whose replicas have made the required progress. */
   void advanceMoves() {
+    observeLoads();
     List<Range> changed = new ArrayList<>();
     for (Range range : context.getState().getRangeMap().getRanges()) {
       if (!range.isSettled()) {
@@ -58,9 +63,15 @@ final class RangeReconfigurer {
     appendChanges(changed);
   }
 
+  private void observeLoads() {
+    stagedLayouts.observeLoads(context.getState(), context.appender().getLastPosition());
+  }
+
   private Range advanceMove(Range range) {
     NodeTracker nodes = context.nodes();
-    Predicate<Long> isFilled = nodeId -> nodes.isDurable(nodeId, range.span(), range.epoch());
+    // A replica that has missed a load copies it first, or commits would wait for that copy.
+    long filledPosition = Math.max(range.epoch(), stagedLayouts.getMissedLoadPosition());
+    Predicate<Long> isFilled = nodeId -> nodes.isDurable(nodeId, range.span(), filledPosition);
     List<Long> voters = range.voters();
     List<Long> nonVoters = concatenate(range.nonVoters(), filter(range.learners(), isFilled));
     List<Long> learners = filter(range.learners(), isFilled.negate());
@@ -69,7 +80,8 @@ final class RangeReconfigurer {
         nonVoters = filter(nonVoters, range.targetNonVoters()::contains);
       }
     } else if (Collections.disjoint(learners, range.targetVoters())
-        && 2 * filter(range.targetVoters(), isFilled).size() > range.targetVoters().size()) {
+        && 2 * filter(range.targetVoters(), isFilled).size() > range.targetVoters().size()
+        && (stagedLayouts.isStagedOnTargetVoters(range) || !nodes.isAvailable(range))) {
       nonVoters =
           filter(concatenate(voters, nonVoters), nodeId -> !range.targetVoters().contains(nodeId));
       voters = range.targetVoters();

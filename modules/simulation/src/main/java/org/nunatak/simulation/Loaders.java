@@ -74,7 +74,7 @@ final class Loaders {
         });
   }
 
-  private CompletableFuture<List<BulkCommits.Receipt>> stageChange(
+  CompletableFuture<List<BulkCommits.Receipt>> stageChange(
       Session session, long loadId, Change change) {
     Map<IndexOrder, TreeSet<Row>> rowsByOrder = new EnumMap<>(IndexOrder.class);
     List<KeySample> samples = new ArrayList<>();
@@ -129,7 +129,7 @@ final class Loaders {
                 "stage", gateway -> gateway.getBulkCommits().stage(loadId, span, segment)));
   }
 
-  private CompletableFuture<Void> publishLoad(
+  CompletableFuture<Void> publishLoad(
       Session session, long loadId, Change change, List<BulkCommits.Receipt> receipts) {
     context.history().registerLoad(loadId, change);
     ChangeScope scope = ChangeScope.createEmpty();

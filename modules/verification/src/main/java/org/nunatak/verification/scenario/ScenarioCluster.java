@@ -251,6 +251,10 @@ final class ScenarioCluster implements AutoCloseable {
       report.problems().forEach(problem -> targets.printProgress("%s", problem));
       targets.checkAtMost("wrong answers", (double) report.wrongAnswerCount(), 0);
       targets.checkAtMost("failed requests", (double) report.errorCount(), 0);
+      targets.checkAtMost(
+          "requests that no client was free to send",
+          report.streams().values().stream().mapToDouble(Report.StreamSummary::unsentCount).sum(),
+          0);
       return report;
     }
 

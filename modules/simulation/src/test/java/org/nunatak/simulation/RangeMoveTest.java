@@ -7,15 +7,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.gateway.BulkCommits;
 import org.nunatak.simulator.Simulation;
 
-/** Measures copies in simulated time, on three nodes that all store everything and on seven. */
-final class CopyRateTest {
+/** Copies and moves ranges in simulated time. */
+final class RangeMoveTest {
   private static final long BYTES_PER_SECOND = 4 << 10;
   private static final int COMMIT_COUNT = 1000;
 
   private RunContext context;
   private Simulation simulation;
+  private Workload workload;
+  private Recovery recovery;
 
   @Test
   void limitsTheRateOfARebuild() {
@@ -39,6 +42,30 @@ final class CopyRateTest {
     assertThat(
             simulation.await(context.cluster().requestStatus()).orElseThrow().metadata().ranges())
         .allMatch(range -> range.hasMajority(nodeId -> !failedIds.contains(nodeId)));
+  }
+
+  @Test
+  void publishesALoadWhoseReplicasAreDecommissionedWhileItStages() {
+    ClusterStatus status = startFilledCluster(6, 0);
+    List<Long> leavingIds = status.metadata().ranges().getFirst().voters();
+    Session session =
+        context.cluster().listSessions().stream()
+            .filter(other -> !leavingIds.contains(other.getNode().getGateway().getNodeId()))
+            .findFirst()
+            .orElseThrow();
+    Loaders loaders = workload.getLoaders();
+    long loadId = simulation.await(session.getNode().getGateway().getBulkCommits().begin());
+    Change change = simulation.await(workload.getWriters().createChange(session, 200, 0));
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(loaders.stageChange(session, loadId, change));
+
+    leavingIds.forEach(nodeId -> simulation.await(session.getNode().decommission(nodeId)));
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.await(loaders.publishLoad(session, loadId, change, receipts));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(recovery.awaitSettled().nodes()).hasSize(3);
+    recovery.checkRecovery();
   }
 
   private Duration measureRebuild(long bytesPerSecond) {
@@ -75,8 +102,8 @@ final class CopyRateTest {
     context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     Checkers checkers = Checkers.start(context);
-    Workload workload = new Workload(context, checkers);
-    Recovery recovery = new Recovery(context, checkers, workload);
+    workload = new Workload(context, checkers);
+    recovery = new Recovery(context, checkers, workload);
     context.cluster().start();
     recovery.awaitSettled();
     Session session = context.cluster().listSessions().getFirst();
