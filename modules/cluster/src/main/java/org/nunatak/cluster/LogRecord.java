@@ -1,5 +1,6 @@
 package org.nunatak.cluster;
 
+import java.util.Arrays;
 import java.util.List;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -27,8 +28,23 @@ public sealed interface LogRecord {
   /** Records that a transaction was aborted, so that a retry gets the same answer. */
   record Abort(TransactionId id, String message) implements Outcome {}
 
-  /** Mints the absent terms in batch order. */
-  record Intern(TermBatch terms) implements LogRecord {}
+  /**
+   * Mints the absent terms in batch order.
+   *
+   * @param predictedIds the ID of each term, all of which are new, or empty if that is unknown
+   */
+  record Intern(TermBatch terms, long[] predictedIds) implements LogRecord {
+    public Intern(TermBatch terms) {
+      this(terms, new long[0]);
+    }
+
+    /** Returns the part with the terms at the ascending {@code indexes}. */
+    public Intern select(int[] indexes) {
+      long[] selectedIds = new long[predictedIds.length == 0 ? 0 : indexes.length];
+      Arrays.setAll(selectedIds, element -> predictedIds[indexes[element]]);
+      return new Intern(TermShards.select(terms, indexes), selectedIds);
+    }
+  }
 
   /** Mints the terms that are staged under {@code id} on every voter of {@code spans}. */
   record InternStaged(TransactionId id, List<Span> spans) implements Outcome {}

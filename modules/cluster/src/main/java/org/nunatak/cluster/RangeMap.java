@@ -16,15 +16,22 @@ import org.nunatak.term.TermIds;
 public final class RangeMap {
   private final List<Range> ranges;
   private final Key[] starts;
+  private final long lastEpoch;
   private final int[] firstIndexByKeyspace = new int[Keyspace.values().length + 1];
 
   /** Indexes {@code ranges}, which are sorted by keyspace and start key. */
   public RangeMap(List<Range> ranges) {
     this.ranges = List.copyOf(ranges);
+    lastEpoch = ranges.stream().mapToLong(Range::epoch).max().orElse(0);
     starts = ranges.stream().map(range -> range.span().getStart()).toArray(Key[]::new);
     for (int index = 0; index < starts.length; index++) {
       firstIndexByKeyspace[ranges.get(index).span().keyspace().ordinal() + 1] = index + 1;
     }
+  }
+
+  /** Returns the position of the last change, which identifies this map among those of one log. */
+  public long getLastEpoch() {
+    return lastEpoch;
   }
 
   public List<Range> getRanges() {

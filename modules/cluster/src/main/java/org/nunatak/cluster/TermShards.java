@@ -53,10 +53,13 @@ public final class TermShards {
 
   /** Returns the terms whose shards satisfy {@code isSelected}, in their original order. */
   public static TermBatch filter(TermBatch terms, IntPredicate isSelected) {
-    return select(
-        terms,
-        IntStream.range(0, terms.getCount())
-            .filter(index -> isSelected.test(getShard(terms, index)))
-            .toArray());
+    return select(terms, findIndexes(terms, isSelected));
+  }
+
+  /** Returns the indexes of the terms whose shards satisfy {@code isSelected}. */
+  public static int[] findIndexes(TermBatch terms, IntPredicate isSelected) {
+    return IntStream.range(0, terms.getCount())
+        .filter(index -> isSelected.test(getShard(terms, index)))
+        .toArray();
   }
 }

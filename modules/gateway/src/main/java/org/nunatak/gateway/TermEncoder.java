@@ -37,6 +37,7 @@ final class TermEncoder {
   private final GatewayContext context;
   private final MintedTermReader reader;
   private final TermMinter minter;
+  private final HotTermCache hotTerms = new HotTermCache();
 
   TermEncoder(GatewayContext context, MintedTermReader reader) {
     this.context = context;
@@ -58,7 +59,9 @@ final class TermEncoder {
       return internCompletely(terms);
     }
     return encodeTerms(
-            terms, minted -> CompletableFuture.completedFuture(reader.findKnownIds(minted)))
+            terms,
+            minted ->
+                CompletableFuture.completedFuture(hotTerms.findIds(minted, reader::findKnownIds)))
         .thenCompose(ids -> addPlaceholders(terms, ids));
   }
 

@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.VersionBatch;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
 
 /**
  * Applies log records to the local statement store and lexicon. It is a deterministic function of
@@ -37,6 +39,8 @@ final class RecordApplier {
       new LinkedHashMap<>();
 
   private final Map<TransactionId, SearchStarts> searchStartsById = new HashMap<>();
+
+  private final SearchStarts predictedStarts = new SearchStarts(new long[TermIds.SHARD_COUNT]);
 
   /** The versions of consecutive commits, which share one sort and one merge into the store. */
   private final VersionBatch versions = new VersionBatch();
@@ -163,7 +167,7 @@ final class RecordApplier {
         addVersions(commit.adds(), position, false);
         addVersions(commit.retractions(), position, true);
       }
-      case LogRecord.Intern(TermBatch terms) -> internTerms(terms, SearchStarts.NONE);
+      case LogRecord.Intern intern -> internTerms(intern, findSearchStarts(intern.predictedIds()));
       case LogRecord.InternStaged intern -> internStagedTerms(intern, position);
       case LogRecord.Publish publish -> publishLoad(publish, position);
       case LogRecord.AbortLoad _ -> discardEndedLoads(position);
@@ -193,16 +197,30 @@ final class RecordApplier {
   }
 
   /** Minting depends on order, so a shard with a gap must not see the batch. */
-  private void internTerms(TermBatch terms, SearchStarts starts) {
+  private void internTerms(LogRecord.Intern batch, SearchStarts starts) {
     if (recordedTerms != null) {
-      recordedTerms.add(terms);
+      recordedTerms.add(batch.terms());
     }
     SpanSet served = state.coverage().served();
-    lexicon.intern(
+    LogRecord.Intern part =
         served.containsAll(Keyspace.LEXICON)
-            ? terms
-            : TermShards.filter(terms, served::containsShard),
-        starts);
+            ? batch
+            : batch.select(TermShards.findIndexes(batch.terms(), served::containsShard));
+    long[] ids = lexicon.intern(part.terms(), starts);
+    if (part.predictedIds().length > 0 && !Arrays.equals(ids, part.predictedIds())) {
+      throw new IllegalStateException(
+          "the lexicon minted IDs %s, but the log has IDs %s"
+              .formatted(Arrays.toString(ids), Arrays.toString(part.predictedIds())));
+    }
+  }
+
+  /** The result is valid for the shards of {@code predictedIds}, until the next call. */
+  private SearchStarts findSearchStarts(long[] predictedIds) {
+    for (int index = predictedIds.length - 1; index >= 0; index--) {
+      long id = predictedIds[index];
+      predictedStarts.indexByShard()[TermIds.getShard(id)] = TermIds.getCounter(id);
+    }
+    return predictedIds.length == 0 ? SearchStarts.NONE : predictedStarts;
   }
 
   private void internStagedTerms(LogRecord.InternStaged intern, long position) {
@@ -211,7 +229,7 @@ final class RecordApplier {
     SpanSet missing = SpanSet.of(intern.spans());
     if (staged != null) {
       missing = missing.subtract(SpanSet.of(staged.spans()));
-      internTerms(staged.terms(), starts);
+      internTerms(new LogRecord.Intern(staged.terms()), starts);
     }
     // The node has lost the batch, or was assigned a range after the batch was staged.
     List<Span> missingSpans = missing.intersect(state.coverage().stored());

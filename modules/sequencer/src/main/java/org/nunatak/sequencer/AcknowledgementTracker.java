@@ -23,15 +23,15 @@ final class AcknowledgementTracker {
   private static final class Pending {
     final long position;
     final List<Range> ranges;
-    final RangeMap rangeMap;
+    final long lastEpoch;
     final long startNanos;
     final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
     int durableRangeCount;
 
-    Pending(long position, List<Range> ranges, RangeMap rangeMap, long startNanos) {
+    Pending(long position, List<Range> ranges, long lastEpoch, long startNanos) {
       this.position = position;
       this.ranges = ranges;
-      this.rangeMap = rangeMap;
+      this.lastEpoch = lastEpoch;
       this.startNanos = startNanos;
     }
   }
@@ -63,7 +63,8 @@ final class AcknowledgementTracker {
   /** Waits for the record at {@code position}, which touches {@code ranges} of the latest map. */
   CompletableFuture<Submission.Result> waitForDurability(long position, List<Range> ranges) {
     Pending entry =
-        new Pending(position, ranges, nodes.getState().getRangeMap(), nodes.getNanoTime());
+        new Pending(
+            position, ranges, nodes.getState().getRangeMap().getLastEpoch(), nodes.getNanoTime());
     pending.add(entry);
     // Only a repeated submission can be durable already.
     if (position <= committedLog.getHead().position()) {
@@ -112,7 +113,7 @@ final class AcknowledgementTracker {
     for (; entry.durableRangeCount < entry.ranges.size(); entry.durableRangeCount++) {
       Range range = entry.ranges.get(entry.durableRangeCount);
       boolean isDurable =
-          currentMap == entry.rangeMap
+          currentMap.getLastEpoch() == entry.lastEpoch
               ? isDurable(range, entry.position)
               : currentMap.findRanges(range.span()).stream()
                   .allMatch(current -> isDurable(current, entry.position));

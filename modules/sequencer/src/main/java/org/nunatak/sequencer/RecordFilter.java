@@ -11,9 +11,7 @@ import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
-import org.nunatak.cluster.TermShards;
 import org.nunatak.storage.IndexOrder;
-import org.nunatak.term.TermBatch;
 
 /** Reduces log records to the part that concerns one node. Thread-safe. */
 final class RecordFilter {
@@ -51,8 +49,8 @@ final class RecordFilter {
             ? null
             : new LogRecord.Commit(commit.id(), adds, retractions);
       }
-      case LogRecord.Intern(TermBatch terms) when !spans.containsAll(Keyspace.LEXICON) ->
-          filterTerms(terms, indexed.getTermShards());
+      case LogRecord.Intern intern when !spans.containsAll(Keyspace.LEXICON) ->
+          filterTerms(intern, indexed.getTermShards());
       case LogRecord.InternStaged intern ->
           intern.spans().stream().flatMapToInt(Span::getShards).anyMatch(spans::containsShard)
               ? intern
@@ -106,15 +104,13 @@ final class RecordFilter {
     return stored.toLongArray();
   }
 
-  private @Nullable LogRecord filterTerms(TermBatch terms, int[] shards) {
+  private @Nullable LogRecord filterTerms(LogRecord.Intern intern, int[] shards) {
     IntArrayList indexes = new IntArrayList();
     for (int index = 0; index < shards.length; index++) {
       if (spans.containsShard(shards[index])) {
         indexes.add(index);
       }
     }
-    return indexes.isEmpty()
-        ? null
-        : new LogRecord.Intern(TermShards.select(terms, indexes.toIntArray()));
+    return indexes.isEmpty() ? null : intern.select(indexes.toIntArray());
   }
 }

@@ -2,7 +2,9 @@ package org.nunatak.sequencer;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.TermShards;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
@@ -43,36 +45,45 @@ final class TermIdPredictor {
     long position = predictedTerms.getHorizon();
     for (int index = 0; index < terms.getCount(); index++) {
       long hash = computeHash(terms, index);
-      position = Math.max(position, unknownPositionByShard[getShard(terms, index, hash)]);
+      position =
+          Math.max(
+              position,
+              unknownPositionByShard[
+                  TermBytes.getShard(terms.data()[terms.getStart(index)], hash)]);
       position = Math.max(position, predictedTerms.getAfter(hash, newTerms.lookupPosition()));
     }
     return position;
   }
 
-  /** Returns the IDs that the batch at {@code position}, which is the last one, gives its terms. */
-  long[] addPredictedBatch(Submission.NewTerms newTerms, long position) {
+  /** Returns the IDs that {@code newTerms} get if they are the next batch of the log. */
+  long[] predictIds(Submission.NewTerms newTerms) {
     TermBatch terms = newTerms.terms();
     long[] ids = new long[terms.getCount()];
     for (int index = 0; index < ids.length; index++) {
-      long hash = computeHash(terms, index);
-      int shard = getShard(terms, index, hash);
+      int shard = TermShards.getShard(terms, index);
       long counter =
           predictedPositionByShard[shard] > newTerms.lookupPosition()
               ? nextCounterByShard[shard]
               : newTerms.shardTermCounts()[index];
+      for (int earlier = 0; earlier < index; earlier++) {
+        counter += TermIds.getShard(ids[earlier]) == shard ? 1 : 0;
+      }
       ids[index] = TermIds.createMintedId(terms.data()[terms.getStart(index)], counter, shard);
-      nextCounterByShard[shard] = counter + 1;
-      predictedPositionByShard[shard] = position;
-      predictedTerms.put(hash, position);
     }
     return ids;
   }
 
-  private static long computeHash(TermBatch terms, int index) {
-    return TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
+  /** Records that a batch with the result of {@link #predictIds} is at {@code position}. */
+  void addPredictedBatch(LogRecord.Intern batch, long position) {
+    for (int index = 0; index < batch.predictedIds().length; index++) {
+      long id = batch.predictedIds()[index];
+      nextCounterByShard[TermIds.getShard(id)] = TermIds.getCounter(id) + 1;
+      predictedPositionByShard[TermIds.getShard(id)] = position;
+      predictedTerms.put(computeHash(batch.terms(), index), position);
+    }
   }
 
-  private static int getShard(TermBatch terms, int index, long hash) {
-    return TermBytes.getShard(terms.data()[terms.getStart(index)], hash);
+  private static long computeHash(TermBatch terms, int index) {
+    return TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
   }
 }

@@ -24,7 +24,7 @@ final class TouchedRanges {
         addQuads(commit.adds(), rangeMap, indexes, shards);
         addQuads(commit.retractions(), rangeMap, indexes, shards);
       }
-      case LogRecord.Intern(TermBatch terms) -> {
+      case LogRecord.Intern(TermBatch terms, long[] _) -> {
         for (int index = 0; index < terms.getCount(); index++) {
           shards.set(TermShards.getShard(terms, index));
         }

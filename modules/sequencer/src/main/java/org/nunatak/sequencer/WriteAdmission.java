@@ -133,7 +133,7 @@ final class WriteAdmission {
       Submission submission, Submission.NewTerms newTerms) {
     long requiredPosition = predictor.findRequiredPosition(newTerms);
     if (requiredPosition <= newTerms.lookupPosition()) {
-      long[] ids = predictor.addPredictedBatch(newTerms, appendTerms(newTerms.terms()));
+      long[] ids = appendPredictedTerms(newTerms);
       return admit(
           new Submission(
               ((LogRecord.Commit) submission.record()).resolvePlaceholders(ids),
@@ -153,15 +153,19 @@ final class WriteAdmission {
   }
 
   private long appendUnpredictedTerms(TermBatch terms) {
-    long position = appendTerms(terms);
+    LogRecord record = new LogRecord.Intern(terms);
+    checkWritable(findTouchedRanges(record));
+    long position = context.appender().append(record);
     predictor.addUnknownBatch(TermShards.listShards(terms), position);
     return position;
   }
 
-  private long appendTerms(TermBatch terms) {
-    LogRecord record = new LogRecord.Intern(terms);
-    checkWritable(findTouchedRanges(record));
-    return context.appender().append(record);
+  private long[] appendPredictedTerms(Submission.NewTerms newTerms) {
+    checkWritable(findTouchedRanges(new LogRecord.Intern(newTerms.terms())));
+    long[] ids = predictor.predictIds(newTerms);
+    LogRecord.Intern record = new LogRecord.Intern(newTerms.terms(), ids);
+    predictor.addPredictedBatch(record, context.appender().append(record));
+    return ids;
   }
 
   /** Returns whether nothing after the validated position affects the record's condition. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.term.MemoryDictionary;
@@ -25,37 +26,40 @@ class TermIdPredictorTest {
       NewTerms newTerms = new NewTerms(terms, new long[terms.getCount()], START_POSITION);
 
       assertThat(predictor.findRequiredPosition(newTerms)).isEqualTo(START_POSITION);
-      assertThat(predictor.addPredictedBatch(newTerms, ++position))
-          .isEqualTo(lexicon.internTerms(terms));
+      assertThat(appendBatch(newTerms, ++position)).isEqualTo(lexicon.internTerms(terms));
     }
   }
 
   @Test
   void requiresALookupAfterABatchWithTheSameTerm() {
-    predictor.addPredictedBatch(describeTerm(0, START_POSITION), 11);
+    appendBatch(describeTerm(0, START_POSITION), 11);
 
     assertThat(predictor.findRequiredPosition(describeTerm(0, START_POSITION))).isEqualTo(11);
   }
 
   @Test
   void continuesFromTheSubmittedCountAfterAnUnknownBatch() {
-    predictor.addPredictedBatch(
-        new NewTerms(createTerms(1, 2_000), new long[2_000], START_POSITION), 11);
+    appendBatch(new NewTerms(createTerms(1, 2_000), new long[2_000], START_POSITION), 11);
     predictor.addUnknownBatch(TermShards.listShards(createTerms(0, 1)), 12);
 
     assertThat(predictor.findRequiredPosition(describeTerm(70, 11))).isEqualTo(12);
     assertThat(predictor.findRequiredPosition(describeTerm(70, 12))).isEqualTo(12);
-    assertThat(TermIds.getCounter(predictor.addPredictedBatch(describeTerm(70, 12), 13)[0]))
-        .isEqualTo(70);
+    assertThat(TermIds.getCounter(appendBatch(describeTerm(70, 12), 13)[0])).isEqualTo(70);
   }
 
   @Test
   void requiresALookupOnceATermIsForgotten() {
-    predictor.addPredictedBatch(describeTerm(0, START_POSITION), 11);
-    predictor.addPredictedBatch(new NewTerms(createTerms(1, 50_000), new long[50_000], 11), 12);
+    appendBatch(describeTerm(0, START_POSITION), 11);
+    appendBatch(new NewTerms(createTerms(1, 20_000), new long[20_000], 11), 12);
 
     assertThat(predictor.findRequiredPosition(describeTerm(0, START_POSITION)))
         .isGreaterThan(START_POSITION);
+  }
+
+  private long[] appendBatch(NewTerms newTerms, long position) {
+    long[] ids = predictor.predictIds(newTerms);
+    predictor.addPredictedBatch(new LogRecord.Intern(newTerms.terms(), ids), position);
+    return ids;
   }
 
   private static NewTerms describeTerm(long shardTermCount, long lookupPosition) {

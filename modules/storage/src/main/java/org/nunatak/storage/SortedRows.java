@@ -1,5 +1,6 @@
 package org.nunatak.storage;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
@@ -71,45 +72,20 @@ final class SortedRows {
         .put(start, run, end, run.limit() - end);
   }
 
-  /** A merge sort without branches on the data, half of which would be mispredicted. */
   private static int[] sortOffsets(long[] rows, int rowCount) {
-    int[] source = new int[rowCount];
-    int[] target = new int[rowCount];
-    Arrays.setAll(source, row -> row * Rows.WIDTH);
-    for (int width = 1; width < rowCount; width *= 2) {
-      for (int start = 0; start < rowCount; start += 2 * width) {
-        mergeOffsets(
-            rows,
-            source,
-            target,
-            start,
-            Math.min(start + width, rowCount),
-            Math.min(start + 2 * width, rowCount));
-      }
-      int[] merged = target;
-      target = source;
-      source = merged;
-    }
-    return source;
+    int[] offsets = new int[rowCount];
+    Arrays.setAll(offsets, row -> row * Rows.WIDTH);
+    IntArrays.mergeSort(offsets, (left, right) -> compareRows(rows, left, rows, right));
+    return offsets;
   }
 
-  private static void mergeOffsets(
-      long[] rows, int[] source, int[] target, int start, int middle, int end) {
-    int left = start;
-    int right = middle;
-    int next = start;
-    while (left < middle && right < end) {
-      int rightStep = Rows.isRowBefore(rows, source[right], rows, source[left]) ? 1 : 0;
-      target[next++] = source[left + ((right - left) & -rightStep)];
-      right += rightStep;
-      left += 1 - rightStep;
-    }
-    while (left < middle) {
-      target[next++] = source[left++];
-    }
-    while (right < end) {
-      target[next++] = source[right++];
-    }
+  /** Faster here than {@link Rows#isRowBefore}: the first column decides most comparisons. */
+  private static int compareRows(long[] left, int leftOffset, long[] right, int rightOffset) {
+    int comparison = Rows.compareKeys(left, leftOffset, right, rightOffset);
+    return comparison != 0
+        ? comparison
+        : Long.compare(
+            right[rightOffset + Rows.VERSION_COLUMN], left[leftOffset + Rows.VERSION_COLUMN]);
   }
 
   private static int findRow(LongBuffer run, long[] key, int from, int to) {
@@ -140,7 +116,7 @@ final class SortedRows {
     int longerOffset = 0;
     for (int offset = 0; offset < shorter.length; offset += Rows.WIDTH) {
       int spanEnd = longerOffset;
-      while (spanEnd < longer.length && Rows.isRowBefore(longer, spanEnd, shorter, offset)) {
+      while (spanEnd < longer.length && compareRows(longer, spanEnd, shorter, offset) < 0) {
         spanEnd += Rows.WIDTH;
       }
       if (spanEnd > longerOffset) {
