@@ -22,5 +22,17 @@ public interface Accumulator {
     return getResults(groupCount, true);
   }
 
+  /**
+   * Returns values that {@link #add} of another accumulator combines with further partial results.
+   */
+  default long[] getPartialResults(int groupCount) {
+    return getResults(groupCount, false);
+  }
+
+  /**
+   * Sets the number of rows that the partial results which were added to {@code group} stand for.
+   */
+  default void setRowCount(int group, long rowCount) {}
+
   long getSizeInBytes();
 }

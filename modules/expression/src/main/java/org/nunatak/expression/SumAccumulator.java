@@ -82,6 +82,21 @@ final class SumAccumulator implements Accumulator {
 
   @Override
   public long[] getResults(int groupCount, boolean needsStoreIds) {
+    return computeResults(groupCount, averages, needsStoreIds);
+  }
+
+  @Override
+  public long[] getPartialResults(int groupCount) {
+    return computeResults(groupCount, false, false);
+  }
+
+  @Override
+  public void setRowCount(int group, long rowCount) {
+    int offset = reserveGroup(group);
+    states[offset + COUNT] = rowCount;
+  }
+
+  private long[] computeResults(int groupCount, boolean isAverage, boolean needsStoreIds) {
     long[] ids = new long[groupCount];
     TermBatchBuilder otherResults = new TermBatchBuilder();
     IntArrayList otherGroups = new IntArrayList();
@@ -89,7 +104,7 @@ final class SumAccumulator implements Accumulator {
     for (int group = 0; group < groupCount; group++) {
       int offset = reserveGroup(group);
       if ((states[offset + FLAGS] & FAILED) == 0) {
-        ids[group] = computeResult(group, result).getId();
+        ids[group] = computeResult(group, isAverage, result).getId();
         if (needsStoreIds ? !QueryTerms.isCanonical(ids[group]) : ids[group] == TermIds.UNBOUND) {
           result.addTo(otherResults);
           otherGroups.add(group);
@@ -105,10 +120,10 @@ final class SumAccumulator implements Accumulator {
   }
 
   /** Groups whose values have one numeric type need no {@link BigDecimal}. */
-  private Value computeResult(int group, Value result) {
+  private Value computeResult(int group, boolean isAverage, Value result) {
     int offset = group * FIELD_COUNT;
     long flags = states[offset + FLAGS];
-    long divisor = averages ? states[offset + COUNT] : 0;
+    long divisor = isAverage ? states[offset + COUNT] : 0;
     long integerSum = states[offset + INTEGER_SUM];
     long decimalSum = states[offset + DECIMAL_SUM];
     if (!bigSums.containsKey(group)) {

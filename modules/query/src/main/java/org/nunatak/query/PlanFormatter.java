@@ -1,30 +1,45 @@
 package org.nunatak.query;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Symbols;
+import org.nunatak.query.distributed.StageReport;
+import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.planner.Plan;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.SegmentStep;
 
 /** Formats a plan as an indented list of steps, with measurements if there is a profile. */
 final class PlanFormatter {
   private final Symbols symbols;
   private final Bindings bindings;
   private final @Nullable Profile profile;
+  private final Map<Step, StageReport> reports;
+  private final Map<Step, Pipeline> substitutes = new HashMap<>();
   private final StringBuilder text = new StringBuilder();
 
-  PlanFormatter(Symbols symbols, Bindings bindings, @Nullable Profile profile) {
+  PlanFormatter(
+      Symbols symbols,
+      Bindings bindings,
+      @Nullable Profile profile,
+      Map<Step, StageReport> reports) {
+    this.reports = reports;
     this.symbols = symbols;
     this.bindings = bindings;
     this.profile = profile;
   }
 
-  String formatPlan(Plan plan) {
+  String formatPlan(Plan plan, List<Fragment> fragments) {
+    fragments.forEach(fragment -> substitutes.put(fragment.replacedStep(), fragment.remainder()));
     appendPipeline(plan.pipeline(), "", "");
     if (plan.offset() > 0) {
       text.append("Offset ").append(plan.offset()).append('\n');
@@ -36,8 +51,25 @@ final class PlanFormatter {
   }
 
   private void appendPipeline(Pipeline pipeline, String firstIndent, String indent) {
+    List<Step> steps = pipeline.steps();
+    // The first stage starts with the step that the substitute is keyed by.
+    Pipeline substitute = steps.isEmpty() ? null : substitutes.remove(steps.getFirst());
+    if (substitute != null) {
+      appendPipeline(substitute, firstIndent, indent);
+    } else if (steps.size() == 1 && steps.getFirst() instanceof SegmentStep segment) {
+      appendPipeline(segment.getChildren().getFirst(), firstIndent, indent);
+    } else {
+      appendSteps(steps, firstIndent, indent);
+    }
+  }
+
+  private void appendSteps(List<Step> steps, String firstIndent, String indent) {
     String lineIndent = firstIndent;
-    for (Step step : pipeline.steps()) {
+    for (Step step : steps) {
+      if (step instanceof ExchangeStep exchange) {
+        appendPipeline(exchange.getProducer(), lineIndent, indent);
+        lineIndent = indent;
+      }
       text.append(lineIndent).append(step.describeStep(this::formatOperand));
       text.append(
           String.format(Locale.ROOT, "  (estimated rows %.0f", step.getEstimatedRowCount()));
@@ -49,6 +81,16 @@ final class PlanFormatter {
                 ", rows %d, time %.3f ms",
                 counters.getOutputRowCount(),
                 counters.getNanos() / 1e6));
+      }
+      StageReport report = reports.get(step);
+      if (report != null) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "; from %d nodes in %.3f ms, bytes %d",
+                report.nodeCount(),
+                report.elapsedNanos() / 1e6,
+                report.byteCount()));
       }
       text.append(")\n");
       step.getChildren().forEach(child -> appendPipeline(child, indent + "  - ", indent + "    "));

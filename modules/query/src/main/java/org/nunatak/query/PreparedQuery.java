@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.term.TermBatch;
@@ -12,6 +13,7 @@ import org.nunatak.term.TermIds;
 
 /** A translated query with its cached plans. Thread-safe, and valid at every snapshot. */
 public final class PreparedQuery {
+  private final QueryAlgebra algebra;
   private final LogicalQuery query;
   private final PlanCache plans;
   private final TermBatch fixedTerms;
@@ -19,10 +21,15 @@ public final class PreparedQuery {
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
-  PreparedQuery(LogicalQuery query, Statistics statistics, long heapByteLimit) {
-    this.query = query;
+  PreparedQuery(QueryAlgebra algebra, Statistics statistics, long heapByteLimit) {
+    this.algebra = algebra;
+    this.query = algebra.translateQuery();
     this.plans = new PlanCache(query, statistics, heapByteLimit);
     this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
+  }
+
+  QueryAlgebra getAlgebra() {
+    return algebra;
   }
 
   LogicalQuery getQuery() {

@@ -5,34 +5,45 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.expression.Deadline;
+import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.access.OverlaySource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
-import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.distributed.NodeServices;
+import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.distributed.StageReport;
+import org.nunatak.query.distributed.StageServer;
+import org.nunatak.query.distributed.StagedPlan;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.RowWindow;
+import org.nunatak.query.execution.Step;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
@@ -58,6 +69,9 @@ public final class QueryEngine implements AutoCloseable {
   private final ExecutorService bulkReadExecutor;
   private final SpanOperations spanOperations;
   private final Statistics statistics = new Statistics();
+  private final StageCoordinator coordinator;
+  private final StageServer stageServer;
+  private volatile BiFunction<Snapshot, Deadline, QueryTerms> termsFactory;
 
   /** Creates an engine whose queries each hold at most half of {@code pool}. */
   public QueryEngine(Gateway gateway, MemoryPool pool, Path spillDirectory) {
@@ -80,6 +94,28 @@ public final class QueryEngine implements AutoCloseable {
             ThreadClass.BACKGROUND.createFactory(
                 Thread.ofPlatform().name("query-read-", 0).daemon()));
     this.spanOperations = new SpanOperations(gateway, bulkReadExecutor);
+    this.termsFactory =
+        (snapshot, deadline) ->
+            new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
+    this.coordinator = new StageCoordinator(gateway);
+    this.stageServer =
+        new StageServer(
+            new NodeServices(
+                gateway,
+                scheduler,
+                this::createMemory,
+                this::openSource,
+                (snapshot, deadline) -> termsFactory.apply(snapshot, deadline)));
+  }
+
+  /** Returns the coordinator of the stages that this node's queries run on other nodes. */
+  public StageCoordinator getCoordinator() {
+    return coordinator;
+  }
+
+  /** Sets the source of the dictionaries with which stages of other nodes' queries run. */
+  public void setTermsFactory(BiFunction<Snapshot, Deadline, QueryTerms> factory) {
+    termsFactory = factory;
   }
 
   /**
@@ -88,7 +124,7 @@ public final class QueryEngine implements AutoCloseable {
    */
   public PreparedQuery prepare(Op op, List<Var> resultVariables, List<Var> parameters) {
     return new PreparedQuery(
-        LogicalQuery.translateQuery(op, resultVariables, parameters),
+        new QueryAlgebra(op, resultVariables, parameters),
         statistics,
         memoryLimits.heapByteLimit());
   }
@@ -96,7 +132,7 @@ public final class QueryEngine implements AutoCloseable {
   /** Runs a query on the calling thread and, if it is long, on helper threads. */
   public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
-        QueryMemory memory = new QueryMemory(memoryLimits, arrayPool)) {
+        QueryMemory memory = createMemory()) {
       Bindings bindings = bindRequest(query, request);
       Plan plan = query.getPlans().getPlan(bindings);
       runPlan(query, plan, bindings, new Resources(request, running, memory, null), sink);
@@ -106,28 +142,30 @@ public final class QueryEngine implements AutoCloseable {
   /** Returns the plan that {@link #execute} would use, with estimated row counts. */
   public String explain(PreparedQuery query, QueryRequest request) {
     Bindings bindings = bindRequest(query, request);
-    return new PlanFormatter(query.getQuery().symbols(), bindings, null)
-        .formatPlan(query.getPlans().getPlan(bindings));
+    Plan plan = query.getPlans().getPlan(bindings);
+    return new PlanFormatter(query.getQuery().symbols(), bindings, null, Map.of())
+        .formatPlan(plan, planStages(query, plan, bindings).fragments());
   }
 
   /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
   public String analyze(PreparedQuery query, QueryRequest request) {
     try (RunningQuery running = admitQuery(request);
-        QueryMemory memory = new QueryMemory(memoryLimits, arrayPool)) {
+        QueryMemory memory = createMemory()) {
       Bindings bindings = bindRequest(query, request);
       Plan plan = query.getPlans().getPlan(bindings);
       long planningNanos = running.getElapsedNanos();
       Profile profile = new Profile();
       long[] rowCount = {0};
-      runPlan(
-          query,
-          plan,
-          bindings,
-          new Resources(request, running, memory, profile),
-          (_, count) -> {
-            rowCount[0] += count;
-            return true;
-          });
+      Map<Step, StageReport> reports =
+          runPlan(
+              query,
+              plan,
+              bindings,
+              new Resources(request, running, memory, profile),
+              (_, count) -> {
+                rowCount[0] += count;
+                return true;
+              });
       long messageCount =
           bindings.source() instanceof ClusterSource source ? source.getMessageCount() : 0L;
       String summary =
@@ -139,7 +177,12 @@ public final class QueryEngine implements AutoCloseable {
               (running.getElapsedNanos() - planningNanos) / 1e6,
               messageCount,
               memory.getPeakSpillByteCount());
-      return new PlanFormatter(query.getQuery().symbols(), bindings, profile).formatPlan(plan)
+      List<Fragment> fragments =
+          planStages(query, plan, bindings).fragments().stream()
+              .filter(fragment -> reports.containsKey(fragment.stages().getLast().output()))
+              .toList();
+      return new PlanFormatter(query.getQuery().symbols(), bindings, profile, reports)
+              .formatPlan(plan, fragments)
           + summary;
     }
   }
@@ -183,16 +226,24 @@ public final class QueryEngine implements AutoCloseable {
     return scheduler.admitQuery(request.text(), deadline);
   }
 
+  private QueryMemory createMemory() {
+    return new QueryMemory(memoryLimits, arrayPool);
+  }
+
+  private StatementSource openSource(Snapshot snapshot, Deadline deadline) {
+    LocalRead read = snapshot.getLocalRead();
+    return read.getServedSpans().isComplete()
+        ? new LocalSource(read)
+        : new ClusterSource(
+            spanOperations, read, gateway.getClusterState().getRangeMap(), deadline);
+  }
+
+  private StagedPlan planStages(PreparedQuery query, Plan plan, Bindings bindings) {
+    return coordinator.planStages(query.getAlgebra(), query.getQuery(), plan, bindings);
+  }
+
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
-    LocalRead read = request.snapshot().getLocalRead();
-    StatementSource source =
-        read.getServedSpans().isComplete()
-            ? new LocalSource(read)
-            : new ClusterSource(
-                spanOperations,
-                read,
-                gateway.getClusterState().getRangeMap(),
-                request.terms().getDeadline());
+    StatementSource source = openSource(request.snapshot(), request.terms().getDeadline());
     if (request.addedQuads().length + request.retractedQuads().length > 0) {
       source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
     }
@@ -207,10 +258,11 @@ public final class QueryEngine implements AutoCloseable {
   private record Resources(
       QueryRequest request, RunningQuery running, QueryMemory memory, @Nullable Profile profile) {}
 
-  private static void runPlan(
+  /** Returns a report for each exchange that ran. */
+  private Map<Step, StageReport> runPlan(
       PreparedQuery query, Plan plan, Bindings bindings, Resources resources, ResultSink sink) {
     if (plan.limit() == 0) {
-      return;
+      return Map.of();
     }
     Execution execution =
         new Execution(
@@ -224,6 +276,16 @@ public final class QueryEngine implements AutoCloseable {
     if (plan.cost() >= PARALLEL_PLAN_COST) {
       execution.enableParallelism();
     }
+    if (!bindings.source().isLocal()) {
+      resources.running.markRemote();
+    }
+    StagedPlan stages = planStages(query, plan, bindings);
+    Map<Step, StageReport> reports = Map.of();
+    if (!stages.fragments().isEmpty()) {
+      resources.running.markLong();
+      reports =
+          coordinator.runFragments(stages, resources.request.snapshot().getTimestamp(), execution);
+    }
     Operator terminal =
         new RowWindow(plan.offset(), plan.limit(), sink::acceptRows)
             .createTerminal(query.getQuery().resultSlots());
@@ -235,11 +297,13 @@ public final class QueryEngine implements AutoCloseable {
         LongMath.saturatedAdd(plan.offset(), plan.limit()),
         _ -> terminal);
     sink.finishRows();
+    return reports;
   }
 
   /** Cancels the running queries and stops the engine's threads. */
   @Override
   public void close() {
+    stageServer.close();
     scheduler.close();
     spanOperations.close();
 

@@ -1,6 +1,9 @@
 package org.nunatak.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +73,25 @@ final class EngineCluster implements AutoCloseable {
 
   QueryEngine getEngine() {
     return engines.getLast();
+  }
+
+  List<QueryEngine> getEngines() {
+    return engines;
+  }
+
+  LocalCluster getNodes() {
+    return cluster;
+  }
+
+  /** Other nodes release the memory of their stages after the query has returned. */
+  void waitUntilMemoryIsReleased() {
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (pool.getUsedBytes() != 0) {
+      assertThat(System.nanoTime() - endNanos)
+          .as("%d bytes in use", pool.getUsedBytes())
+          .isNegative();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
   }
 
   MemoryPool getPool() {

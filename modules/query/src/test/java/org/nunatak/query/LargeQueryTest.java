@@ -19,10 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.query.distributed.StageCoordinator;
 
 /**
  * Compares queries with many rows with Jena, on one node with ample memory and on a cluster in
- * which no node holds all data and every large table spills.
+ * which no node holds all data and every large table spills, there also with every query divided
+ * into stages.
  */
 class LargeQueryTest {
   private static final DatasetGraph EXPECTED = DatasetGraphFactory.createGeneral();
@@ -57,6 +60,11 @@ class LargeQueryTest {
         "SELECT ?c (SUM(?x + 0) AS ?sum) (COUNT(?y) AS ?n)"
             + " { ?a :livesIn ?c ; :age ?x OPTIONAL { ?a :knows ?y } } GROUP BY ?c",
         "SELECT (COUNT(*) AS ?n) { ?a :knows ?b }",
+        "SELECT (AVG(?x + 0) AS ?mean) (MIN(?n) AS ?first) (SUM(?y) AS ?none) { ?a :age ?x ; :name ?n OPTIONAL { ?a :partOf ?y } }",
+        "SELECT ?c (AVG(?x * 1.5) AS ?mean) (SUM(DISTINCT ?x + 0) AS ?sum) { ?a :livesIn ?c ; :age ?x } GROUP BY ?c",
+        "SELECT ?k (COUNT(*) AS ?n) { { SELECT (COUNT(DISTINCT ?a) AS ?k) { ?a :knows/:livesIn ?c } GROUP BY ?c } } GROUP BY ?k",
+        "SELECT ?t (COUNT(DISTINCT ?b) AS ?k) { ?a :name ?n BIND (SUBSTR(?n, 1, 5) AS ?t) ?a :knows ?b } GROUP BY ?t",
+        "SELECT (COUNT(*) AS ?n) (MAX(?x) AS ?top) (AVG(?x) AS ?mean) { ?a :age ?x ; :partOf ?c }",
         "SELECT ?o (COUNT(*) AS ?n) { ?s :type ?o } GROUP BY ?o",
         "SELECT ?s ?p { ?s ?p ?o } ORDER BY DESC(?p) ?s",
         "SELECT ?n ?a { ?a :name ?n } ORDER BY DESC(?n) ?a OFFSET 5 LIMIT 20",
@@ -93,15 +101,26 @@ class LargeQueryTest {
             .map(row -> query.getProjectVars().stream().map(row::get).toList())
             .toList();
     assertThat(expected).isNotEmpty();
-    for (EngineCluster cluster : CLUSTERS) {
-      List<List<Node>> actual = cluster.selectRows(text, QueryDataset.STORED);
-      assertThat(actual.size()).as(() -> cluster.analyzeQuery(text)).isEqualTo(expected.size());
-      assertThat(Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual)))
-          .as(() -> cluster.analyzeQuery(text))
-          .isEmpty();
-      assertThat(!query.hasOrderBy() || actual.equals(expected)).as("order").isTrue();
-      assertThat(cluster.getPool().getUsedBytes()).isZero();
+    CLUSTERS.forEach(cluster -> checkRows(cluster, text, query.hasOrderBy(), expected));
+    StageCoordinator coordinator = CLUSTERS.getLast().getEngine().getCoordinator();
+    coordinator.setMode(DistributionMode.ALWAYS);
+    try {
+      checkRows(CLUSTERS.getLast(), text, query.hasOrderBy(), expected);
+    } finally {
+      coordinator.setMode(DistributionMode.AUTO);
     }
+    assertThat(coordinator.getFailedAttemptCount()).isZero();
+  }
+
+  private static void checkRows(
+      EngineCluster cluster, String text, boolean isOrdered, List<List<Node>> expected) {
+    List<List<Node>> actual = cluster.selectRows(text, QueryDataset.STORED);
+    assertThat(actual.size()).as(() -> cluster.analyzeQuery(text)).isEqualTo(expected.size());
+    assertThat(Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual)))
+        .as(() -> cluster.analyzeQuery(text))
+        .isEmpty();
+    assertThat(!isOrdered || actual.equals(expected)).as("order").isTrue();
+    cluster.waitUntilMemoryIsReleased();
   }
 
   @Test

@@ -54,6 +54,7 @@ final class DataServices implements AutoCloseable {
             budget.getPool(MemoryBudget.Share.QUERIES),
             dataDirectory.createScratchDirectory("query"));
     closer.register(queryEngine::close);
+    queryEngine.getCoordinator().setMode(settings.distributedQueries);
     SparqlService sparqlService =
         new SparqlService(
             gateway,

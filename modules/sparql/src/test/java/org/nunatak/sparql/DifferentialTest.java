@@ -12,9 +12,12 @@ import java.util.stream.Stream;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.exec.UpdateExec;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -30,20 +33,24 @@ class DifferentialTest {
 
   private final List<String> differences = new ArrayList<>();
 
-  @Test
-  void agreesWithJenaOnSmallGraphs() {
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ALWAYS"})
+  void agreesWithJenaOnSmallGraphs(DistributionMode mode) {
     try (TestCluster cluster = new TestCluster(directory, 5, createSettings(1024), _ -> false)) {
+      setMode(cluster, mode);
       for (int seed : getSeeds(6)) {
         RandomSparql generator = new RandomSparql(seed, false);
         compareRequests(cluster, generator, generator.generateQuads(150), 100);
       }
+      checkStages(cluster, mode);
     }
     assertNoDifferences();
   }
 
   /** The data is bulk-loaded, spans many batches, and exceeds the memory of some operators. */
-  @Test
-  void agreesWithJenaOnLargeGraph() {
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ALWAYS"})
+  void agreesWithJenaOnLargeGraph(DistributionMode mode) {
     int nodeCount = Integer.getInteger("nodeCount", 5);
     try (TestCluster cluster =
         new TestCluster(
@@ -52,19 +59,21 @@ class DifferentialTest {
             createSettings(128 << 10),
             _ -> false,
             Integer.getInteger("queryMegabytes", 16) << 20)) {
+      setMode(cluster, mode);
       for (int seed : getSeeds(1)) {
         RandomSparql generator = new RandomSparql(seed, true);
         compareRequests(cluster, generator, generator.generateComponents(1000), 40);
       }
+      checkStages(cluster, mode);
     }
     assertNoDifferences();
   }
 
   /** The joins are large enough for eager aggregation, sort cutoffs and parallel serialization. */
-  @Test
-  void agreesWithJenaOnDenseGraph() {
+  @ParameterizedTest @EnumSource(names = {"AUTO", "ALWAYS"}) void agreesWithJenaOnDenseGraph(DistributionMode mode) {
     int eagerPlanCount = 0;
-    try (TestCluster cluster = new TestCluster(directory, Integer.getInteger("nodeCount", 1))) {
+    int nodeCount = Integer.getInteger("nodeCount", mode == DistributionMode.ALWAYS ? 5 : 1);
+try (TestCluster cluster = new TestCluster(directory, nodeCount, createSettings(16 << 10), _ -> false)) { setMode(cluster, mode);
       for (int seed : getSeeds(1)) {
         RandomAnalytics generator = new RandomAnalytics(seed);
         String update = "DROP ALL ; INSERT DATA { " + generator.generateTriples() + " }";
@@ -77,10 +86,26 @@ class DifferentialTest {
           eagerPlanCount +=
               cluster.explainQuery(query).matches("(?s).*Group by.*Group by.*") ? 1 : 0;
         }
-      }
+      } checkStages(cluster, mode);
     }
     assertNoDifferences();
     assertThat(eagerPlanCount).isPositive();
+  }
+
+  private static void setMode(TestCluster cluster, DistributionMode mode) {
+    cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
+  }
+
+  /** A failed stage is repeated without stages, which would hide its defect from the comparison. */
+  private static void checkStages(TestCluster cluster, DistributionMode mode) {
+    List<StageCoordinator> coordinators = cluster.getCoordinators();
+
+    assertThat(coordinators.stream().mapToLong(StageCoordinator::getFailedAttemptCount).sum())
+        .isZero();
+    if (mode == DistributionMode.ALWAYS) {
+      assertThat(coordinators.stream().mapToLong(StageCoordinator::getFinishedFragmentCount).sum())
+          .isGreaterThan(20);
+    }
   }
 
   private static int[] getSeeds(int defaultCount) {

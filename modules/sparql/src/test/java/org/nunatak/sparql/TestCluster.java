@@ -26,6 +26,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryPool;
 
@@ -92,6 +93,10 @@ final class TestCluster implements AutoCloseable {
     RequestOptions base = createOptions();
     return new RequestOptions(
         base.deadline(), snapshot, idempotencyKey, List.of(), List.of(), false, base.baseIri());
+  }
+
+  List<StageCoordinator> getCoordinators() {
+    return engines.stream().map(QueryEngine::getCoordinator).toList();
   }
 
   LocalCluster getCluster() {

@@ -1,6 +1,7 @@
 package org.nunatak.query.access;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
@@ -19,12 +20,18 @@ public final class Morsels {
       int maxMorselCount) {
     int morselCount =
         Math.clamp(source.estimateRowCount(order, intervals) / minRowCount, 1, maxMorselCount);
+    return cutIntervals(
+        intervals,
+        morselCount > 1 ? source.sampleKeys(order, intervals, morselCount - 1) : List.of());
+  }
+
+  /**
+   * Cuts sorted, disjoint intervals before the triples of sorted {@code keys}. No part is empty.
+   */
+  public static List<List<KeyInterval>> cutIntervals(
+      List<KeyInterval> intervals, Collection<Key> keys) {
     List<Key> boundaries = new ArrayList<>();
-    if (morselCount > 1) {
-      for (Key key : source.sampleKeys(order, intervals, morselCount - 1)) {
-        boundaries.add(new Key(key.first(), key.second(), key.third(), 0));
-      }
-    }
+    keys.forEach(key -> boundaries.add(new Key(key.first(), key.second(), key.third(), 0)));
     boundaries.add(Key.MAX);
     List<List<KeyInterval>> morsels = new ArrayList<>();
     Key start = Key.MIN;
@@ -35,6 +42,7 @@ public final class Morsels {
         start = end;
       }
     }
+    morsels.removeIf(List::isEmpty);
     return morsels;
   }
 }

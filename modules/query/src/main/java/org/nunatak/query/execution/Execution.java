@@ -42,9 +42,6 @@ public final class Execution {
     this.profile = profile;
     memory.setDeadline(query.getDeadline());
     bindings.terms().setMemory(memory);
-    if (!bindings.source().isLocal()) {
-      query.markRemote();
-    }
   }
 
   public Bindings getBindings() {
@@ -102,7 +99,7 @@ public final class Execution {
     return query;
   }
 
-  @Nullable Profile getProfile() {
+  public @Nullable Profile getProfile() {
     return profile;
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.load.write.LoadThrottle;
+import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
@@ -242,6 +243,13 @@ public final class SharedSettings {
       converter = Units.DurationConverter.class,
       description = "Query p99 above which a node slows its loads, down to guaranteed-load-rate.")
   public Duration queryLatencyTarget = Duration.ZERO;
+
+  @Option(
+      names = "--distributed-queries",
+      paramLabel = "MODE",
+      defaultValue = "auto",
+      description = "When queries run in stages on many nodes: auto, never, or always for tests.")
+  public DistributionMode distributedQueries = DistributionMode.AUTO;
 
   @Option(
       names = "--max-range-size",

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
@@ -31,18 +32,26 @@ import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.exec.RowSet;
 import org.apache.jena.sparql.util.IsoMatcher;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.server.EmbeddedCluster;
 import org.nunatak.server.conformance.TestCase.GraphFile;
 import org.nunatak.sparql.ResultFormat;
 
-/** Runs the W3C SPARQL query, update and syntax suites over HTTP, on each of four nodes in turn. */
+/**
+ * Runs the W3C SPARQL query, update and syntax suites over HTTP, on each of four nodes in turn, and
+ * again with every query divided into stages.
+ */
 @EnabledIfEnvironmentVariable(named = "NUNATAK_TEST_DATA", matches = ".+")
+@ParameterizedClass
+@ValueSource(strings = {"auto", "always"})
 class SparqlConformanceTest {
   private static final int CLUSTER_SIZE = 4;
 
@@ -50,13 +59,15 @@ class SparqlConformanceTest {
   private static HttpClient client;
   private static int requestCount;
 
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = EmbeddedCluster.start(directory, CLUSTER_SIZE);
+  @Parameter String distributionMode;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(String mode, @TempDir Path directory) throws Exception {
+    cluster = EmbeddedCluster.start(directory, CLUSTER_SIZE, Map.of("distributed-queries", mode));
     client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation(injectArguments = false)
   static void stopCluster() throws IOException {
     client.close();
     cluster.close();

@@ -3,6 +3,7 @@ package org.nunatak.sparql.evaluation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Futures;
+import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
@@ -23,6 +24,8 @@ public final class QueryRunner {
     this.engine = engine;
     this.remoteClient = remoteClient;
     lexiconFilters = new LexiconFilters(gateway);
+    engine.setTermsFactory(
+        (snapshot, deadline) -> createTerms(snapshot, deadline, gateway.getDictionary()));
   }
 
   public QueryEngine getEngine() {
@@ -52,6 +55,11 @@ public final class QueryRunner {
         : gateway.openSnapshot(timeout);
   }
 
+  private QueryTerms createTerms(Snapshot snapshot, Deadline deadline, TermDictionary dictionary) {
+    return new QueryTerms(
+        dictionary, snapshot.getTimestamp(), deadline, lexiconFilters.findTester(snapshot));
+  }
+
   /** Returns an evaluation on the stored dataset. {@code text} names it in status reports. */
   public Evaluation createEvaluation(String text, Snapshot snapshot, RequestOptions options) {
     return createEvaluation(text, snapshot, options, gateway.getDictionary());
@@ -59,12 +67,7 @@ public final class QueryRunner {
 
   public Evaluation createEvaluation(
       String text, Snapshot snapshot, RequestOptions options, TermDictionary dictionary) {
-    QueryTerms terms =
-        new QueryTerms(
-            dictionary,
-            snapshot.getTimestamp(),
-            options.deadline(),
-            lexiconFilters.findTester(snapshot));
+    QueryTerms terms = createTerms(snapshot, options.deadline(), dictionary);
     return new Evaluation(
         engine, text, snapshot, terms, new ServiceCaller(remoteClient, options.deadline()));
   }

@@ -29,6 +29,7 @@ final class Aggregation implements AutoCloseable {
 
   final Execution execution;
   final int[] keySlots;
+  final GroupPhase phase;
   final List<Pattern.AggregateCall> calls;
 
   /** For each DISTINCT aggregate, the combinations of keys and arguments that were seen. */
@@ -40,7 +41,9 @@ final class Aggregation implements AutoCloseable {
   private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
   private volatile @Nullable Partitions partitions;
 
-  Aggregation(Execution execution, int[] keySlots, List<Pattern.AggregateCall> calls) {
+  Aggregation(
+      Execution execution, int[] keySlots, List<Pattern.AggregateCall> calls, GroupPhase phase) {
+    this.phase = phase;
     this.execution = execution;
     this.keySlots = keySlots;
     this.calls = calls;
@@ -92,6 +95,10 @@ final class Aggregation implements AutoCloseable {
 
   boolean emitGroups(ResultEmitter emitter, IntPredicate needsStoreIds) {
     GroupStates commonStates = aggregators.getFirst().getStates();
+    // The partial result of no rows would be unbound, which stands for an error.
+    if (phase == GroupPhase.PARTIAL && aggregators.stream().noneMatch(ThreadAggregator::hasRows)) {
+      return true;
+    }
     int commonCount = keySlots.length == 0 ? 1 : commonGroups.getRowCount();
     for (ThreadAggregator aggregator : aggregators.subList(1, aggregators.size())) {
       commonStates.mergeStates(aggregator.getStates(), commonCount);
@@ -115,11 +122,15 @@ final class Aggregation implements AutoCloseable {
       int groupCount,
       ResultEmitter emitter,
       IntPredicate needsStoreIds) {
-    int[] resultSlots = new int[calls.size()];
-    long[][] results = new long[calls.size()][];
+    boolean hidesRowCount =
+        phase == GroupPhase.MERGE
+            && !calls.isEmpty()
+            && calls.getLast().resultSlot() == Batch.WEIGHT_SLOT;
+    int[] resultSlots = new int[calls.size() - (hidesRowCount ? 1 : 0)];
+    long[][] results = new long[resultSlots.length][];
     for (int i = 0; i < results.length; i++) {
       resultSlots[i] = calls.get(i).resultSlot();
-      results[i] = states.computeResults(i, groupCount, needsStoreIds.test(resultSlots[i]));
+      results[i] = states.computeResults(i, groupCount, phase, needsStoreIds.test(resultSlots[i]));
     }
 
     int[] slots = Ints.concat(keySlots, resultSlots);

@@ -85,13 +85,14 @@ final class GroupStates implements AutoCloseable {
     }
   }
 
-  long[] computeResults(int call, int groupCount, boolean needsStoreIds) {
+  long[] computeResults(int call, int groupCount, GroupPhase phase, boolean needsStoreIds) {
     LongStore callCounts = counts[call];
     if (callCounts != null) {
       callCounts.ensureCapacity(groupCount);
       long[] results = new long[groupCount];
       for (int group = 0; group < groupCount; group++) {
-        results[group] = InlineIntegers.createId(callCounts.getValue(group));
+        long count = callCounts.getValue(group);
+        results[group] = phase == GroupPhase.PARTIAL ? count : InlineIntegers.createId(count);
       }
       return results;
     }
@@ -106,7 +107,16 @@ final class GroupStates implements AutoCloseable {
       reserveAccumulatorBytes();
       start += count;
     }
-    return accumulator.getResults(groupCount, needsStoreIds);
+    if (phase == GroupPhase.MERGE) {
+      LongStore rowCounts = requireNonNull(counts[counts.length - 1]);
+      rowCounts.ensureCapacity(groupCount);
+      for (int group = 0; group < groupCount; group++) {
+        accumulator.setRowCount(group, rowCounts.getValue(group));
+      }
+    }
+    return phase == GroupPhase.PARTIAL
+        ? accumulator.getPartialResults(groupCount)
+        : accumulator.getResults(groupCount, needsStoreIds);
   }
 
   /** Consecutive rows of one group, as sorted input has them, cause one update. */

@@ -3,6 +3,7 @@ package org.nunatak.query.operator.group;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
@@ -13,6 +14,7 @@ import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.ResultEmitter;
 import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.SlotSet;
 
 /** Groups the output of a pipeline and computes aggregates. */
@@ -20,14 +22,71 @@ public final class GroupStep extends Step {
   private final Pipeline pipeline;
   private final List<Pattern.AggregateCall> calls;
   private final IntPredicate needsStoreIds;
+  private final GroupPhase phase;
   private int[] keySlots;
 
   /** {@code needsStoreIds} tells for a result slot whether a later step compares it by ID. */
   public GroupStep(Pipeline pipeline, Pattern.Group group, IntPredicate needsStoreIds) {
+    this(pipeline, group.keySlots(), group.calls(), needsStoreIds, GroupPhase.COMPLETE);
+  }
+
+  private GroupStep(
+      Pipeline pipeline,
+      int[] keySlots,
+      List<Pattern.AggregateCall> calls,
+      IntPredicate needsStoreIds,
+      GroupPhase phase) {
     this.pipeline = pipeline;
-    this.keySlots = group.keySlots();
-    this.calls = group.calls();
+    this.keySlots = keySlots;
+    this.calls = calls;
     this.needsStoreIds = needsStoreIds;
+    this.phase = phase;
+  }
+
+  public int[] getKeySlots() {
+    return keySlots;
+  }
+
+  public List<Pattern.AggregateCall> getCalls() {
+    return calls;
+  }
+
+  public boolean hasOnlyCounts() {
+    return calls.stream().allMatch(call -> call.function() == null);
+  }
+
+  /** Returns the output slots of the partial phase. */
+  public int[] getPartialSlots() {
+    return SlotSet.of(keySlots)
+        .add(listPartialCalls().stream().mapToInt(Pattern.AggregateCall::resultSlot).toArray())
+        .toArray();
+  }
+
+  /** Returns a step that does {@code newPhase} of this grouping on the output of {@code input}. */
+  public GroupStep copyStep(Pipeline input, GroupPhase newPhase) {
+    List<Pattern.AggregateCall> phaseCalls =
+        switch (newPhase) {
+          case COMPLETE -> calls;
+          case PARTIAL -> listPartialCalls();
+          case MERGE ->
+              listPartialCalls().stream()
+                  .map(call ->
+                      new Pattern.AggregateCall(
+                          call.resultSlot(),
+                          call.function(),
+                          new int[] {call.resultSlot()},
+                          false,
+                          false))
+                  .toList();
+        };
+    return new GroupStep(input, keySlots, phaseCalls, needsStoreIds, newPhase);
+  }
+
+  /** Unless all calls are counts, a last one counts the rows, by which an average divides. */
+  private List<Pattern.AggregateCall> listPartialCalls() {
+    Pattern.AggregateCall rowCount =
+        new Pattern.AggregateCall(Batch.WEIGHT_SLOT, null, Buffers.NO_INTS, false, true);
+    return hasOnlyCounts() ? calls : Stream.concat(calls.stream(), Stream.of(rowCount)).toList();
   }
 
   @Override
@@ -51,8 +110,14 @@ public final class GroupStep extends Step {
 
   @Override
   public String describeStep(IntFunction<String> formatOperand) {
-    return "Group by %s, %d aggregates"
-        .formatted(formatOperands(keySlots, formatOperand), calls.size());
+    String label =
+        switch (phase) {
+          case COMPLETE -> "Group";
+          case PARTIAL -> "PartialGroup";
+          case MERGE -> "MergeGroup";
+        };
+    return "%s by %s, %d aggregates"
+        .formatted(label, formatOperands(keySlots, formatOperand), calls.size());
   }
 
   @Override
@@ -64,7 +129,7 @@ public final class GroupStep extends Step {
   protected Operator createOperator(Lane lane, Operator next) {
     BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
     return seed -> {
-      try (Aggregation aggregation = new Aggregation(lane.getExecution(), keySlots, calls)) {
+      try (Aggregation aggregation = new Aggregation(lane.getExecution(), keySlots, calls, phase)) {
         PipelineRun.runPipeline(
             pipeline, seed, lane.getWorker(), Long.MAX_VALUE, aggregation::createAggregator);
         return aggregation.emitGroups(new ResultEmitter(lane, writer, seed), needsStoreIds);

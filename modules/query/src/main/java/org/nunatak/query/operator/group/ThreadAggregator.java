@@ -55,6 +55,10 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     this.skippedRows = new boolean[shared.calls.size()][];
   }
 
+  boolean hasRows() {
+    return inputRowCount > 0;
+  }
+
   GroupStates getStates() {
     return states;
   }
@@ -63,6 +67,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
   public boolean pushBatch(Batch batch) {
     int rowCount = batch.getRowCount();
     worker.addWork(rowCount);
+    inputRowCount += rowCount;
     for (int call = 0; call < arguments.length; call++) {
       prepareArguments(batch, call);
     }
@@ -113,7 +118,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
   }
 
   private void findCommonGroups(int rowCount) {
-    inputRowCount += rowCount;
+
     if (shared.findPartitions() != null) {
       for (int row = 0; row < rowCount; row++) {
         groups[row] = shared.commonGroups.findRow(keys, row, hashes[row]);
@@ -156,7 +161,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     Pattern.AggregateCall aggregate = shared.calls.get(call);
     arguments[call] =
         aggregate.countsRows() ? Batch.ROW_NUMBERS : batch.getColumn(aggregate.argumentSlots()[0]);
-    if (aggregate.function() == null) {
+    if (aggregate.function() == null && shared.phase != GroupPhase.MERGE) {
       long[] weights = aggregate.isDistinct() ? null : batch.findColumn(Batch.WEIGHT_SLOT);
       arguments[call] = computeIncrements(call, weights, batch.getRowCount());
     }

@@ -1,0 +1,106 @@
+package org.nunatak.query.distributed;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.planner.Plan;
+import org.nunatak.query.planner.PlanCache;
+import org.nunatak.query.planner.PlanInputs;
+import org.nunatak.query.planner.Statistics;
+import org.nunatak.query.stage.ClusterShape;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.Stage;
+import org.nunatak.query.stage.StagePlanner;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The inputs from which every node derives the same stages.
+ *
+ * @param algebra the query in Jena's SSE syntax
+ * @param fingerprint a hash of the stages, which differs on a node with another planner
+ */
+record PlanDescription(
+    String algebra,
+    List<String> resultVariables,
+    List<String> parameters,
+    PlanInputs inputs,
+    ClusterShape shape,
+    long fingerprint) {
+  static final Codec<PlanDescription> CODEC = Codecs.of(PlanDescription.class);
+
+  private static final int MAX_ALGEBRA_LENGTH = 1 << 20;
+
+  /** Describes {@code fragments}, or returns null if the query does not survive being written. */
+  static @Nullable PlanDescription describePlan(
+      QueryAlgebra source,
+      LogicalQuery query,
+      Plan plan,
+      ClusterShape shape,
+      List<Fragment> fragments) {
+    try {
+
+      PlanDescription description =
+          new PlanDescription(
+              AlgebraText.formatAlgebra(source.op()),
+              Var.varNames(source.resultVariables()),
+              Var.varNames(source.parameters()),
+              plan.inputs(),
+              shape,
+              computeFingerprint(query, fragments));
+
+      return description.algebra.length() <= MAX_ALGEBRA_LENGTH
+              && description.parseAlgebra().equals(source)
+          ? description
+          : null;
+    } catch (RuntimeException | StackOverflowError _) {
+      return null;
+    }
+  }
+
+  StagedPlan derivePlan(Deadline deadline) {
+    LogicalQuery query = parseAlgebra().translateQuery();
+    Plan plan =
+        new PlanCache(query, new Statistics(), inputs.heapByteLimit()).replayPlan(inputs, deadline);
+    List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
+    if (computeFingerprint(query, fragments) != fingerprint) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "the node derives another plan than the coordinator");
+    }
+    return new StagedPlan(
+        fragments, query.symbols().getSlotCount(), plan.batchRowLimit(), shape, CODEC.encode(this));
+  }
+
+  private QueryAlgebra parseAlgebra() {
+    Op op = AlgebraText.parseAlgebra(algebra);
+    return new QueryAlgebra(
+        op, Lists.transform(resultVariables, Var::alloc), Lists.transform(parameters, Var::alloc));
+  }
+
+  private static long computeFingerprint(LogicalQuery query, List<Fragment> fragments) {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    query
+        .symbols()
+        .getFixedConstants()
+        .forEach(constant -> hasher.putUnencodedChars(constant.toString()));
+    for (Fragment fragment : fragments) {
+      for (Stage stage : fragment.stages()) {
+        for (Step step : stage.listSteps()) {
+          hasher.putUnencodedChars(step.describeStep(Integer::toString));
+          Arrays.stream(step.getLiveSlots()).forEach(hasher::putInt);
+        }
+      }
+    }
+    return hasher.hash().asLong();
+  }
+}

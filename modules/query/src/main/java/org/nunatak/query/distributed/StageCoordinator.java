@@ -1,0 +1,222 @@
+package org.nunatak.query.distributed;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.access.OverlaySource;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.exchange.StageInput;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.NodeRole;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.planner.Plan;
+import org.nunatak.query.stage.ClusterShape;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.StagePlanner;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the fragments of this node's queries on the cluster. Thread-safe. */
+public final class StageCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StageCoordinator.class);
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int MAX_PLAN_COUNT = 1024;
+
+  private final Gateway gateway;
+  private final NodeHealth health;
+  private final Cache<Plan, StagedPlan> stagedPlans =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
+  private final LongAdder finishedFragmentCount = new LongAdder();
+  private final LongAdder failedAttemptCount = new LongAdder();
+  private volatile DistributionMode mode = DistributionMode.AUTO;
+
+  public StageCoordinator(Gateway gateway) {
+    this.gateway = gateway;
+    this.health = new NodeHealth(gateway.getTransport());
+  }
+
+  public void setMode(DistributionMode mode) {
+    this.mode = mode;
+    stagedPlans.invalidateAll();
+  }
+
+  /** Returns the number of fragments that have run on the cluster. */
+  public long getFinishedFragmentCount() {
+    return finishedFragmentCount.sum();
+  }
+
+  /** Returns the number of attempts that had to be repeated, on the cluster or on this node. */
+  public long getFailedAttemptCount() {
+    return failedAttemptCount.sum();
+  }
+
+  /** Returns the fragments of {@code plan} that should run on the cluster, which may be none. */
+  public StagedPlan planStages(
+      QueryAlgebra algebra, LogicalQuery query, Plan plan, Bindings bindings) {
+    boolean isForced = mode == DistributionMode.ALWAYS;
+    if (mode == DistributionMode.NEVER
+        || !(isForced || StagePlanner.isCandidate(plan))
+        || bindings.source() instanceof OverlaySource) {
+      return StagedPlan.NONE;
+    }
+    List<NodeInfo> nodes = gateway.getClusterState().getNodes();
+    // Further processes on one machine add no cores.
+    if (!isForced
+        && plan.inputs().isLocal()
+        && nodes.stream().map(node -> node.peer().host()).distinct().count() == 1) {
+      return StagedPlan.NONE;
+    }
+    ClusterShape shape = new ClusterShape(nodes.size(), isForced);
+    StagedPlan staged = stagedPlans.getIfPresent(plan);
+    if (staged == null || !staged.shape().equals(shape)) {
+      List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
+      PlanDescription description =
+          fragments.isEmpty()
+              ? null
+              : PlanDescription.describePlan(algebra, query, plan, shape, fragments);
+      staged =
+          new StagedPlan(
+              description == null ? List.of() : fragments,
+              query.symbols().getSlotCount(),
+              plan.batchRowLimit(),
+              shape,
+              description == null ? new byte[0] : PlanDescription.CODEC.encode(description));
+      stagedPlans.put(plan, staged);
+    }
+    return staged;
+  }
+
+  /**
+   * Runs the fragments of {@code plan} and makes {@code execution} continue from their rows. It
+   * runs a fragment that keeps failing as it would without stages.
+   *
+   * @return a report for each exchange
+   */
+  public Map<Step, StageReport> runFragments(StagedPlan plan, long snapshot, Execution execution) {
+    Map<Step, StageReport> reports = new HashMap<>();
+    Map<Step, Pipeline> substitutes = new HashMap<>();
+    for (int index = 0; index < plan.fragments().size(); index++) {
+      Fragment fragment = plan.fragments().get(index);
+      if (runFragment(plan, index, snapshot, execution, reports)) {
+        substitutes.put(fragment.replacedStep(), fragment.remainder());
+      }
+    }
+    execution.setRole(new NodeRole(substitutes, Map.of(), Set.of()));
+    return reports;
+  }
+
+  private boolean runFragment(
+      StagedPlan plan,
+      int index,
+      long snapshot,
+      Execution execution,
+      Map<Step, StageReport> reports) {
+    Fragment fragment = plan.fragments().get(index);
+    Set<Peer> excludedNodes = new HashSet<>();
+    for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      ClusterState state = gateway.getClusterState();
+      List<Peer> nodes = listUsableNodes(state, excludedNodes);
+      if (nodes.isEmpty() || nodes.getFirst().nodeId() != gateway.getNodeId()) {
+        return false;
+      }
+      TaskPlacer placer =
+          new TaskPlacer(
+              state.getRangeMap(), nodes, execution.getBindings(), plan.shape().isForced());
+      BlockBuffer rows = new BlockBuffer(execution.getMemory());
+      try (FragmentAttempt attempt =
+          new FragmentAttempt(
+              gateway.getTransport(),
+              health,
+              nodes,
+              placer,
+              createContext(plan, index, snapshot, execution),
+              execution)) {
+        try {
+          reports.putAll(attempt.runFragment(fragment, rows));
+          fragment
+              .stages()
+              .getLast()
+              .output()
+              .setInput(
+                  execution,
+                  new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0)));
+          finishedFragmentCount.increment();
+          return true;
+        } catch (StoreException failure) {
+          rows.close();
+          execution.getTerms().getDeadline().checkActive();
+          failedAttemptCount.increment();
+
+          LOGGER.info(
+              "repeating a distributed query after {}: {}",
+              failure.getCode(),
+              failure.getMessage());
+          if (!isCausedByNode(failure)) {
+            return false;
+          }
+          excludedNodes.addAll(attempt.findFailedNodes());
+        }
+      }
+    }
+    return false;
+  }
+
+  /** A task is cancelled when its lease expires. */
+  private static boolean isCausedByNode(StoreException failure) {
+    return switch (failure.getCode()) {
+      case WRONG_NODE, UNAVAILABLE, TIMEOUT, CANCELLED -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns this node, unless it is excluded, and then the others. */
+  private List<Peer> listUsableNodes(ClusterState state, Set<Peer> excludedNodes) {
+    return state.getNodes().stream()
+        .filter(node -> node.state() != NodeInfo.State.LOST)
+        .map(NodeInfo::peer)
+        .filter(peer -> !excludedNodes.contains(peer) && !health.isSilent(peer))
+        .sorted(Comparator.comparing(peer -> peer.nodeId() != gateway.getNodeId()))
+        .toList();
+  }
+
+  private static SessionContext createContext(
+      StagedPlan plan, int fragmentIndex, long snapshot, Execution execution) {
+    Bindings bindings = execution.getBindings();
+    return new SessionContext(
+        ThreadLocalRandom.current().nextLong() | 1,
+        plan.description(),
+        fragmentIndex,
+        snapshot,
+        bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
+        decodeGraphs(bindings.terms(), bindings.defaultGraphs()),
+        decodeGraphs(bindings.terms(), bindings.namedGraphs()),
+        execution.getProfile() != null);
+  }
+
+  private static @Nullable TermBatch decodeGraphs(QueryTerms terms, GraphSet graphs) {
+    long[] ids = graphs.graphIds();
+    return ids == null ? null : terms.getTerms(ids, ids.length);
+  }
+}

@@ -1,0 +1,72 @@
+package org.nunatak.query.distributed;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.term.TermBatch;
+
+/** The messages between the coordinator of a query and the nodes that run its stages. */
+final class StageMessages {
+  static final RpcMethod<TaskRequest, TaskResult> RUN_TASK =
+      RpcMethod.of("query.runTask", TaskRequest.class, TaskResult.class);
+  static final RpcMethod<PageRequest, long[]> READ_PAGE =
+      RpcMethod.ofBulk("query.readPage", PageRequest.class, long[].class);
+  static final RpcMethod<Long, Empty> RENEW_SESSION =
+      RpcMethod.of("query.renewSession", Long.class, Empty.class);
+  static final RpcMethod<Long, Empty> CLOSE_SESSION =
+      RpcMethod.of("query.closeSession", Long.class, Empty.class);
+
+  private StageMessages() {}
+
+  /**
+   * One attempt at one fragment of a query.
+   *
+   * @param plan an encoded {@link PlanDescription}
+   * @param constants the terms of the constant operands, since nodes can disagree on their IDs
+   * @param defaultGraphs the names of the dataset's graphs, or null for all
+   */
+  record SessionContext(
+      long sessionId,
+      byte[] plan,
+      int fragmentIndex,
+      long snapshot,
+      TermBatch constants,
+      @Nullable TermBatch defaultGraphs,
+      @Nullable TermBatch namedGraphs,
+      boolean isProfiled) {}
+
+  /** The rows that {@code peer} holds for one node. */
+  record Source(Peer peer, long rowCount, long wordCount) {}
+
+  /**
+   * One node's part of a stage.
+   *
+   * @param nodeIndex the destination under which the sources hold this node's rows
+   * @param scanKeys the keys of each scan of the stage
+   */
+  record TaskRequest(
+      SessionContext context,
+      int stageIndex,
+      int nodeIndex,
+      List<ScanKeys> scanKeys,
+      List<Source> sources,
+      Routing inputRouting,
+      Routing outputRouting,
+      Duration timeout) {}
+
+  /**
+   * The size of a task's output, by destination.
+   *
+   * @param page the whole output if it is small and for the coordinator; otherwise empty
+   * @param stepTotals the rows and nanoseconds of each step, if the query is profiled
+   */
+  record TaskResult(long[] rowCounts, long[] wordCounts, long[] page, long[] stepTotals) {}
+
+  /** Asks for the blocks for {@code nodeIndex} from the word {@code offset} on. */
+  record PageRequest(long sessionId, int stageIndex, int nodeIndex, long offset) {}
+}

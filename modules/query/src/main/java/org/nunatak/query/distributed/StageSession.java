@@ -1,0 +1,234 @@
+package org.nunatak.query.distributed;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.expression.Deadline;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Snapshot;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.distributed.StageMessages.Source;
+import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.StageInput;
+import org.nunatak.query.exchange.StageOutput;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.NodeRole;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.stage.Stage;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.term.TermBatch;
+
+/**
+ * One node's state for one attempt at a fragment: its snapshot and stage outputs. It runs one task
+ * at a time; the other methods may be called meanwhile.
+ */
+final class StageSession {
+  /** A result of this size, 64 KiB, is part of the reply to the last task. */
+  private static final int MAX_INLINE_WORD_COUNT = 8192;
+
+  private final NodeServices services;
+  private final Deadline deadline;
+  private final QueryMemory outputMemory;
+  private final Map<Integer, StageOutput> outputsByStage = new HashMap<>();
+  private @Nullable Snapshot snapshot;
+
+  private int userCount = 1;
+  private boolean isClosed;
+  private volatile long renewalNanos = System.nanoTime();
+
+  StageSession(NodeServices services, Duration timeout) {
+    this.services = services;
+    this.deadline = new Deadline(timeout);
+    this.outputMemory = services.memoryFactory().get();
+  }
+
+  Deadline getDeadline() {
+    return deadline;
+  }
+
+  void renewLease() {
+    renewalNanos = System.nanoTime();
+  }
+
+  boolean isExpired(Duration lease) {
+    return System.nanoTime() - renewalNanos > lease.toNanos();
+  }
+
+  TaskResult runTask(StagedPlan plan, TaskRequest request) {
+    addUser();
+    try (RunningQuery query =
+            services.scheduler().admitQuery("stage of a distributed query", deadline);
+        QueryMemory memory = services.memoryFactory().get()) {
+      query.markLong();
+      Stage stage =
+          plan.fragments()
+              .get(request.context().fragmentIndex())
+              .stages()
+              .get(request.stageIndex());
+      Profile profile = request.context().isProfiled() ? new Profile() : null;
+      Execution execution =
+          new Execution(
+              openBindings(request.context()),
+              plan.slotCount(),
+              plan.batchRowLimit(),
+              query,
+              memory,
+              (_, _, _) -> {
+                throw new IllegalStateException("a stage must not call a SERVICE");
+              },
+              profile);
+      if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
+        query.markRemote();
+      }
+      assignInput(execution, stage, request);
+      StageOutput output =
+          new StageOutput(
+              outputMemory,
+              stage.output().getFormat(),
+              stage.output().getExchange().slot(),
+              request.outputRouting(),
+              stage.rowLimit());
+      PipelineRun.runPipeline(
+          stage.output().getProducer(),
+          execution.createUnitBatch(),
+          new Worker(execution),
+          stage.rowLimit(),
+          output::createWriter);
+      output.flushWriters();
+      publishOutput(request.stageIndex(), output);
+      return createResult(stage, output, profile);
+    } finally {
+      removeUser();
+    }
+  }
+
+  /** Returns no blocks if the session no longer has the rows. */
+  long[] readPage(PageRequest request) {
+    StageOutput output;
+    synchronized (this) {
+      output = outputsByStage.get(request.stageIndex());
+    }
+    return output == null
+        ? Buffers.NO_LONGS
+        : output.getBuffers().get(request.nodeIndex()).readPage(request.offset());
+  }
+
+  /** Cancels a running task, and releases everything once it has ended. */
+  synchronized void closeSession() {
+    if (!isClosed) {
+      isClosed = true;
+      deadline.cancel();
+      removeUser();
+    }
+  }
+
+  private Bindings openBindings(SessionContext context) {
+    if (snapshot == null) {
+      snapshot =
+          Futures.await(
+              services.gateway().openSnapshotAt(context.snapshot(), deadline.getRemaining()));
+    }
+    QueryTerms terms = services.termsFactory().apply(snapshot, deadline);
+    return new Bindings(
+        services.sourceFactory().apply(snapshot, deadline),
+        terms,
+        terms.resolveTerms(context.constants()),
+        resolveGraphs(terms, context.defaultGraphs(), true),
+        resolveGraphs(terms, context.namedGraphs(), false));
+  }
+
+  private static GraphSet resolveGraphs(
+      QueryTerms terms, @Nullable TermBatch names, boolean includesDefaultGraph) {
+    return GraphSet.of(names == null ? null : terms.resolveTerms(names), includesDefaultGraph);
+  }
+
+  private void assignInput(Execution execution, Stage stage, TaskRequest request) {
+    IdentityHashMap<Step, ScanKeys> scanKeys = new IdentityHashMap<>();
+    for (int i = 0; i < stage.scans().size(); i++) {
+      scanKeys.put(stage.scans().get(i), request.scanKeys().get(i));
+    }
+    execution.setRole(new NodeRole(Map.of(), scanKeys, stage.ownerLookups()));
+    execution.enableParallelism();
+    ExchangeStep input = stage.input();
+    if (input != null) {
+      PageRequest firstRequest =
+          new PageRequest(
+              request.context().sessionId(), request.stageIndex() - 1, request.nodeIndex(), 0);
+      input.setInput(
+          execution,
+          new StageInput(
+              new PageFetcher(
+                  services.gateway().getTransport(),
+                  firstRequest,
+                  request.sources(),
+                  deadline::checkActive),
+              request.sources().stream().mapToLong(Source::rowCount).sum(),
+              request.inputRouting()));
+    }
+  }
+
+  /** Only the previous stage's rows may still be needed, by nodes that have not finished. */
+  private synchronized void publishOutput(int stageIndex, StageOutput output) {
+    outputsByStage.put(stageIndex, output);
+    outputsByStage.forEach((index, older) -> {
+      if (index < stageIndex - 1) {
+        older.close();
+      }
+    });
+  }
+
+  private static TaskResult createResult(
+      Stage stage, StageOutput output, @Nullable Profile profile) {
+    List<BlockBuffer> buffers = output.getBuffers();
+    boolean isInline =
+        stage.output().getExchange() instanceof Exchange.Gather
+            && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
+    long[] stepTotals =
+        profile == null
+            ? Buffers.NO_LONGS
+            : stage.listSteps().stream()
+                .map(profile::getCounters)
+                .flatMapToLong(
+                    counters -> LongStream.of(counters.getOutputRowCount(), counters.getNanos()))
+                .toArray();
+    return new TaskResult(
+        buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
+        buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray(),
+        isInline ? buffers.getFirst().readPage(0) : Buffers.NO_LONGS,
+        stepTotals);
+  }
+
+  private synchronized void addUser() {
+    deadline.checkActive();
+    userCount++;
+  }
+
+  private synchronized void removeUser() {
+    if (--userCount == 0) {
+      // A closed buffer returns no blocks, so a late reader never sees memory that has been reused.
+      outputsByStage.values().forEach(StageOutput::close);
+      outputMemory.close();
+      if (snapshot != null) {
+        snapshot.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package org.nunatak.query.distributed;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.query.access.Keys;
+import org.nunatak.query.access.Morsels;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.rpc.Peer;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
+import org.nunatak.storage.KeyInterval;
+
+/** Decides which of the usable nodes gets which keys of a stage. */
+final class TaskPlacer {
+  /** Runs of this many adjacent IDs go to one replica, so that its lookups stay dense. */
+  private static final int CHUNK_BITS = 12;
+
+  private static final int MIN_PIECE_ROW_COUNT = 32_768;
+  private static final int PIECES_PER_RANGE = 24;
+  private static final int MAX_PIECE_COUNT = 384;
+  private static final int FORCED_PIECE_COUNT = 8;
+
+  private final RangeMap rangeMap;
+  private final Map<Long, Integer> indexesByNodeId = new HashMap<>();
+  private final Bindings bindings;
+  private final boolean isForced;
+
+  /** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
+  TaskPlacer(RangeMap rangeMap, List<Peer> nodes, Bindings bindings, boolean isForced) {
+    this.rangeMap = rangeMap;
+    this.bindings = bindings;
+    this.isForced = isForced;
+    nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
+  }
+
+  Routing createRouting(Exchange exchange) {
+    int nodeCount = indexesByNodeId.size();
+    return switch (exchange) {
+      case Exchange.Gather _ -> Routing.fromNodes(0);
+      case Exchange.ByHash byHash -> {
+        int first = ThreadLocalRandom.current().nextInt(nodeCount);
+        yield Routing.fromNodes(
+            IntStream.range(first, first + Math.min(nodeCount, byHash.nodeCount()))
+                .map(i -> i % nodeCount)
+                .toArray());
+      }
+      case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
+    };
+  }
+
+  private Routing createOwnerRouting(Exchange.ByOwner exchange) {
+    long[][] prefix =
+        exchange.prefixOperands().stream()
+            .map(operand -> new long[] {bindings.getConstant(operand)})
+            .toArray(long[][]::new);
+    Span span =
+        new Span(
+            Keyspace.of(exchange.order()), new Prefixes(prefix, prefix.length, 1).getInterval(0));
+    LongArrayList starts = new LongArrayList();
+    List<int[]> destinations = new ArrayList<>();
+    for (Range range : rangeMap.findRanges(span)) {
+      int[] replicas = findReplicas(range);
+      if (starts.isEmpty() || !Arrays.equals(replicas, destinations.getLast())) {
+        starts.add(starts.isEmpty() ? 0 : Keys.getValue(range.span().getStart(), prefix.length));
+        destinations.add(replicas);
+      }
+    }
+    return new Routing(
+        starts.toLongArray(), destinations.toArray(int[][]::new), isForced ? 0 : CHUNK_BITS);
+  }
+
+  /** Returns, for each node, its part of {@code keys}. The parts cover every key exactly once. */
+  List<List<KeyInterval>> divideScan(ScanKeys keys, double rowCount) {
+    IndexOrder order = keys.path().order();
+    Keyspace keyspace = Keyspace.of(order);
+    Set<Key> boundaries = new TreeSet<>();
+    for (KeyInterval interval : keys.intervals()) {
+      rangeMap
+          .findRanges(new Span(keyspace, interval))
+          .forEach(range -> boundaries.add(range.span().getStart()));
+    }
+    int pieceCount =
+        isForced
+            ? FORCED_PIECE_COUNT
+            : (int)
+                Math.min(
+                    rowCount / MIN_PIECE_ROW_COUNT,
+                    Math.min(MAX_PIECE_COUNT, PIECES_PER_RANGE * boundaries.size()));
+    if (pieceCount > 1 && !boundaries.isEmpty()) {
+      boundaries.addAll(bindings.source().sampleKeys(order, keys.intervals(), pieceCount - 1));
+    }
+    List<List<KeyInterval>> parts =
+        Stream.<List<KeyInterval>>generate(ArrayList::new).limit(indexesByNodeId.size()).toList();
+    for (List<KeyInterval> piece : Morsels.cutIntervals(keys.intervals(), boundaries)) {
+      Arrays.stream(findReplicas(rangeMap.findRange(keyspace, piece.getFirst().start())))
+          .mapToObj(parts::get)
+          .min(Comparator.comparingInt(List::size))
+          .orElseThrow()
+          .addAll(piece);
+    }
+    return parts;
+  }
+
+  private int[] findReplicas(Range range) {
+    int[] replicas =
+        range.getFilledReplicas().stream()
+            .mapToInt(nodeId -> indexesByNodeId.getOrDefault(nodeId, -1))
+            .filter(index -> index >= 0)
+            .toArray();
+    return replicas.length > 0 ? replicas : new int[1];
+  }
+}

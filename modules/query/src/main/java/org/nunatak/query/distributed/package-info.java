@@ -1,0 +1,2 @@
+/** The coordination of stages, and their runs on each node. */
+package org.nunatak.query.distributed;

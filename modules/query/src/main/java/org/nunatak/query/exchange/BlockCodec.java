@@ -1,0 +1,189 @@
+package org.nunatak.query.exchange;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * Packs up to {@link Batch#MAX_ROW_COUNT} rows into a block of words.
+ *
+ * <pre>
+ * block   word count (32 bits), row count (32 bits); then each column
+ * column  smallest value; term bytes (32 bits), bits per value (32 bits); values; terms
+ * </pre>
+ *
+ * An ID that means nothing to another node travels as a local ID that indexes the column's terms.
+ */
+final class BlockCodec {
+  private static final Codec<TermBatch> TERM_CODEC = Codecs.of(TermBatch.class);
+  private static final byte[] NO_BYTES = {};
+
+  private final RowFormat format;
+  private final QueryTerms terms;
+  private long[] words = Buffers.NO_LONGS;
+
+  BlockCodec(RowFormat format, QueryTerms terms) {
+    this.format = format;
+    this.terms = terms;
+  }
+
+  static int getWordCount(long header) {
+    return (int) (header >>> 32);
+  }
+
+  static int getRowCount(long header) {
+    return (int) header;
+  }
+
+  /** Returns a buffer that starts with the block. It overwrites IDs in {@code columns}. */
+  long[] encodeBlock(long[][] columns, int rowCount) {
+    words = Buffers.ensureLength(words, 1);
+    int end = 1;
+    for (int column = 0; column < columns.length; column++) {
+      end =
+          encodeColumn(
+              columns[column], rowCount, extractTerms(column, columns[column], rowCount), end);
+    }
+    words[0] = (long) end << 32 | rowCount;
+    return words;
+  }
+
+  /**
+   * Writes the rows of the block at {@code page[start]} to {@code columns} from {@code firstRow}
+   * on.
+   */
+  void decodeBlock(long[] page, int start, long[][] columns, int firstRow) {
+    int rowCount = getRowCount(page[start]);
+    int position = start + 1;
+    for (int column = 0; column < columns.length; column++) {
+      long base = page[position++];
+      int termByteCount = (int) (page[position] >>> 32);
+      int bits = (int) page[position++];
+      unpackValues(page, position, bits, base, columns[column], firstRow, rowCount);
+      position += countValueWords(bits, rowCount);
+      if (termByteCount > 0) {
+        int wordCount = Math.ceilDiv(termByteCount, Long.BYTES);
+        ByteBuffer bytes = ByteBuffer.allocate(wordCount * Long.BYTES);
+        bytes.asLongBuffer().put(page, position, wordCount);
+        position += wordCount;
+        insertTerms(
+            column,
+            TERM_CODEC.decode(Arrays.copyOf(bytes.array(), termByteCount)),
+            columns[column],
+            firstRow,
+            rowCount);
+      }
+    }
+  }
+
+  private int encodeColumn(long[] values, int rowCount, byte[] termBytes, int start) {
+    long min = Long.MAX_VALUE;
+    long max = 0;
+    for (int row = 0; row < rowCount; row++) {
+      min = Math.min(min, values[row]);
+      max = Math.max(max, values[row]);
+    }
+    checkState(
+        termBytes.length > 0 || !TermIds.isLocal(max), "a column of stored terms has a local ID");
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+    int termStart = start + 2 + countValueWords(bits, rowCount);
+    int termWordCount = Math.ceilDiv(termBytes.length, Long.BYTES);
+    words = Buffers.ensureLength(words, termStart + termWordCount);
+    words[start] = min;
+    words[start + 1] = (long) termBytes.length << 32 | bits;
+    if (bits > 0) {
+      packValues(values, rowCount, min, bits, start + 2, termStart);
+    }
+    if (termWordCount > 0) {
+      ByteBuffer.wrap(Arrays.copyOf(termBytes, termWordCount * Long.BYTES))
+          .asLongBuffer()
+          .get(words, termStart, termWordCount);
+    }
+    return termStart + termWordCount;
+  }
+
+  /** Includes a word of padding, so that every value can be read from two words. */
+  private static int countValueWords(int bits, int rowCount) {
+    return bits == 0 ? 0 : Math.ceilDiv(bits * rowCount, Long.SIZE) + 1;
+  }
+
+  private void packValues(long[] values, int rowCount, long base, int bits, int start, int end) {
+    long[] target = words;
+    int position = start;
+    long word = 0;
+    int usedBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long value = values[row] - base;
+      word |= value << usedBits;
+      usedBits += bits;
+      if (usedBits >= Long.SIZE) {
+        target[position++] = word;
+        usedBits -= Long.SIZE;
+        word = value >>> (bits - usedBits);
+      }
+    }
+    target[position++] = word;
+    Arrays.fill(target, position, end, 0);
+  }
+
+  private static void unpackValues(
+      long[] page, int start, int bits, long base, long[] target, int firstRow, int rowCount) {
+    if (bits == 0) {
+      Arrays.fill(target, firstRow, firstRow + rowCount, base);
+      return;
+    }
+    long mask = -1L >>> -bits;
+    for (int row = 0, bit = 0; row < rowCount; row++, bit += bits) {
+      int index = start + (bit >>> 6);
+      target[firstRow + row] = base + ((page[index] >>> bit | page[index + 1] << 1 << ~bit) & mask);
+    }
+  }
+
+  /** Replaces the IDs that must travel as terms by indexes, and returns those terms. */
+  private byte[] extractTerms(int column, long[] ids, int rowCount) {
+    int slot = format.slots()[column];
+    if (!format.computedSlots().contains(slot)) {
+      return NO_BYTES;
+    }
+    boolean isCompared = format.comparedSlots().contains(slot);
+    Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap();
+    LongArrayList distinctIds = new LongArrayList();
+    for (int row = 0; row < rowCount; row++) {
+      long id = ids[row];
+      if (TermIds.isLocal(id) || (isCompared && id != TermIds.UNBOUND && !TermIds.isInline(id))) {
+        int index = indexesById.getOrDefault(id, distinctIds.size());
+        if (index == distinctIds.size()) {
+          indexesById.put(id, index);
+          distinctIds.add(id);
+        }
+        ids[row] = TermIds.createId(TermIds.TAG_LOCAL, index);
+      }
+    }
+    return distinctIds.isEmpty()
+        ? NO_BYTES
+        : TERM_CODEC.encode(terms.getTerms(distinctIds.elements(), distinctIds.size()));
+  }
+
+  private void insertTerms(
+      int column, TermBatch columnTerms, long[] ids, int firstRow, int rowCount) {
+    long[] termIds =
+        format.comparedSlots().contains(format.slots()[column])
+            ? terms.resolveTerms(columnTerms)
+            : terms.registerTerms(columnTerms);
+    for (int row = firstRow; row < firstRow + rowCount; row++) {
+      if (TermIds.isLocal(ids[row])) {
+        ids[row] = termIds[Ints.checkedCast(TermIds.getPayload(ids[row]))];
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.nunatak.query.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.SerialOperator;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
+
+/** The rows that one node has produced in a stage, divided by the node that needs them. */
+public final class StageOutput implements AutoCloseable {
+  /** The values that one thread buffers for all destinations together. */
+  private static final int BUFFERED_VALUE_COUNT = 1 << 18;
+
+  private static final int MIN_BLOCK_ROW_COUNT = 256;
+
+  private final RowFormat format;
+  private final int keySlot;
+  private final Routing routing;
+  private final List<BlockBuffer> buffers;
+  private final int blockRowCount;
+  private final AtomicLong missingRowCount;
+  private final Queue<Writer> writers = new ConcurrentLinkedQueue<>();
+
+  /**
+   * Creates an empty output.
+   *
+   * @param keySlot the slot that {@code routing} reads
+   * @param rowLimit the number of rows after which the stage may stop
+   */
+  public StageOutput(
+      QueryMemory memory, RowFormat format, int keySlot, Routing routing, long rowLimit) {
+    this.format = format;
+    this.keySlot = keySlot;
+    this.routing = routing;
+    this.buffers =
+        Stream.generate(() -> new BlockBuffer(memory))
+            .limit(routing.getDestinationLimit())
+            .toList();
+    this.blockRowCount =
+        Math.clamp(
+            BUFFERED_VALUE_COUNT / buffers.size() / Math.max(1, format.slots().length),
+            MIN_BLOCK_ROW_COUNT,
+            Batch.MAX_ROW_COUNT / 2);
+    this.missingRowCount = new AtomicLong(rowLimit);
+  }
+
+  /** Returns the buffer of each destination. */
+  public List<BlockBuffer> getBuffers() {
+    return buffers;
+  }
+
+  /** Returns the terminal of one thread. */
+  public Operator createWriter(Worker worker) {
+    Writer writer = new Writer(worker);
+    writers.add(writer);
+    return writer;
+  }
+
+  /** Writes the rows that the terminals hold, after their threads have finished. */
+  public void flushWriters() {
+    for (Writer writer = writers.poll(); writer != null; writer = writers.poll()) {
+      for (int destination = 0; destination < buffers.size(); destination++) {
+        writer.flushRows(destination);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    buffers.forEach(BlockBuffer::close);
+  }
+
+  private final class Writer implements SerialOperator {
+    private final Worker worker;
+    private final BlockCodec codec;
+    private final long[][][] pendingColumns = new long[buffers.size()][format.slots().length][];
+    private final int[] pendingCounts = new int[buffers.size()];
+    private final int[] batchCounts = new int[buffers.size()];
+    private int[] destinations = Buffers.NO_INTS;
+    private int[] positions = Buffers.NO_INTS;
+
+    Writer(Worker worker) {
+      this.worker = worker;
+      this.codec = new BlockCodec(format, worker.getExecution().getTerms());
+    }
+
+    @Override
+    public boolean pushBatch(Batch batch) {
+      int rowCount = batch.getRowCount();
+      worker.addWork(rowCount);
+      destinations = Buffers.ensureLength(destinations, rowCount);
+      positions = Buffers.ensureLength(positions, rowCount);
+      routing.findDestinations(batch.getColumn(keySlot), rowCount, destinations);
+      Arrays.fill(batchCounts, 0);
+      for (int row = 0; row < rowCount; row++) {
+        positions[row] = batchCounts[destinations[row]]++;
+      }
+      reserveRows();
+      int[] slots = format.slots();
+      for (int column = 0; column < slots.length; column++) {
+        long[] ids = batch.getColumn(slots[column]);
+        for (int row = 0; row < rowCount; row++) {
+          int destination = destinations[row];
+          pendingColumns[destination][column][pendingCounts[destination] + positions[row]] =
+              ids[row];
+        }
+      }
+      for (int destination = 0; destination < batchCounts.length; destination++) {
+        pendingCounts[destination] += batchCounts[destination];
+        if (pendingCounts[destination] >= blockRowCount) {
+          flushRows(destination);
+        }
+      }
+      return missingRowCount.addAndGet(-rowCount) > 0;
+    }
+
+    private void reserveRows() {
+      for (int destination = 0; destination < batchCounts.length; destination++) {
+        if (pendingCounts[destination] + batchCounts[destination] > Batch.MAX_ROW_COUNT) {
+          flushRows(destination);
+        }
+        long[][] columns = pendingColumns[destination];
+        for (int column = 0; batchCounts[destination] > 0 && column < columns.length; column++) {
+          columns[column] =
+              Buffers.ensureLength(
+                  columns[column], pendingCounts[destination] + batchCounts[destination]);
+        }
+      }
+    }
+
+    void flushRows(int destination) {
+      if (pendingCounts[destination] > 0) {
+        long[] block = codec.encodeBlock(pendingColumns[destination], pendingCounts[destination]);
+        buffers.get(destination).appendBlocks(block, BlockCodec.getWordCount(block[0]));
+        pendingCounts[destination] = 0;
+      }
+    }
+  }
+}

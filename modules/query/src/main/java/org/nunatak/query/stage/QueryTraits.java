@@ -1,0 +1,93 @@
+package org.nunatak.query.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.algebra.Symbols;
+import org.nunatak.query.planner.PlanInputs;
+import org.nunatak.query.table.SlotSet;
+
+/** What the division into stages needs to know about the patterns of a query. */
+final class QueryTraits {
+  private final IdentityHashMap<Pattern.Quad, Long> rowCounts = new IdentityHashMap<>();
+  private SlotSet computedSlots = SlotSet.EMPTY;
+  private final SlotSet comparedSlots;
+  private boolean isPortable = true;
+
+  QueryTraits(LogicalQuery query, PlanInputs inputs) {
+    List<Pattern.Quad> quads = new ArrayList<>();
+    Patterns.visitQuads(query.pattern(), quads::add);
+    for (int i = 0; i < quads.size(); i++) {
+      rowCounts.put(quads.get(i), inputs.getRowCount(i));
+    }
+    Patterns.visitPatterns(query.pattern(), this::inspectPattern);
+    Symbols symbols = query.symbols();
+addComputedSlots(symbols.getSpareSlots());
+    comparedSlots =
+        SlotSet.of(
+            IntStream.range(0, symbols.getSlotCount()).filter(symbols::needsStoreIds).toArray());
+  }
+
+  /** Returns whether every node gives each expression the same value, and no SERVICE is called. */
+  boolean isPortable() {
+    return isPortable;
+  }
+
+  long getRowCount(Pattern.Quad quad) {
+    return requireNonNull(rowCounts.get(quad));
+  }
+
+  /** Returns the slots that something other than a statement or a count may bind. */
+  SlotSet getComputedSlots() {
+    return computedSlots;
+  }
+
+  SlotSet getComparedSlots() {
+    return comparedSlots;
+  }
+
+  private void inspectPattern(Pattern pattern) {
+    switch (pattern) {
+      case Pattern.Join join -> inspectConditions(join.conditions());
+      case Pattern.LeftJoin join -> inspectConditions(join.conditions());
+      case Pattern.Extend extend -> {
+        isPortable &= extend.formula().expression().isPortable();
+        addComputedSlots(extend.slot());
+      }
+      case Pattern.Values values -> addComputedSlots(values.slots());
+      case Pattern.GraphName name -> addComputedSlots(name.operand());
+      case Pattern.PerGraph perGraph -> addComputedSlots(perGraph.graphSlot());
+      case Pattern.Closure closure -> {
+        addComputedSlots(closure.graph());
+        if (closure.allowsZeroLength()) {
+          addComputedSlots(closure.start(), closure.end());
+        }
+      }
+      case Pattern.Group group ->
+          group.calls().stream()
+              .filter(call -> call.function() != null)
+              .forEach(call -> addComputedSlots(call.resultSlot()));
+      case Pattern.Service _ -> isPortable = false;
+      case Pattern.Quad _, Pattern.Union _, Pattern.Distinct _, Pattern.Slice _ -> {}
+    }
+  }
+
+  private void inspectConditions(List<Condition> conditions) {
+    for (Condition condition : conditions) {
+      isPortable &=
+          !(condition instanceof Condition.Computed computed)
+              || computed.formula().expression().isPortable();
+    }
+  }
+
+  private void addComputedSlots(int... operands) {
+    computedSlots = computedSlots.add(operands);
+  }
+}

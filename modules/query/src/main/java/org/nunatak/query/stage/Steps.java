@@ -1,0 +1,133 @@
+package org.nunatak.query.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.operator.HashJoinStep;
+import org.nunatak.query.operator.IntersectStep;
+import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.NestedStep;
+import org.nunatak.query.operator.UnionStep;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.operator.sort.SliceStep;
+import org.nunatak.query.table.SlotSet;
+
+/** Properties of the steps of a finished plan. */
+public final class Steps {
+  private Steps() {}
+
+  /** Returns {@code step} and all steps below it that run on the same node. */
+  public static Stream<Step> streamSteps(Step step) {
+    return Stream.concat(
+        Stream.of(step),
+        step.getChildren().stream()
+            .flatMap(child -> child.steps().stream())
+            .flatMap(Steps::streamSteps));
+  }
+
+  /** Returns the estimated rows of {@code step} and of the steps below it. */
+  static double estimateWork(Step step) {
+    return streamSteps(step).mapToDouble(Step::getEstimatedRowCount).sum();
+  }
+
+  /** Returns whether {@code step} applies a solution modifier to the output of a pipeline. */
+  static boolean isModifier(Step step) {
+    return (step instanceof GroupStep || step instanceof DistinctStep || step instanceof SliceStep)
+        && !step.getChildren().getFirst().steps().isEmpty();
+  }
+
+  /**
+   * Returns whether several nodes that evaluate the pipelines of {@code step} get equal results.
+   */
+  static boolean isRepeatable(Step step) {
+    return streamSteps(step)
+        .noneMatch(inner ->
+            inner instanceof SliceStep
+                || (inner instanceof GroupStep group && !group.hasOnlyCounts()));
+  }
+
+  /** Returns the scans that produce all rows of a first step, or none if it has other sources. */
+  static List<LookupStep> findScans(Step step) {
+    if (step instanceof LookupStep scan) {
+      return List.of(scan);
+    }
+    if (!(step instanceof UnionStep)) {
+      return List.of();
+    }
+    List<LookupStep> scans = new ArrayList<>();
+    for (Pipeline branch : step.getChildren()) {
+      List<LookupStep> branchScans =
+          branch.steps().isEmpty() ? List.of() : findScans(branch.steps().getFirst());
+      if (branchScans.isEmpty()) {
+        return List.of();
+      }
+      scans.addAll(branchScans);
+    }
+    return List.copyOf(scans);
+  }
+
+  /** Returns slots that hold a term of some statement in every output row of {@code step}. */
+  static SlotSet findStoredSlots(Step step) {
+    if (step instanceof LookupStep lookup) {
+      return lookup.getQuad().scope().certain();
+    }
+    if (step instanceof HashJoinStep) {
+      return findStoredSlots(step.getChildren().getFirst());
+    }
+    if (step instanceof UnionStep || step instanceof IntersectStep) {
+      return step.getChildren().stream()
+          .map(Steps::findStoredSlots)
+          .reduce(SlotSet::intersect)
+          .orElse(SlotSet.EMPTY);
+    }
+    return SlotSet.EMPTY;
+  }
+
+  private static SlotSet findStoredSlots(Pipeline pipeline) {
+    return pipeline.steps().stream()
+        .map(Steps::findStoredSlots)
+        .reduce(SlotSet.EMPTY, SlotSet::union);
+  }
+
+  /** Returns the first lookup that {@code step} makes with the values of its input, if any. */
+  static @Nullable LookupStep findFirstLookup(Step step) {
+    if (step instanceof LookupStep lookup) {
+      return lookup;
+    }
+    boolean passesInput =
+        step instanceof NestedStep || step instanceof UnionStep || step instanceof IntersectStep;
+    return !passesInput || step.getChildren().getFirst().steps().isEmpty()
+        ? null
+        : findFirstLookup(step.getChildren().getFirst().steps().getFirst());
+  }
+
+  /** Returns the exchange that makes {@code lookup} local, or null if its key has no variable. */
+  static Exchange.@Nullable ByOwner findOwnerExchange(LookupStep lookup) {
+    int[] operands = lookup.getQuad().operands();
+    int boundMask = 0;
+    for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
+      boolean isBound =
+          Operands.isConstant(operands[position])
+              || lookup.getBoundSlots().contains(operands[position]);
+      boundMask |= isBound ? 1 << position : 0;
+    }
+    AccessPath path = AccessPath.choosePath(boundMask, 0, AccessPath.NO_POSITION);
+    List<Integer> prefixOperands = new ArrayList<>();
+    for (int column = 0; column < path.prefixLength(); column++) {
+      int operand = operands[path.order().getQuadColumn(column)];
+      if (Operands.isVariable(operand)) {
+        return new Exchange.ByOwner(operand, path.order(), prefixOperands);
+      }
+      prefixOperands.add(operand);
+    }
+    return null;
+  }
+}

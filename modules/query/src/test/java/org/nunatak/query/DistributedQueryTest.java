@@ -1,0 +1,174 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sparql.core.Quad;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.expression.Deadline;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.runtime.StoreException;
+
+/** Disturbs the nodes of a cluster while they run the stages of a query. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DistributedQueryTest {
+  private static final int NODE_COUNT = 5;
+  private static final int COORDINATOR_INDEX = NODE_COUNT - 1;
+  private static final String JOIN = "SELECT ?a ?c { ?a :livesIn ?d ; :knows ?b . ?b :livesIn ?c }";
+
+  private static EngineCluster cluster;
+  private static StageCoordinator coordinator;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new EngineCluster(directory, NODE_COUNT, 64 << 20, 1L << 30);
+    cluster.insertQuads(SocialGraph.generateQuads());
+    coordinator = cluster.getEngine().getCoordinator();
+    coordinator.setMode(DistributionMode.ALWAYS);
+  }
+
+  @AfterEach
+  void removeListener() {
+    setTaskListener((_, _) -> {});
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void analyzedPlanShowsTheStages() {
+    assertThat(
+            cluster.analyzeQuery(
+                "SELECT (COUNT(?c) AS ?n) { ?a :knows ?b OPTIONAL { ?b :livesIn ?c } }"))
+        .contains("MergeGroup", "PartialGroup", "Exchange ")
+        .containsPattern("Gather .* from [2-5] nodes")
+        .containsPattern("Scan .* rows [1-9]\\d*, time");
+  }
+
+  @Test
+  void cancellationReachesEveryTask() {
+    Deadline deadline = new Deadline(EngineCluster.TIMEOUT);
+    CountDownLatch cancelledTasks = new CountDownLatch(1);
+    setTaskListener((_, taskDeadline) -> {
+      deadline.cancel();
+      while (!taskDeadline.isCancelled()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+      }
+      cancelledTasks.countDown();
+    });
+    PreparedQuery query = cluster.prepareQuery(JOIN);
+    assertThatThrownBy(() ->
+            cluster.runRequest(
+                deadline,
+                QueryDataset.STORED,
+                List.of(),
+                request -> cluster.getEngine().analyze(query, request)))
+        .hasMessageContaining("cancelled");
+    assertThat(Uninterruptibles.awaitUninterruptibly(cancelledTasks, EngineCluster.TIMEOUT))
+        .isTrue();
+    cluster.waitUntilMemoryIsReleased();
+  }
+
+  /** Some nodes then know the computed term by a local ID, and others by the new stored one. */
+  @Test
+  void termMintedDuringTheQueryFormsOneGroup() {
+    Quad quad =
+        Quad.create(
+            Quad.defaultGraphIRI,
+            SocialGraph.createIri("late"),
+            SocialGraph.createIri("label"),
+            NodeFactory.createLiteralString("NAME"));
+    AtomicInteger taskCount = new AtomicInteger();
+    setTaskListener((_, _) -> {
+      if (taskCount.incrementAndGet() == 2) {
+        cluster.insertQuads(List.of(quad));
+      }
+    });
+    List<List<Node>> rows =
+        cluster.selectRows(
+            "SELECT ?t (COUNT(*) AS ?k) { ?a :name ?n ; :livesIn ?c BIND (UCASE(SUBSTR(?n, 1, 4)) AS ?t) } GROUP BY ?t",
+            QueryDataset.STORED);
+    assertThat(taskCount.get()).isGreaterThan(2);
+    assertThat(rows).hasSize(1);
+    assertThat(rows.getFirst().getLast().getLiteralValue()).isEqualTo(SocialGraph.PERSON_COUNT);
+  }
+
+  @Test
+  void coordinatorRunsTheQueryIfEveryNodeRefusesIt() {
+    List<List<Node>> expected = cluster.selectRows(JOIN, QueryDataset.STORED);
+    setTaskListener((_, _) -> {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, "the node is overloaded");
+    });
+    checkRepeatedQuery(expected);
+  }
+
+  /** The node has finished one task, so it takes rows that others need with it. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void killedNodeNeitherLosesNorRepeatsRows() {
+    List<List<Node>> expected = cluster.selectRows(JOIN, QueryDataset.STORED);
+    Set<Integer> startedNodes = ConcurrentHashMap.newKeySet();
+    AtomicBoolean isKilled = new AtomicBoolean();
+    setTaskListener((nodeIndex, _) -> {
+      if (nodeIndex != COORDINATOR_INDEX
+          && !startedNodes.add(nodeIndex)
+          && !isKilled.getAndSet(true)) {
+        cluster.getNodes().stopNode(nodeIndex);
+      }
+    });
+    long fragmentCount = coordinator.getFinishedFragmentCount();
+    checkRepeatedQuery(expected);
+    assertThat(coordinator.getFinishedFragmentCount()).isGreaterThan(fragmentCount);
+  }
+
+  private static void checkRepeatedQuery(List<List<Node>> expected) {
+    long failureCount = coordinator.getFailedAttemptCount();
+    assertThat(
+            HashMultiset.create(cluster.selectRows(JOIN, QueryDataset.STORED))
+                .equals(HashMultiset.create(expected)))
+        .isTrue();
+    assertThat(coordinator.getFailedAttemptCount()).isGreaterThan(failureCount);
+    cluster.waitUntilMemoryIsReleased();
+  }
+
+  /** Calls {@code listener} with the node index and the deadline at the start of each task. */
+  private static void setTaskListener(BiConsumer<Integer, Deadline> listener) {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      int nodeIndex = index;
+      cluster
+          .getEngines()
+          .get(index)
+          .setTermsFactory((snapshot, deadline) -> {
+            listener.accept(nodeIndex, deadline);
+            return new QueryTerms(
+                cluster.getNodes().getGateway(nodeIndex).getDictionary(),
+                snapshot.getTimestamp(),
+                deadline);
+          });
+    }
+  }
+}
