@@ -70,10 +70,14 @@ class DifferentialTest {
   }
 
   /** The joins are large enough for eager aggregation, sort cutoffs and parallel serialization. */
-  @ParameterizedTest @EnumSource(names = {"AUTO", "ALWAYS"}) void agreesWithJenaOnDenseGraph(DistributionMode mode) {
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ALWAYS"})
+  void agreesWithJenaOnDenseGraph(DistributionMode mode) {
     int eagerPlanCount = 0;
     int nodeCount = Integer.getInteger("nodeCount", mode == DistributionMode.ALWAYS ? 5 : 1);
-try (TestCluster cluster = new TestCluster(directory, nodeCount, createSettings(16 << 10), _ -> false)) { setMode(cluster, mode);
+    try (TestCluster cluster =
+        new TestCluster(directory, nodeCount, createSettings(16 << 10), _ -> false)) {
+      setMode(cluster, mode);
       for (int seed : getSeeds(1)) {
         RandomAnalytics generator = new RandomAnalytics(seed);
         String update = "DROP ALL ; INSERT DATA { " + generator.generateTriples() + " }";
@@ -86,7 +90,8 @@ try (TestCluster cluster = new TestCluster(directory, nodeCount, createSettings(
           eagerPlanCount +=
               cluster.explainQuery(query).matches("(?s).*Group by.*Group by.*") ? 1 : 0;
         }
-      } checkStages(cluster, mode);
+      }
+      checkStages(cluster, mode);
     }
     assertNoDifferences();
     assertThat(eagerPlanCount).isPositive();

@@ -29,7 +29,7 @@ final class QueryTraits {
     }
     Patterns.visitPatterns(query.pattern(), this::inspectPattern);
     Symbols symbols = query.symbols();
-addComputedSlots(symbols.getSpareSlots());
+    addComputedSlots(symbols.getSpareSlots());
     comparedSlots =
         SlotSet.of(
             IntStream.range(0, symbols.getSlotCount()).filter(symbols::needsStoreIds).toArray());
