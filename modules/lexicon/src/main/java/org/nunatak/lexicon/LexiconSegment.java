@@ -51,9 +51,9 @@ final class LexiconSegment implements AutoCloseable {
       throw new CorruptDataException(
           "lexicon segment %s is missing".formatted(getFileName(number)));
     }
-    MappedFile file = directory.mapFile(getFileName(number));
+    MappedFile file = directory.mapFileForRandomAccess(getFileName(number));
     try {
-      file.disableReadAhead();
+
       return new LexiconSegment(number, file);
     } catch (RuntimeException failure) {
       file.close();

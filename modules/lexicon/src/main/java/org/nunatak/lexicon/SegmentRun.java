@@ -20,16 +20,11 @@ import org.nunatak.runtime.MappedFile;
  * slots      a {@link SlotTable}
  * </pre>
  *
- * The addresses and the filter take 2 bytes per term. While they are in the page cache, reading a
+ * The addresses and the filter take 3 bytes per term. While they are in the page cache, reading a
  * term costs one disk read, finding one costs two, and an absent term usually none. A damaged
  * address fails the checksum of the block.
  */
 final class SegmentRun implements TermRun {
-  private static final int CACHE_LINE_BYTES = 64;
-
-  /** About the size of a block of typical terms. */
-  private static final int TOUCHED_LINE_COUNT = 5;
-
   /** A scan requests this many terms at a time, one step before it needs them. */
   private static final int SCAN_STEP_TERM_COUNT = 4096;
 
@@ -157,6 +152,7 @@ final class SegmentRun implements TermRun {
           ByteSink term = buffers.term;
           term.length = 0;
           readTerm(offset, term, buffers);
+          markAccessed(offset);
           return Arrays.equals(term.bytes, 0, term.length, bytes, start, end);
         });
   }
@@ -177,6 +173,14 @@ final class SegmentRun implements TermRun {
           .getSymbolTables()
           .getTable(block.isLiteral(index))
           .decode(codes.bytes, codes.length, target);
+    }
+  }
+
+  @Override
+  public void markAccessed(int offset) {
+    if (file.isCacheCold()) {
+      file.markAccessed(getAddressOffset(offset >>> TermBlock.TERM_SHIFT));
+      file.markAccessed(readBlockEnd(offset >>> TermBlock.TERM_SHIFT) - 1);
     }
   }
 
@@ -210,20 +214,16 @@ final class SegmentRun implements TermRun {
   @Override
   public int prefetchTerm(int offset) {
     int block = offset >>> TermBlock.TERM_SHIFT;
-    // The address is not verified yet, so it may be anywhere.
-    long end = Math.min(readBlockEnd(block), addressesOffset) - 1;
+    // The addresses are not verified yet, so they may be anywhere.
+    long end = Math.min(readBlockEnd(block), addressesOffset);
+    long start = Math.clamp(readBlockEnd(block - 1), end - TermBlock.MAX_BYTES, end);
     if (file.isCacheCold()) {
-      long start =
-          Math.max(
-              readBlockEnd(block - 1), end - TermBlock.TERM_COUNT * TermBlock.REFERENCE_LENGTH);
-      file.prefetch(start, end + 1 - start);
+      file.prefetch(start, end - start);
       return 0;
     }
-    int sum = 0;
-    for (long line = 0; line < TOUCHED_LINE_COUNT; line++) {
-      sum += memory.get(ValueLayout.JAVA_BYTE, Math.max(0, end - line * CACHE_LINE_BYTES));
-    }
-    return sum;
+    return memory.get(ValueLayout.JAVA_BYTE, start)
+        + memory.get(ValueLayout.JAVA_BYTE, (start + end) >>> 1)
+        + memory.get(ValueLayout.JAVA_BYTE, end - 1);
   }
 
   @Override

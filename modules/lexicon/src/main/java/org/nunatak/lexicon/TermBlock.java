@@ -3,7 +3,8 @@ package org.nunatak.lexicon;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Checksums;
@@ -12,7 +13,7 @@ import org.nunatak.runtime.Checksums;
  * A verified copy of one block of {@value #TERM_COUNT} terms at a time.
  *
  * <pre>
- * block     = entry * 8, length:1 * 8, raw flags:1, literal flags:1, checksum:4
+ * block     = entry * 4, length:1 * 4, (literal flags &lt;&lt; 4 | raw flags):1, checksum:4
  * entry     = the stored term, or a reference if its length is 255
  * reference = distance from the term to the block's end:4, length:4, checksum:4
  * </pre>
@@ -22,13 +23,18 @@ import org.nunatak.runtime.Checksums;
  * the block xor its number. Numbers are little-endian.
  */
 final class TermBlock {
-  static final int TERM_SHIFT = 3;
+  static final int TERM_SHIFT = 2;
   static final int TERM_COUNT = 1 << TERM_SHIFT;
   static final int REFERENCE_LENGTH = 255;
   static final int REFERENCE_BYTES = 3 * Integer.BYTES;
-  static final int TRAILER_BYTES = TERM_COUNT + 2 + Integer.BYTES;
+  static final int TRAILER_BYTES = TERM_COUNT + 1 + Integer.BYTES;
 
-  private final ByteSink copy = new ByteSink(0);
+  static final int MAX_BYTES = TERM_COUNT * REFERENCE_LENGTH + TRAILER_BYTES;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final ByteSink copy = new ByteSink(256);
   private @Nullable LexiconSegment segment;
   private long endOffset;
   private int number;
@@ -40,11 +46,11 @@ final class TermBlock {
     }
     segment = null;
     newSegment.checkRange(newEndOffset - TRAILER_BYTES, TRAILER_BYTES);
-    long lengths =
+    int lengths =
         newSegment
             .getFile()
             .getMemory()
-            .get(ValueLayout.JAVA_LONG_UNALIGNED, newEndOffset - TRAILER_BYTES);
+            .get(ValueLayout.JAVA_INT_UNALIGNED, newEndOffset - TRAILER_BYTES);
     int byteCount = TRAILER_BYTES;
     for (int i = 0; i < TERM_COUNT; i++) {
       byteCount += getEntryByteCount((byte) (lengths >>> (Byte.SIZE * i)));
@@ -66,7 +72,7 @@ final class TermBlock {
   }
 
   boolean isLiteral(int index) {
-    return (copy.bytes[copy.length - TRAILER_BYTES + TERM_COUNT + 1] >> index & 1) != 0;
+    return (copy.bytes[copy.length - TRAILER_BYTES + TERM_COUNT] >> (TERM_COUNT + index) & 1) != 0;
   }
 
   /** Appends the stored form of a term to {@code target}. */
@@ -99,7 +105,7 @@ final class TermBlock {
   }
 
   private int readInt(int offset) {
-    return ByteBuffer.wrap(copy.bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(offset);
+    return (int) INTS.get(copy.bytes, offset);
   }
 
   private static int getEntryByteCount(byte length) {

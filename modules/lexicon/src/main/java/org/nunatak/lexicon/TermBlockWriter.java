@@ -14,13 +14,11 @@ import org.nunatak.runtime.Checksums;
 final class TermBlockWriter {
   private final BufferedOutput output;
   private final ByteBuffer block =
-      ByteBuffer.allocate(TERM_COUNT * REFERENCE_LENGTH + TermBlock.TRAILER_BYTES)
-          .order(ByteOrder.LITTLE_ENDIAN);
+      ByteBuffer.allocate(TermBlock.MAX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final byte[] lengths = new byte[TERM_COUNT];
   private final IntArrayList referenceOffsets = new IntArrayList();
   private int termCount;
-  private int rawFlags;
-  private int literalFlags;
+  private int flags;
 
   TermBlockWriter(BufferedOutput output) {
     this.output = output;
@@ -32,8 +30,7 @@ final class TermBlockWriter {
 
   void addTerm(ByteSink stored, boolean isRaw, boolean isLiteral) {
     lengths[termCount] = (byte) Math.min(stored.length, REFERENCE_LENGTH);
-    rawFlags |= (isRaw ? 1 : 0) << termCount;
-    literalFlags |= (isLiteral ? 1 : 0) << termCount;
+    flags |= ((isRaw ? 1 : 0) | (isLiteral ? 1 << TERM_COUNT : 0)) << termCount;
     termCount++;
     if (stored.length < REFERENCE_LENGTH) {
       block.put(stored.bytes, 0, stored.length);
@@ -53,14 +50,13 @@ final class TermBlockWriter {
       int offset = referenceOffsets.getInt(i);
       block.putInt(offset, endOffset - block.getInt(offset));
     }
-    block.put(lengths).put((byte) rawFlags).put((byte) literalFlags);
+    block.put(lengths).put((byte) flags);
     block.putInt(Checksums.computeChecksum(block.array(), 0, block.position()) ^ number);
     output.writeBytes(block.array(), block.position());
     block.clear();
     referenceOffsets.clear();
     Arrays.fill(lengths, (byte) 0);
     termCount = 0;
-    rawFlags = 0;
-    literalFlags = 0;
+    flags = 0;
   }
 }

@@ -18,6 +18,14 @@ public interface Disk {
   /** Maps the current length of the file {@code name} read-only. */
   MappedFile mapFile(String name);
 
+  /**
+   * Like {@link #mapFile}, but a page fault reads only its own page. Sequential readers must call
+   * {@link MappedFile#prefetch}, and the others {@link MappedFile#markAccessed}.
+   */
+  default MappedFile mapFileForRandomAccess(String name) {
+    return mapFile(name);
+  }
+
   boolean exists(String name);
 
   /** Returns the names of the files and subdirectories, sorted. */

@@ -6,9 +6,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -44,16 +41,13 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  @SuppressWarnings("MustBeClosedChecker") // The returned file owns the arena.
   public MappedFile mapFile(String name) {
-    Arena arena = Arena.ofShared();
-    try (FileChannel channel = FileChannel.open(resolveName(name))) {
-      return new ArenaFile(
-          arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-    } catch (IOException failure) {
-      arena.close();
-      throw new UncheckedIOException(failure);
-    }
+    return SystemMappedFile.map(resolveName(name), false);
+  }
+
+  @Override
+  public MappedFile mapFileForRandomAccess(String name) {
+    return SystemMappedFile.map(resolveName(name), true);
   }
 
   @Override
@@ -111,34 +105,5 @@ public final class FileDisk implements Disk {
         "invalid file name '%s'",
         name);
     return directory.resolve(name);
-  }
-
-  private record ArenaFile(Arena arena, MemorySegment memory) implements MappedFile {
-    @Override
-    public MemorySegment getMemory() {
-      return memory;
-    }
-
-    @Override
-    public void disableReadAhead() {
-      PageCache.disableReadAhead(memory);
-    }
-
-    @Override
-    public boolean isCacheCold() {
-      return PageCache.isCold();
-    }
-
-    @Override
-    public void prefetch(long offset, long byteCount) {
-      PageCache.prefetch(memory, offset, byteCount);
-    }
-
-    @Override
-    public void close() {
-      if (arena.scope().isAlive()) {
-        arena.close();
-      }
-    }
   }
 }

@@ -22,8 +22,11 @@ public interface MappedFile extends AutoCloseable {
 
   MemorySegment getMemory();
 
-  /** Makes a page fault read only its own page. Sequential readers must then {@link #prefetch}. */
-  default void disableReadAhead() {}
+  /**
+   * Counts a use of the page at {@code offset}, which the caller has just read, toward keeping it
+   * in the page cache. Scans do not call this, so their pages are evicted first.
+   */
+  default void markAccessed(long offset) {}
 
   /** Returns whether the process has recently waited for the disk, so that prefetching pays. */
   default boolean isCacheCold() {

@@ -11,15 +11,22 @@ final class MemtableSources {
   /** Whether no seek has gone backward since the sources were last positioned. */
   private boolean isAheadOfSources;
 
+  private boolean isCandidate;
+
   MemtableSources(MemtableReference memtable, VersionFilter filter) {
     this.memtable = memtable;
     this.filter = filter;
   }
 
+  /** Precedes {@link #addSources} for the same range. */
+  void testFilter(KeyRange range) {
+    isCandidate = memtable.getView().mayContainPrefix(range.prefixHash);
+  }
+
   /** Adds the sources that have rows in {@code range}; see {@link SegmentSource#seek}. */
   void addSources(KeyRange range, boolean isAhead, SourceHeap heap) {
     isAheadOfSources &= isAhead;
-    if (memtable.getView().mayContainPrefix(range.prefixHash)) {
+    if (isCandidate) {
       for (ArraySource source : getSources()) {
         if (source.seek(range, isAheadOfSources)) {
           heap.addSource(source);

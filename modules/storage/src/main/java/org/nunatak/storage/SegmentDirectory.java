@@ -72,9 +72,9 @@ final class SegmentDirectory {
     if (!getDisk().exists(name)) {
       throw new CorruptDataException("segment %s is missing from %s".formatted(name, disk));
     }
-    MappedFile mappedFile = disk.mapFile(name);
+    MappedFile mappedFile = disk.mapFileForRandomAccess(name);
     try {
-      mappedFile.disableReadAhead();
+
       Segment segment = new Segment(mappedFile, name, environment::halt);
       return new SegmentFile(this, name, mappedFile, segment);
     } catch (RuntimeException failure) {

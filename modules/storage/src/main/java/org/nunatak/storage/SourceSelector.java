@@ -24,6 +24,9 @@ final class SourceSelector {
   /** Whether each source is on its slice, and no seek has gone backward since it was positioned. */
   private boolean[] isAheadOfSource = {};
 
+  /** Whether the filter of each slice admits the current range. */
+  private boolean[] isCandidate = {};
+
   /** The part of the requested range that is in the current partition. */
   private final KeyRange range = new KeyRange();
 
@@ -98,6 +101,7 @@ final class SourceSelector {
     if (sliceSources.length < slices.length) {
       sliceSources = Arrays.copyOf(sliceSources, slices.length);
       isAheadOfSource = new boolean[slices.length];
+      isCandidate = new boolean[slices.length];
     }
     Arrays.fill(isAheadOfSource, false);
   }
@@ -129,9 +133,16 @@ final class SourceSelector {
       range.setBounds(startKeys, startOffset, end, 0);
     }
     heap.clear();
+    // Testing all filters before any search overlaps their cache misses.
+    for (MemtableSources sources : memtableSources) {
+      sources.testFilter(range);
+    }
     for (int i = 0; i < slices.length; i++) {
       isAheadOfSource[i] &= isAhead;
-      if (slices[i].getSegment().mayContainPrefix(range.prefixHash)) {
+      isCandidate[i] = slices[i].getSegment().mayContainPrefix(range.prefixHash);
+    }
+    for (int i = 0; i < slices.length; i++) {
+      if (isCandidate[i]) {
         addSliceSource(i);
       }
     }

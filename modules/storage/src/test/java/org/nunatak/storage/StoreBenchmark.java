@@ -31,7 +31,7 @@ public final class StoreBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int COMMIT_TRIPLE_COUNT = 25;
   private static final int BATCH_SIZE = 1024;
-  private static final long MEASUREMENT_NANOS = 250_000_000;
+  private static final long MEASUREMENT_NANOS = 500_000_000;
 
   private final StatementStore store;
   private final SyntheticGraph graph;
