@@ -4,6 +4,11 @@ import com.google.common.math.LongMath;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import org.apache.jena.sparql.expr.E_Add;
+import org.apache.jena.sparql.expr.E_Divide;
+import org.apache.jena.sparql.expr.E_Multiply;
+import org.apache.jena.sparql.expr.E_Subtract;
+import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction2;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
@@ -25,6 +30,17 @@ enum Arithmetic {
 
   /** Beyond every inline decimal, and small enough to scale. */
   private static final long SCALE_LIMIT = 1_000_000_000_000L;
+
+  /** Returns the operator at the root of {@code expr}, or null if it is none of these. */
+  static @Nullable Arithmetic fromExpr(Expr expr) {
+    return switch (expr) {
+      case E_Add _ -> ADD;
+      case E_Subtract _ -> SUBTRACT;
+      case E_Multiply _ -> MULTIPLY;
+      case E_Divide _ -> DIVIDE;
+      default -> null;
+    };
+  }
 
   /** Returns an integer or decimal in millionths. An integer saturates far beyond all decimals. */
   static long scale(Value number) {
@@ -122,7 +138,7 @@ enum Arithmetic {
   }
 
   /** Returns the result, or a value too large for an ID on overflow. Operands are below 2^61. */
-  private long computeExact(long left, long right) {
+  long computeExact(long left, long right) {
     if (this != MULTIPLY) {
       return this == ADD ? left + right : left - right;
     }

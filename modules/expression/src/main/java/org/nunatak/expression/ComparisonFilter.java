@@ -6,6 +6,7 @@ import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.Expr;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -120,6 +121,9 @@ final class ComparisonFilter {
       selected[selectedCount] = row;
       if (areIntegers || areComparedById(left, right)) {
         selectedCount += left < right ? ifLess : left > right ? ifGreater : ifEqual;
+      } else if (TermIds.getTag(left) == TermIds.getTag(right) && areOrderedByValue(left, right)) {
+        int order = TermOrder.compareIds(left, right);
+        selectedCount += order < 0 ? ifLess : order > 0 ? ifGreater : ifEqual;
       } else {
         selectedCount += evaluateRow(frame, evaluator, position);
       }
@@ -139,6 +143,20 @@ final class ComparisonFilter {
       }
     }
     return thresholds;
+  }
+
+  /** Returns whether two IDs with one tag compare as they sort. */
+  private static boolean areOrderedByValue(long left, long right) {
+    return switch (TermIds.getTag(left)) {
+      case TermIds.TAG_DATE, TermIds.TAG_DATE_TIME ->
+          InlineDates.hasZone(left) == InlineDates.hasZone(right);
+      case TermIds.TAG_DERIVED_INTEGER,
+          TermIds.TAG_DECIMAL,
+          TermIds.TAG_DOUBLE,
+          TermIds.TAG_FLOAT ->
+          true;
+      default -> false;
+    };
   }
 
   private static int evaluateRow(Frame frame, Evaluator evaluator, int position) {

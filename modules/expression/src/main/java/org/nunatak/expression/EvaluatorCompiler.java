@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.expr.E_Add;
 import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Coalesce;
 import org.apache.jena.sparql.expr.E_Datatype;
@@ -18,7 +17,6 @@ import org.apache.jena.sparql.expr.E_DateTimeHours;
 import org.apache.jena.sparql.expr.E_DateTimeMinutes;
 import org.apache.jena.sparql.expr.E_DateTimeMonth;
 import org.apache.jena.sparql.expr.E_DateTimeYear;
-import org.apache.jena.sparql.expr.E_Divide;
 import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_IsBlank;
@@ -30,14 +28,9 @@ import org.apache.jena.sparql.expr.E_LangMatches;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_LogicalOr;
-import org.apache.jena.sparql.expr.E_Multiply;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.apache.jena.sparql.expr.E_Now;
-import org.apache.jena.sparql.expr.E_NumAbs;
-import org.apache.jena.sparql.expr.E_NumCeiling;
-import org.apache.jena.sparql.expr.E_NumFloor;
-import org.apache.jena.sparql.expr.E_NumRound;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.E_Regex;
 import org.apache.jena.sparql.expr.E_SameTerm;
@@ -53,8 +46,6 @@ import org.apache.jena.sparql.expr.E_StrReplace;
 import org.apache.jena.sparql.expr.E_StrStartsWith;
 import org.apache.jena.sparql.expr.E_StrSubstring;
 import org.apache.jena.sparql.expr.E_StrUpperCase;
-import org.apache.jena.sparql.expr.E_Subtract;
-import org.apache.jena.sparql.expr.E_UnaryMinus;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
@@ -119,6 +110,16 @@ final class EvaluatorCompiler {
     if (comparison != null) {
       return compileComparison(comparison, operands);
     }
+    Arithmetic operator = Arithmetic.fromExpr(function);
+    if (operator != null) {
+      return compileBinary(
+          operands, (a, b, r) -> operator.computeResult((ExprFunction2) function, a, b, r));
+    }
+    NumberFunctions numberFunction = NumberFunctions.fromExpr(function);
+    if (numberFunction != null) {
+      return compileUnary(
+          operands, (number, r) -> numberFunction.computeResult(function, number, r));
+    }
     return switch (function) {
       case E_LogicalAnd _ -> compileConnective(InlineLiterals.FALSE, operands);
       case E_LogicalOr _ -> compileConnective(InlineLiterals.TRUE, operands);
@@ -132,15 +133,7 @@ final class EvaluatorCompiler {
       case E_Bound _ -> compileNullary(r -> r.setBoolean(operands.getFirst().evaluate() != null));
       case E_SameTerm _ ->
           compileBinary(resolveConstants(operands), (a, b, r) -> r.setBoolean(a.isSameTerm(b)));
-      case E_Add add -> compileArithmetic(Arithmetic.ADD, add, operands);
-      case E_Subtract subtract -> compileArithmetic(Arithmetic.SUBTRACT, subtract, operands);
-      case E_Multiply multiply -> compileArithmetic(Arithmetic.MULTIPLY, multiply, operands);
-      case E_Divide divide -> compileArithmetic(Arithmetic.DIVIDE, divide, operands);
-      case E_UnaryMinus _ -> compileNumberFunction(NumberFunctions.NEGATE, function, operands);
-      case E_NumAbs _ -> compileNumberFunction(NumberFunctions.ABS, function, operands);
-      case E_NumFloor _ -> compileNumberFunction(NumberFunctions.FLOOR, function, operands);
-      case E_NumCeiling _ -> compileNumberFunction(NumberFunctions.CEIL, function, operands);
-      case E_NumRound _ -> compileNumberFunction(NumberFunctions.ROUND, function, operands);
+
       case E_IsIRI _ -> compileTest(operands, term -> term.getKind() == TermKind.IRI);
       case E_IsBlank _ -> compileTest(operands, term -> term.getKind() == TermKind.BLANK);
       case E_IsLiteral _ -> compileTest(operands, Value::isLiteral);
@@ -197,6 +190,9 @@ final class EvaluatorCompiler {
     if (iri.equals(Expression.SCOPED_BLANK_NODE_IRI) && count == 2) {
       return compileBinary(operands, TermFunctions::createNamedBlankNode);
     }
+    if (iri.equals(Expression.EQUALITY_KEY_IRI) && count == 1) {
+      return compileUnary(operands, TermFunctions::computeEqualityKey);
+    }
     if (iri.equals(ARQConstants.fnPrefix + "matches") && (count == 2 || count == 3)) {
       return new RegexEvaluator(frame, operands, false);
     }
@@ -208,11 +204,6 @@ final class EvaluatorCompiler {
     }
     Casts cast = Casts.findCast(call);
     return cast != null ? compileUnary(operands, cast::castTerm) : compileJenaCall(call, operands);
-  }
-
-  private Evaluator compileNumberFunction(
-      NumberFunctions operator, ExprFunction function, List<Evaluator> operands) {
-    return compileUnary(operands, (number, r) -> operator.computeResult(function, number, r));
   }
 
   private Evaluator compileJenaCall(ExprFunction function, List<Evaluator> operands) {
@@ -262,11 +253,6 @@ final class EvaluatorCompiler {
 
   private Evaluator negateEvaluator(Evaluator operand) {
     return LogicalOperators.createNegation(operand, frame.createRegister());
-  }
-
-  private Evaluator compileArithmetic(
-      Arithmetic operator, ExprFunction2 function, List<Evaluator> operands) {
-    return compileBinary(operands, (a, b, r) -> operator.computeResult(function, a, b, r));
   }
 
   private Evaluator compileSearch(Search search, List<Evaluator> operands) {

@@ -29,6 +29,9 @@ public final class Expression {
    */
   public static final String SCOPED_BLANK_NODE_IRI = "urn:x-nunatak:scoped-bnode";
 
+  /** The IRI of a function whose result, an integer, is the same for any two equal values. */
+  public static final String EQUALITY_KEY_IRI = "urn:x-nunatak:equality-key";
+
   private final Expr expr;
   private final Map<Var, Integer> columns = new HashMap<>();
 

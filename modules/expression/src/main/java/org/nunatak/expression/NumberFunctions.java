@@ -2,6 +2,12 @@ package org.nunatak.expression;
 
 import java.math.BigDecimal;
 import java.util.List;
+import org.apache.jena.sparql.expr.E_NumAbs;
+import org.apache.jena.sparql.expr.E_NumCeiling;
+import org.apache.jena.sparql.expr.E_NumFloor;
+import org.apache.jena.sparql.expr.E_NumRound;
+import org.apache.jena.sparql.expr.E_UnaryMinus;
+import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
@@ -14,6 +20,18 @@ enum NumberFunctions {
   FLOOR,
   CEIL,
   ROUND;
+
+  /** Returns the function at the root of {@code expr}, or null if it is none of these. */
+  static @Nullable NumberFunctions fromExpr(Expr expr) {
+    return switch (expr) {
+      case E_UnaryMinus _ -> NEGATE;
+      case E_NumAbs _ -> ABS;
+      case E_NumFloor _ -> FLOOR;
+      case E_NumCeiling _ -> CEIL;
+      case E_NumRound _ -> ROUND;
+      default -> null;
+    };
+  }
 
   /** Computes the function into {@code result}. {@code function} is Jena's form of it. */
   @Nullable Value computeResult(ExprFunction function, Value number, Value result) {

@@ -28,6 +28,7 @@ final class Program {
   private final int[] inputColumns;
   private final boolean isDeterministic;
   private final @Nullable ComparisonFilter comparisonFilter;
+  private final ColumnKernels.@Nullable Kernel kernel;
 
   Program(Expr expr, Map<Var, Integer> columns) {
     this.expr = expr;
@@ -37,6 +38,7 @@ final class Program {
     inputColumns = columns.values().stream().mapToInt(Integer::intValue).toArray();
     isDeterministic = Expression.isDeterministic(expr);
     comparisonFilter = ComparisonFilter.compileFilter(expr, columns);
+    kernel = ColumnKernels.compileKernel(expr, columns);
   }
 
   /** Writes the passing rows to {@code selected}, which may be the frame's selection. */
@@ -46,12 +48,16 @@ final class Program {
       return comparisonFilter.filterRows(frame, root, selected);
     }
     int[] rows = frame.selection;
-    DistinctInputs distinct = selectRepresentatives();
+    long[] knownIds = computeKnownIds();
+    DistinctInputs distinct = knownIds == null ? selectRepresentatives() : null;
     byte[] passes = distinct == null ? null : testRemotely(distinct);
     if (passes == null) {
       passes = new byte[frame.selectedCount];
       for (int position = 0; position < passes.length; position++) {
-        passes[position] = testRow(position);
+        passes[position] =
+            knownIds != null && TermIds.getTag(knownIds[position]) == TermIds.TAG_BOOLEAN
+                ? (byte) (knownIds[position] - InlineLiterals.FALSE)
+                : testRow(position);
       }
     }
     int selectedCount = 0;
@@ -66,11 +72,19 @@ final class Program {
   /** Writes the ID of each row's value to {@code results}. The frame must select all rows. */
   void evaluateIds(long[] results, boolean needsStoreIds) {
     int count = frame.selectedCount;
-    DistinctInputs distinct = selectRepresentatives();
+    long[] knownIds = computeKnownIds();
+    DistinctInputs distinct = knownIds == null ? selectRepresentatives() : null;
     TermBatchBuilder computedTerms = new TermBatchBuilder();
     IntArrayList computedPositions = new IntArrayList();
     long[] ids = distinct == null ? results : new long[frame.selectedCount];
     for (int position = 0; position < frame.selectedCount; position++) {
+      if (knownIds != null
+          && (needsStoreIds
+              ? QueryTerms.isCanonical(knownIds[position])
+              : knownIds[position] != TermIds.UNBOUND)) {
+        ids[position] = knownIds[position];
+        continue;
+      }
       moveTo(position);
       Value value = root.evaluate();
       long id = value == null ? TermIds.UNBOUND : value.getId();
@@ -136,6 +150,21 @@ final class Program {
       }
     }
     return outcomes;
+  }
+
+  /**
+   * Returns the results that need no evaluator, with 0 for the others, or null if there are few.
+   */
+  private long @Nullable [] computeKnownIds() {
+    if (kernel == null || frame.selectedCount < MIN_BATCH_SIZE) {
+      return null;
+    }
+    long[] ids = kernel.computeIds(frame);
+    long knownCount = 0;
+    for (long id : ids) {
+      knownCount += -id >>> 63;
+    }
+    return 2 * knownCount >= ids.length ? ids : null;
   }
 
   private byte testRow(int position) {

@@ -8,6 +8,7 @@ import org.apache.jena.sparql.expr.E_DateTimeHours;
 import org.apache.jena.sparql.expr.E_DateTimeMonth;
 import org.apache.jena.sparql.expr.E_DateTimeYear;
 import org.apache.jena.sparql.expr.ExprFunction;
+import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
@@ -87,6 +88,28 @@ final class TermFunctions {
     return field == null || field.getNumberType() != NumberType.INTEGER
         ? field
         : result.setInteger(field.getExactValue());
+  }
+
+  /** Returns an integer that is the same for two terms if {@code =} can be true for them. */
+  static Value computeEqualityKey(Value term, Value result) {
+    long hash;
+    if (term.getNumberType() != NumberType.NONE) {
+      // A comparison promotes to xsd:float at worst. Adding zero removes the sign of a zero.
+      hash = (long) Float.floatToIntBits((float) term.getDouble() + 0.0f) << Integer.SIZE;
+    } else if (!term.isLiteral() || term.isStringLiteral()) {
+      Text text = term.getText();
+      hash = TermBytes.computeHash(text.data, text.start, text.end);
+    } else if (term.getKind() == TermKind.TEMPORAL) {
+      hash = hashBytes(SortKeys.createKey(term));
+    } else {
+      NodeValue value = term.getNodeValue();
+      hash = value.isString() ? hashBytes(value.getString().getBytes(StandardCharsets.UTF_8)) : 0;
+    }
+    return result.setInteger(hash >> (Long.SIZE - TermIds.PAYLOAD_BITS));
+  }
+
+  private static long hashBytes(byte[] bytes) {
+    return TermBytes.computeHash(bytes, 0, bytes.length);
   }
 
   static Value createBlankNode(Value result) {

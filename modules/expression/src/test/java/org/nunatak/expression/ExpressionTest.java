@@ -49,6 +49,8 @@ class ExpressionTest {
         "?a * ?b",
         "IF(?b = 0, 0, ?a / ?b)",
         "-?a",
+        "IF(?a + 1 > ?b || !BOUND(?b), ?a * 2, -?b)",
+        "IF(isIRI(?a), 0, !(?a - 1 != ?b) && ?b > 0)",
         "ABS(?a) * 2 > ?b",
         "STR(?a) = STR(?b)",
         "LANG(?a)",
@@ -282,5 +284,16 @@ class ExpressionTest {
         }
       }
     }
+  }
+
+  @Test
+  void equalValuesHaveOneEqualityKey() {
+    long[][] columns = samples.createPairs();
+    Expr differs =
+        ExprUtils.parse("?a = ?b && <%s>(?a) != <%<s>(?b)".formatted(Expression.EQUALITY_KEY_IRI));
+    assertThat(
+            Expression.compile(differs, VARIABLES::indexOf)
+                .filter(columns, columns[0].length, new int[columns[0].length], samples.terms))
+        .isZero();
   }
 }

@@ -89,6 +89,8 @@ class LargeQueryTest {
             + " { ?a :livesIn ?c . ?c :partOf ?d OPTIONAL { ?e :partOf ?c } } GROUP BY ?d",
         "SELECT * { ?a :type :Mayor ; ?p ?x . ?b :livesIn ?y FILTER (?x = ?y) }",
         "SELECT * { :person1 :age ?x . ?b :age ?y FILTER (?x = ?y) }",
+        "SELECT * { ?a :type :Mayor ; :name ?n . ?b :name ?m FILTER (STR(?n) = STR(?m) && ?b != :person1) }",
+        "SELECT * { ?a :livesIn :city299 ; :age ?x OPTIONAL { ?b :age ?y FILTER (?x + 1 = ?y) } }",
         "SELECT DISTINCT ?d { ?a :livesIn :city299 ; :knows ?b . ?b :knows ?c . ?c :knows ?d }",
         "SELECT * { ?a :age ?x FILTER (?x >= 7 && ?x < 9.5) }",
         "SELECT * { GRAPH ?g { ?a :visited ?c } ?a :livesIn ?c }",

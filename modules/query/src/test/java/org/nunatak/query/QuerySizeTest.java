@@ -82,4 +82,11 @@ class QuerySizeTest {
   private static int countRows(String pattern) {
     return cluster.selectRows("SELECT * { " + pattern + " }", QueryDataset.STORED).size();
   }
+
+  @Test
+  void joinsOnComputedValuesWithoutACrossProduct() {
+    String pattern = "?a :name ?n . ?b :name ?m FILTER (LCASE(?n) = LCASE(?m))";
+    assertThat(cluster.analyzeQuery("SELECT * { " + pattern + " }"))
+        .doesNotContainPattern(", rows \\d{6}");
+  }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * numbers of different types are equal, so that sort keys tie only if they are the same term.
  */
 final class RandomAnalytics {
-  private static final int NODE_COUNT = 120;
+  private static final int RESOURCE_COUNT = 120;
   private static final int EDGE_COUNT = 900;
 
   private final Random random;
@@ -135,7 +135,7 @@ final class RandomAnalytics {
 
   /** Low numbers are more frequent. */
   private String generateNode() {
-    return ":n" + (int) (NODE_COUNT * Math.pow(random.nextDouble(), 1.3));
+    return ":n" + (int) (RESOURCE_COUNT * Math.pow(random.nextDouble(), 1.3));
   }
 
   private String choose(String... options) {

@@ -205,7 +205,8 @@ final class RandomSparql {
   }
 
   private String generateElement(int depth) {
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(connected ? 14 : 15)) {
+      case 14 -> generateEqualityJoin();
       case 0, 1 -> "OPTIONAL " + generateGroup(depth);
       case 2 -> "OPTIONAL { " + generateTriples() + " FILTER(" + generateCondition(1) + ") }";
       case 3 -> generateGroup(depth) + " UNION " + generateGroup(depth);
@@ -226,6 +227,20 @@ final class RandomSparql {
       case 12 -> generateGroup(depth);
       default -> generateTriples();
     };
+  }
+
+  /** Returns a pattern that only an equality of expressions connects to the others. */
+  private String generateEqualityJoin() {
+    String value = "?j" + freshCount++;
+    String function = choose("STR(%s)", "LCASE(STR(%s))", "%s + 0", "%s * 1.5", "COALESCE(%s)");
+    return choose("%s", "OPTIONAL { %s }")
+        .formatted(
+            "%ss %s %1$s FILTER(%s = %s) "
+                .formatted(
+                    value,
+                    choose(PREDICATES),
+                    function.formatted(choose(VARIABLES)),
+                    choose(function, "%s").formatted(value)));
   }
 
   /** MINUS, BIND and subqueries inside EXISTS have no agreed meaning, so they are left out. */

@@ -15,8 +15,10 @@ public sealed interface Condition {
    * Keeps the rows for which an expression is true.
    *
    * @param restriction a necessary condition that an index can evaluate
+   * @param join the keys by which the sides of an equality can be joined
    */
-  record Computed(Formula formula, @Nullable Restriction restriction) implements Condition {
+  record Computed(Formula formula, @Nullable Restriction restriction, @Nullable EqualityJoin join)
+      implements Condition {
     @Override
     public SlotSet getSlots() {
       return formula.slots();

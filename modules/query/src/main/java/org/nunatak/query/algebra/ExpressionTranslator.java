@@ -11,12 +11,16 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_Bound;
+import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_Exists;
+import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_LogicalOr;
 import org.apache.jena.sparql.expr.E_NotExists;
 import org.apache.jena.sparql.expr.E_OneOf;
+import org.apache.jena.sparql.expr.E_SameTerm;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction1;
@@ -79,7 +83,7 @@ final class ExpressionTranslator {
     Map<SlotSet, List<Expr>> conjunctsBySlots = new LinkedHashMap<>();
     for (Condition condition : conditions) {
       if (result.size() >= MAX_SEPARATE_CONDITION_COUNT
-          && condition instanceof Condition.Computed(Formula formula, _)
+          && condition instanceof Condition.Computed(Formula formula, _, _)
           && formula.tests().isEmpty()) {
         conjunctsBySlots
             .computeIfAbsent(formula.slots(), _ -> new ArrayList<>())
@@ -92,7 +96,8 @@ final class ExpressionTranslator {
         .values()
         .forEach(conjuncts ->
             result.add(
-                new Condition.Computed(translateFormula(createConjunction(conjuncts)), null)));
+                new Condition.Computed(
+                    translateFormula(createConjunction(conjuncts)), null, null)));
     return result;
   }
 
@@ -176,10 +181,37 @@ final class ExpressionTranslator {
           conditions.add(new Condition.Existence(translateTest(test), test instanceof E_NotExists));
       case E_LogicalNot not when not.getArg() instanceof ExprFunctionOp test ->
           conditions.add(new Condition.Existence(translateTest(test), test instanceof E_Exists));
-      default ->
-          conditions.add(
-              new Condition.Computed(translateFormula(expression), findRestriction(expression)));
+      default -> {
+        Formula formula = translateFormula(expression);
+        conditions.add(
+            new Condition.Computed(
+                formula, findRestriction(expression), findEqualityJoin(formula)));
+      }
     }
+  }
+
+  /** The planner joins an equality of two variables through the indexes instead. */
+  private @Nullable EqualityJoin findEqualityJoin(Formula formula) {
+    if (!(formula.source() instanceof ExprFunction2 equality)
+        || !(equality instanceof E_Equals || equality instanceof E_SameTerm)
+        || (equality.getArg1().isVariable() && equality.getArg2().isVariable())
+        || formula.slots().toArray().length < 2
+        || !formula.tests().isEmpty()
+        || !formula.expression().isDeterministic()) {
+      return null;
+    }
+    List<Formula> keys =
+        equality.getArgs().stream()
+            .map(side ->
+                translateFormula(new E_Function(Expression.EQUALITY_KEY_IRI, new ExprList(side))))
+            .toList();
+    if (keys.stream().anyMatch(key -> key.slots().isEmpty())) {
+      return null;
+    }
+    Var variable = Var.alloc(".key" + names.symbols().getSlotCount());
+    Condition hasKey =
+        new Condition.Computed(translateFormula(new E_Bound(new ExprVar(variable))), null, null);
+    return new EqualityJoin(names.getSlot(variable), keys.getFirst(), keys.getLast(), hasKey);
   }
 
   private PatternTest translateTest(ExprFunctionOp test) {

@@ -1,8 +1,10 @@
 package org.nunatak.query.algebra;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern.Extend;
 import org.nunatak.query.algebra.Pattern.Join;
 import org.nunatak.query.algebra.Pattern.LeftJoin;
@@ -23,7 +25,9 @@ final class FilterPushdown {
 
   static Pattern filterPattern(Pattern pattern, List<Condition> conditions) {
     Pattern result = pattern;
-    for (Condition condition : conditions) {
+    // An equality join takes the conditions on its sides with it, so those come first.
+    for (Condition condition :
+        conditions.stream().sorted(Comparator.comparing(c -> findJoin(c) != null)).toList()) {
       result = pushCondition(result, condition);
     }
     return result;
@@ -41,7 +45,19 @@ final class FilterPushdown {
         remaining.add(condition);
       }
     }
+    for (Condition condition : remaining) {
+      EqualityJoin join = findJoin(condition);
+      Pattern connected =
+          join == null ? null : join.connectOptional(left, filteredRight, remaining);
+      if (connected != null) {
+        return connected;
+      }
+    }
     return Patterns.createLeftJoin(left, filteredRight, remaining);
+  }
+
+  private static @Nullable EqualityJoin findJoin(Condition condition) {
+    return condition instanceof Condition.Computed computed ? computed.join() : null;
   }
 
   private static Pattern pushCondition(Pattern pattern, Condition condition) {
@@ -74,14 +90,16 @@ final class FilterPushdown {
       newItems.set(binders[0], pushCondition(items.get(binders[0]), condition));
       return Patterns.createJoin(newItems, conditions);
     }
-    if (condition instanceof Condition.Computed(_, Restriction restriction)
+    if (condition instanceof Condition.Computed(_, Restriction restriction, _)
         && restriction != null) {
       newItems.replaceAll(
           item -> item instanceof Quad quad ? restrictQuad(quad, restriction) : item);
     }
     List<Condition> newConditions = new ArrayList<>(conditions);
     newConditions.add(condition);
-    return Patterns.createJoin(newItems, newConditions);
+    EqualityJoin join = findJoin(condition);
+    Pattern connected = join == null ? null : join.connectItems(newItems, newConditions);
+    return connected != null ? connected : Patterns.createJoin(newItems, newConditions);
   }
 
   private static Quad restrictQuad(Quad quad, Restriction restriction) {

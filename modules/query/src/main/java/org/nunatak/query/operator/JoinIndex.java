@@ -1,9 +1,8 @@
 package org.nunatak.query.operator;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Worker;
-import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowStore;
@@ -12,6 +11,9 @@ import org.nunatak.query.table.RowStore;
  * A concise hash table. A bitmap marks the key positions that have rows, the number of marked
  * positions before one is its rank, and the rows are stored in rank order. A key without a match
  * usually costs one access to the bitmap, which is small enough to stay in the cache.
+ *
+ * <p>Threads build it in partitions of the positions, each of which fits the cache of a core. The
+ * ranks of a partition start at the index of its first row, so no partition waits for another.
  */
 final class JoinIndex {
   private static final int BLOCK_ROW_COUNT = 1024;
@@ -35,43 +37,27 @@ final class JoinIndex {
       boolean needsRows,
       Worker worker) {
     int rowCount = source.getRowCount();
-    long wordCount = positions.getPositionCount() / Long.SIZE + 1;
+    long lastWord = Math.ceilDiv(positions.getPositionCount(), Long.SIZE);
     this.keyPositions = positions;
-    this.words = new LongStore(memory, 2 * wordCount);
+    this.words = LongStore.createUninitialized(memory, 2 * (lastWord + 1));
     this.rows = new RowStore(memory, width);
-    try (LongStore destinations = new LongStore(memory, rowCount)) {
-      computePositions(source, width, destinations, worker);
-      long rankCount = markPositions(destinations, rowCount, wordCount);
-      this.starts = rankCount == rowCount ? null : new LongStore(memory, rankCount + 2);
-      if (starts != null) {
-        PipelineRun.runChunks(
+    words.clearValues(2 * lastWord, 2 * (lastWord + 1));
+    try (PositionPartitions partitions =
+        new PositionPartitions(memory, source, width, positions, worker)) {
+      int[] rankCounts = new int[partitions.getCount()];
+      partitions.visitPartitions(
+          worker, partition -> rankCounts[partition] = markPositions(partitions, partition));
+      boolean isUnique = Arrays.stream(rankCounts).sum() == rowCount;
+      this.starts = isUnique ? null : LongStore.createUninitialized(memory, rowCount + 1L);
+      rows.addEmptyRows(needsRows ? rowCount : 0);
+      if (needsRows || !isUnique) {
+        partitions.visitPartitions(
             worker,
-            rowCount,
-            (start, end) -> {
-              for (int row = start; row < end; row++) {
-                destinations.setValue(row, getRank(destinations.getValue(row)));
-              }
-            });
-        assignRows(destinations, rowCount, starts, rankCount);
-      }
-      if (needsRows) {
-        copyRows(source, destinations, worker);
+            partition ->
+                assignRows(
+                    partitions, partition, rankCounts[partition], needsRows ? source : null));
       }
     }
-  }
-
-  /** Stores each row at its destination, which is still a position if keys are unique. */
-  private void copyRows(RowStore source, LongStore destinations, Worker worker) {
-    rows.addEmptyRows(source.getRowCount());
-    PipelineRun.runChunks(
-        worker,
-        source.getRowCount(),
-        (start, end) -> {
-          for (int row = start; row < end; row++) {
-            long destination = destinations.getValue(row);
-            rows.copyRow(source, row, (int) (starts == null ? getRank(destination) : destination));
-          }
-        });
   }
 
   KeyPositions getKeyPositions() {
@@ -87,7 +73,7 @@ final class JoinIndex {
     return starts == null;
   }
 
-  /** Returns the index of the first row of {@code rank}, which may be the number of ranks. */
+  /** Returns the index of the first row of {@code rank}, or the end of the rank before it. */
   int getStart(int rank) {
     return starts == null ? rank : (int) starts.getValue(rank);
   }
@@ -107,58 +93,73 @@ final class JoinIndex {
     return foundCount;
   }
 
-  private long getRank(long position) {
+  private int getRank(long position) {
     long offset = (position >>> 6) << 1;
-    return words.getValue(offset + 1) + Long.bitCount(words.getValue(offset) & ~(-1L << position));
+    return (int) words.getValue(offset + 1)
+        + Long.bitCount(words.getValue(offset) & ~(-1L << position));
   }
 
-  private void computePositions(RowStore source, int width, LongStore target, Worker worker) {
-    PipelineRun.runChunks(
-        worker,
-        source.getRowCount(),
-        (start, end) -> {
-          long[][] columns = new long[width][];
-          long[] positions = Buffers.NO_LONGS;
-          for (int first = start; first < end; first += BLOCK_ROW_COUNT) {
-            int count = Math.min(BLOCK_ROW_COUNT, end - first);
-            source.readRows(first, count, columns);
-            positions = keyPositions.computePositions(columns, count, positions);
-            for (int i = 0; i < count; i++) {
-              target.setValue((long) first + i, positions[i]);
-            }
-          }
-        });
-  }
-
-  /** Fills the bitmap and returns the number of ranks. */
-  private long markPositions(LongStore positions, int rowCount, long wordCount) {
-    for (int row = 0; row < rowCount; row++) {
-      long position = positions.getValue(row);
+  /** Fills the bitmap of a partition and returns the number of its ranks. */
+  private int markPositions(PositionPartitions partitions, int partition) {
+    long firstWord = partitions.getFirstPosition(partition) / Long.SIZE;
+    long endWord = Math.ceilDiv(partitions.getFirstPosition(partition + 1), Long.SIZE);
+    int start = partitions.getStart(partition);
+    int end = partitions.getStart(partition + 1);
+    words.clearValues(2 * firstWord, 2 * endWord);
+    for (int entry = start; entry < end; entry++) {
+      long position = partitions.getPosition(partition, entry);
       long offset = (position >>> 6) << 1;
       words.setValue(offset, words.getValue(offset) | 1L << position);
     }
-    long rankCount = 0;
-    for (long word = 0; word < wordCount; word++) {
-      words.setValue(2 * word + 1, rankCount);
-      rankCount += Long.bitCount(words.getValue(2 * word));
+    int rank = start;
+    for (long word = firstWord; word < endWord && start < end; word++) {
+      words.setValue(2 * word + 1, rank);
+      rank += Long.bitCount(words.getValue(2 * word));
     }
-    return rankCount;
+    return rank - start;
   }
 
-  /** Replaces each rank by a row index of its own, with a counting sort. */
-  private static void assignRows(LongStore ranks, int rowCount, LongStore starts, long rankCount) {
-    for (int row = 0; row < rowCount; row++) {
-      long index = ranks.getValue(row) + 2;
-      starts.setValue(index, starts.getValue(index) + 1);
+  /** Orders the rows of a partition by rank, with a counting sort, and copies them from source. */
+  private void assignRows(
+      PositionPartitions partitions, int partition, int rankCount, @Nullable RowStore source) {
+    int start = partitions.getStart(partition);
+    int end = partitions.getStart(partition + 1);
+    LongStore ends = starts;
+    if (ends != null) {
+      // Each rank gets the end of its rows, which moves to their start as they are stored.
+      ends.clearValues(start, (long) start + rankCount);
+      for (int entry = start; entry < end; entry++) {
+        int rank = getRank(partitions.getPosition(partition, entry));
+        ends.setValue(rank, ends.getValue(rank) + 1);
+      }
+      long rowIndex = start;
+      for (int rank = start; rank < start + rankCount; rank++) {
+        rowIndex += ends.getValue(rank);
+        ends.setValue(rank, rowIndex);
+      }
+      // Otherwise the end is the first start of a later partition, which its thread sets.
+      if (start + rankCount < end || end == partitions.getStart(partitions.getCount())) {
+        ends.setValue((long) start + rankCount, end);
+      }
     }
-    for (long index = 2; index < rankCount + 2; index++) {
-      starts.setValue(index, starts.getValue(index) + starts.getValue(index - 1));
-    }
-    for (int row = 0; row < rowCount; row++) {
-      long index = ranks.getValue(row) + 1;
-      long destination = starts.getValue(index);
-      starts.setValue(index, destination + 1);
-      ranks.setValue(row, destination);
+    int[] sourceRows = new int[Math.min(BLOCK_ROW_COUNT, end - start)];
+    int[] targetRows = new int[sourceRows.length];
+    for (int blockEnd = end; blockEnd > start; blockEnd -= BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, blockEnd - start);
+      for (int i = 0; i < count; i++) {
+        int entry = blockEnd - 1 - i;
+        int target = getRank(partitions.getPosition(partition, entry));
+        if (ends != null) {
+          int rank = target;
+          target = (int) ends.getValue(rank) - 1;
+          ends.setValue(rank, target);
+        }
+        sourceRows[i] = partitions.getRow(entry);
+        targetRows[i] = target;
+      }
+      if (source != null) {
+        rows.copyRows(source, sourceRows, targetRows, count);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package org.nunatak.query.operator;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.RowTable;
 
 /**
@@ -43,6 +44,13 @@ final class KeyPositions {
   /** Returns whether equal positions imply that the first {@code columnCount} columns are equal. */
   boolean isExact(int columnCount) {
     return isExact && keyColumns.length == columnCount;
+  }
+
+  /** Copies the key columns of {@code count} rows from {@code start} to {@code columns}. */
+  void readKeys(RowStore rows, int start, int count, long[][] columns) {
+    for (int column : keyColumns) {
+      rows.readColumn(column, start, count, columns);
+    }
   }
 
   /** Computes the position of each row into {@code buffer}, or a longer array, and returns it. */

@@ -180,7 +180,7 @@ final class JoinEnumerator {
   }
 
   private void collectEquality(Condition condition) {
-    if (condition instanceof Condition.Computed(Formula formula, _)
+    if (condition instanceof Condition.Computed(Formula formula, _, _)
         && formula.source() instanceof ExprFunction2 function
         && (function instanceof E_Equals || function instanceof E_SameTerm)
         && function.getArg1().isVariable()

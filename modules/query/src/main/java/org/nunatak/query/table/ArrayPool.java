@@ -27,14 +27,19 @@ public final class ArrayPool {
     return Math.ceilDiv(length, step) * step;
   }
 
-  /** Returns {@code prefix} followed by zeros, in an array of a rounded {@code length}. */
-  long[] copyArray(long[] prefix, int length) {
+  /**
+   * Returns {@code prefix} followed by zeros or arbitrary values, in an array of a rounded {@code
+   * length}.
+   */
+  long[] copyArray(long[] prefix, int length, boolean isZeroFilled) {
     long[] array = pollArray(length);
     if (array == null) {
       return Arrays.copyOf(prefix, length);
     }
     System.arraycopy(prefix, 0, array, 0, prefix.length);
-    Arrays.fill(array, prefix.length, length, 0);
+    if (isZeroFilled) {
+      Arrays.fill(array, prefix.length, length, 0);
+    }
     return array;
   }
 

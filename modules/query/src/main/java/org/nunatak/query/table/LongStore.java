@@ -18,13 +18,35 @@ public final class LongStore implements AutoCloseable {
   private static final long COPIED_BYTES_PER_DEADLINE_CHECK = 4 << 20;
 
   private final QueryMemory memory;
+  private final boolean isZeroFilled;
   private long[] array = Buffers.NO_LONGS;
   private @Nullable SpillFile file;
   private long capacity;
 
   public LongStore(QueryMemory memory, long capacity) {
+    this(memory, capacity, true);
+  }
+
+  private LongStore(QueryMemory memory, long capacity, boolean isZeroFilled) {
     this.memory = memory;
+    this.isZeroFilled = isZeroFilled;
     ensureCapacity(capacity);
+  }
+
+  /** Returns a store in which a value that has not been set is arbitrary. */
+  public static LongStore createUninitialized(QueryMemory memory, long capacity) {
+    return new LongStore(memory, capacity, false);
+  }
+
+  /** Sets the values from {@code start} to {@code end} to 0. */
+  public void clearValues(long start, long end) {
+    if (file == null) {
+      Arrays.fill(array, (int) start, (int) end, 0);
+    } else {
+      for (long index = start; index < end; index++) {
+        setValue(index, 0);
+      }
+    }
   }
 
   public long getValue(long index) {
@@ -59,7 +81,7 @@ public final class LongStore implements AutoCloseable {
     if (newCapacity <= MAX_UNACCOUNTED_LENGTH) {
       newArray = Arrays.copyOf(array, (int) newCapacity);
     } else if (file == null && newCapacity <= MAX_HEAP_LENGTH) {
-      newArray = memory.tryCopyArray(array, (int) newCapacity);
+      newArray = memory.tryCopyArray(array, (int) newCapacity, isZeroFilled);
     }
     if (newArray != null) {
       close();

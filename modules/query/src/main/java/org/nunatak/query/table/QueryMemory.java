@@ -92,12 +92,12 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     return true;
   }
 
-  /** Returns {@code prefix} extended with zeros to {@code length}, or null if it must spill. */
-  long @Nullable [] tryCopyArray(long[] prefix, int length) {
+  /** Returns {@code prefix} extended to {@code length}, or null if it must spill. */
+  long @Nullable [] tryCopyArray(long[] prefix, int length, boolean isZeroFilled) {
     if (!tryReserveBytes((long) length * Long.BYTES)) {
       return null;
     }
-    long[] array = arrayPool.copyArray(prefix, length);
+    long[] array = arrayPool.copyArray(prefix, length, isZeroFilled);
     synchronized (this) {
       arrays = arrays == null ? Sets.newIdentityHashSet() : arrays;
       arrays.add(array);

@@ -12,7 +12,7 @@ public final class RowStore implements AutoCloseable {
 
   public RowStore(QueryMemory memory, int width) {
     this.width = width;
-    this.values = new LongStore(memory, 0);
+    this.values = LongStore.createUninitialized(memory, 0);
   }
 
   public int getRowCount() {
@@ -80,11 +80,16 @@ public final class RowStore implements AutoCloseable {
   /** Copies {@code count} rows from {@code start} to {@code columns}, growing them as needed. */
   public void readRows(int start, int count, long[][] columns) {
     for (int column = 0; column < width; column++) {
-      long[] target = Buffers.ensureLength(columns[column], count);
-      columns[column] = target;
-      for (int i = 0; i < count; i++) {
-        target[i] = getValue(start + i, column);
-      }
+      readColumn(column, start, count, columns);
+    }
+  }
+
+  /** Copies one column of {@code count} rows from {@code start} to its array in {@code columns}. */
+  public void readColumn(int column, int start, int count, long[][] columns) {
+    long[] target = Buffers.ensureLength(columns[column], count);
+    columns[column] = target;
+    for (int i = 0; i < count; i++) {
+      target[i] = getValue(start + i, column);
     }
   }
 
@@ -95,10 +100,22 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
-  /** Appends rows of zeros, which threads may then fill with {@link #copyRow}. */
+  /** Appends rows of arbitrary values, which threads may then fill with {@link #copyRow}. */
   public void addEmptyRows(int count) {
     reserveRows(count);
     rowCount += count;
+  }
+
+  /**
+   * Copies {@code count} rows a column at a time, so that the cache misses of the first overlap.
+   */
+  public void copyRows(RowStore source, int[] sourceRows, int[] targetRows, int count) {
+    for (int column = 0; column < width; column++) {
+      for (int i = 0; i < count; i++) {
+        values.setValue(
+            (long) targetRows[i] * width + column, source.getValue(sourceRows[i], column));
+      }
+    }
   }
 
   /** Overwrites the row {@code targetRow} with a row of a store of the same width. */

@@ -1,0 +1,142 @@
+package org.nunatak.query.operator;
+
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.LongStore;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.table.RowStore;
+
+/** The key positions of the rows of a join table, ordered by ranges of positions. */
+final class PositionPartitions implements AutoCloseable {
+  private static final int PARTITION_ROW_BITS = 13;
+  private static final int MAX_PARTITION_BITS = 9;
+  private static final int ROW_BITS = Integer.SIZE - 1;
+  private static final int BLOCK_ROW_COUNT = 1024;
+  private static final int MIN_CHUNK_ROW_COUNT = 8192;
+  private static final int MAX_CHUNK_COUNT = 256;
+
+  /** The number of low bits of a position that vary within a partition. */
+  private final int offsetBits;
+
+  private final int[] starts;
+
+  /** For each row, the offset of its position in its partition, and its index. */
+  private final LongStore entries;
+
+  @FunctionalInterface
+  private interface PositionVisitor {
+    void visitPositions(int[] nextEntries, int firstRow, long[] positions, int count);
+  }
+
+  PositionPartitions(
+      QueryMemory memory, RowStore source, int width, KeyPositions keyPositions, Worker worker) {
+    int rowCount = source.getRowCount();
+    int positionBits = Long.numberOfTrailingZeros(keyPositions.getPositionCount());
+    int rowCountBits = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
+    // A partition consists of whole words of the bitmap.
+    int partitionBits =
+        Math.clamp(
+            Math.min(rowCountBits - PARTITION_ROW_BITS, positionBits - 6), 0, MAX_PARTITION_BITS);
+    offsetBits = positionBits - partitionBits;
+    starts = new int[(1 << partitionBits) + 1];
+    entries = LongStore.createUninitialized(memory, rowCount);
+    int[][] nextEntries =
+        new int[Math.clamp(rowCount / MIN_CHUNK_ROW_COUNT, 1, MAX_CHUNK_COUNT)][getCount()];
+    Consumer<PositionVisitor> scanner =
+        visitor ->
+            PipelineRun.runTasks(
+                worker,
+                nextEntries.length,
+                (chunk, helper) -> {
+                  int start = (int) ((long) rowCount * chunk / nextEntries.length);
+                  int end = (int) ((long) rowCount * (chunk + 1) / nextEntries.length);
+                  int[] counters = nextEntries[chunk].clone();
+                  long[][] columns = new long[width][];
+                  long[] positions = Buffers.NO_LONGS;
+                  for (int first = start; first < end; first += BLOCK_ROW_COUNT) {
+                    int count = Math.min(BLOCK_ROW_COUNT, end - first);
+                    keyPositions.readKeys(source, first, count, columns);
+                    positions = keyPositions.computePositions(columns, count, positions);
+                    visitor.visitPositions(counters, first, positions, count);
+                    helper.addWork(count / 2);
+                  }
+                  nextEntries[chunk] = counters;
+                });
+    if (partitionBits > 0 || nextEntries.length > 1) {
+      scanner.accept(this::countPositions);
+      assignEntries(nextEntries);
+    }
+    starts[getCount()] = rowCount;
+    scanner.accept(this::storePositions);
+  }
+
+  int getCount() {
+    return starts.length - 1;
+  }
+
+  /** Returns the first entry of {@code partition}, which may be the number of partitions. */
+  int getStart(int partition) {
+    return starts[partition];
+  }
+
+  long getFirstPosition(int partition) {
+    return (long) partition << offsetBits;
+  }
+
+  long getPosition(int partition, int entry) {
+    return getFirstPosition(partition) | entries.getValue(entry) >>> ROW_BITS;
+  }
+
+  int getRow(int entry) {
+    return (int) entries.getValue(entry) & Integer.MAX_VALUE;
+  }
+
+  /** Applies {@code action} to each partition, on several threads. */
+  void visitPartitions(Worker worker, IntConsumer action) {
+    int taskCount = Math.min(getCount(), 64);
+    PipelineRun.runTasks(
+        worker,
+        taskCount,
+        (task, helper) -> {
+          for (int partition = task; partition < getCount(); partition += taskCount) {
+            action.accept(partition);
+            helper.addWork((starts[partition + 1] - starts[partition]) / 2);
+          }
+        });
+  }
+
+  private void countPositions(int[] counts, int firstRow, long[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      counts[(int) (positions[i] >>> offsetBits)]++;
+    }
+  }
+
+  /** Replaces the row count of each chunk and partition by the first entry of those rows. */
+  private void assignEntries(int[][] counts) {
+    int entry = 0;
+    for (int partition = 0; partition < getCount(); partition++) {
+      starts[partition] = entry;
+      for (int[] chunkCounts : counts) {
+        int count = chunkCounts[partition];
+        chunkCounts[partition] = entry;
+        entry += count;
+      }
+    }
+  }
+
+  private void storePositions(int[] nextEntries, int firstRow, long[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      long offset = positions[i] & ((1L << offsetBits) - 1);
+      entries.setValue(
+          nextEntries[(int) (positions[i] >>> offsetBits)]++, offset << ROW_BITS | (firstRow + i));
+    }
+  }
+
+  @Override
+  public void close() {
+    entries.close();
+  }
+}
