@@ -102,8 +102,9 @@ final class ClusterNode implements Node {
             replica,
             settings.cluster().maximumQueryAge(),
             settings.termCacheBytes());
-    discovery.setAnnouncementSupplier(
-        () -> new Discovery.Announcement(identity.clusterId(), true, peer, tracker.getLeader()));
+    discovery.setSuppliers(
+        () -> new Discovery.Announcement(identity.clusterId(), true, peer, tracker.getLeader()),
+        replica::getClusterState);
     membership =
         new MembershipKeeper(
             environment, loop, gateway, tracker, discovery, self, settings.seeds(), identity);

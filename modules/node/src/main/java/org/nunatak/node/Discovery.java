@@ -7,7 +7,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 
@@ -28,7 +30,7 @@ final class Discovery {
   record Announcement(
       long clusterId, boolean hasData, @Nullable Peer self, @Nullable Peer leader) {}
 
-  /** An announcement, and the other nodes that have recently announced themselves to its sender. */
+  /** An announcement, and voters and moved nodes that have announced themselves to its sender. */
   record Answer(Announcement announcement, List<Peer> discoveredPeers) {}
 
   private static final RpcMethod<Announcement, Answer> DISCOVER =
@@ -36,6 +38,7 @@ final class Discovery {
 
   private final RedirectingTransport transport;
   private volatile Supplier<Announcement> announcementSupplier;
+  private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
 
   Discovery(RedirectingTransport transport, boolean hasData) {
     this.transport = transport;
@@ -43,8 +46,9 @@ final class Discovery {
     transport.register(DISCOVER, Runnable::run, this::answer);
   }
 
-  void setAnnouncementSupplier(Supplier<Announcement> supplier) {
-    announcementSupplier = supplier;
+  void setSuppliers(Supplier<Announcement> announcement, Supplier<ClusterState> state) {
+    announcementSupplier = announcement;
+    stateSupplier = state;
   }
 
   /**
@@ -70,8 +74,20 @@ final class Discovery {
 
   private CompletableFuture<Answer> answer(Announcement caller) {
     addSender(caller);
-    return CompletableFuture.completedFuture(
-        new Answer(announcementSupplier.get(), transport.getDiscoveredPeers()));
+    ClusterState state = stateSupplier.get();
+    List<Peer> peers =
+        transport.getDiscoveredPeers().stream()
+            .filter(peer -> mayBeNeededForElection(peer, state))
+            .toList();
+    return CompletableFuture.completedFuture(new Answer(announcementSupplier.get(), peers));
+  }
+
+  /** Without a leader all nodes ask at once, so an answer must not list all of them. */
+  private static boolean mayBeNeededForElection(Peer peer, ClusterState state) {
+    NodeInfo recorded = state.findNode(peer.nodeId());
+    return recorded == null
+        || !recorded.peer().equals(peer)
+        || state.getLogVoters().contains(peer.nodeId());
   }
 
   private Announcement learnFrom(Answer answer) {

@@ -31,6 +31,7 @@ final class HeartbeatSender {
   private final Peer self;
   private final Transport transport;
   private final LeaderContext context;
+  private final long startNanos;
   private final Map<Long, Long> relayedReportNanosByNode = new HashMap<>();
   private final Map<Long, Peer> relaysByNode = new HashMap<>();
   private List<NodeInfo> relays = List.of();
@@ -42,6 +43,7 @@ final class HeartbeatSender {
     this.self = self;
     this.transport = transport;
     this.context = context;
+    startNanos = context.loop().getNanoTime();
   }
 
   void recordRelayedReport(long nodeId) {
@@ -65,9 +67,12 @@ final class HeartbeatSender {
           RelayMethods.FORWARD_HEARTBEAT,
           new RelayMethods.GroupHeartbeat(heartbeat.withRelay(relay, true), group));
     }
+    // A new leader tries the relays first, which spares it a TLS handshake with every node.
+    boolean isStarting = nowNanos - startNanos <= RELAY_SILENCE_TIMEOUT.toNanos();
     for (NodeInfo node : context.getState().getNodes()) {
       Peer relay = relaysByNode.get(node.getNodeId());
-      if (relay == null || !relayedReportNanosByNode.containsKey(node.getNodeId())) {
+      if (relay == null
+          || !(isStarting || relayedReportNanosByNode.containsKey(node.getNodeId()))) {
         // This node may have restarted on another address than the recorded one.
         Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
         transport.send(peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, false));
