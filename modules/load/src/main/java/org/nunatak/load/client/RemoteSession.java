@@ -34,7 +34,7 @@ final class RemoteSession {
   private final Set<Thread> requestThreads = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
-  private volatile SessionProgress progress = new SessionProgress(0, 0, false);
+  private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
   private volatile @Nullable StagedData stagedData;
 
   /**

@@ -15,6 +15,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
@@ -121,7 +122,11 @@ final class SessionPool implements AutoCloseable {
 
   /** A node that has failed is tried again only if there is no session at all. */
   private void startOpening(List<RemoteSession> sessions) {
-    if (isOpeningSession || sessions.size() >= MAX_SESSION_COUNT) {
+    if (isOpeningSession
+        || !needsSession(
+            sessions.stream().map(RemoteSession::getProgress).toList(),
+            nodes.size(),
+            loaderCount)) {
       return;
     }
     Set<LoadConnection> usedNodes =
@@ -139,6 +144,18 @@ final class SessionPool implements AutoCloseable {
           isOpeningSession = true;
           Thread.ofPlatform().name("load-open").daemon().start(() -> openSession(node));
         });
+  }
+
+  /**
+   * Returns whether a loader has fewer sessions than its share of the nodes, or gets under half of
+   * that share because its nodes serve other sessions.
+   */
+  static boolean needsSession(List<SessionProgress> sessions, int nodeCount, int loaderCount) {
+    double nodeShare = (double) nodeCount / loaderCount;
+    return sessions.size() < MAX_SESSION_COUNT
+        && (sessions.size() < nodeShare
+            || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()
+                < nodeShare / 2);
   }
 
   private void openSession(LoadConnection node) {

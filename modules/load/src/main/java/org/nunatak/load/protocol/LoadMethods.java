@@ -63,8 +63,14 @@ public final class LoadMethods {
    */
   public record Poll(long sessionId, int loadSessionCount) {}
 
-  /** Row counts over all index orders, and whether the node has lost contact to the cluster. */
-  public record SessionProgress(long sortedRowCount, long stagedRowCount, boolean isCutOff) {}
+  /**
+   * The row counts of a session over all index orders, and the state of its node.
+   *
+   * @param isCutOff whether the node has lost contact to the cluster
+   * @param nodeSessionCount the sessions of all loaders on the node
+   */
+  public record SessionProgress(
+      long sortedRowCount, long stagedRowCount, boolean isCutOff, int nodeSessionCount) {}
 
   public record Part(long sessionId, RdfSource source, boolean skipsInvalidLines) {}
 

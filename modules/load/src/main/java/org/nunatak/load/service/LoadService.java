@@ -143,7 +143,7 @@ public final class LoadService implements AutoCloseable {
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll) {
     LoadSession session = getSession(poll.sessionId());
     session.setLoadSessionCount(poll.loadSessionCount());
-    return session.getProgress(isCutOff());
+    return session.getProgress(isCutOff(), sessions.size());
   }
 
   private boolean isCutOff() {

@@ -127,8 +127,9 @@ final class LoadSession implements AutoCloseable {
     return retractionSnapshot == null ? 0 : retractionSnapshot.getTimestamp();
   }
 
-  SessionProgress getProgress(boolean isCutOff) {
-    return new SessionProgress(writer.getSortedRowCount(), writer.getStagedRowCount(), isCutOff);
+  SessionProgress getProgress(boolean isCutOff, int nodeSessionCount) {
+    return new SessionProgress(
+        writer.getSortedRowCount(), writer.getStagedRowCount(), isCutOff, nodeSessionCount);
   }
 
   LoadStatus getStatus() {

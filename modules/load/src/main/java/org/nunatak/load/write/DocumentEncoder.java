@@ -34,6 +34,9 @@ public final class DocumentEncoder {
   /** Enough batches for a whole part of a loader to need only one lexicon request. */
   private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
 
+  /** A small machine in a large cluster needs this many workers to hide the lexicon's latency. */
+  private static final int MIN_WORKER_LIMIT = 16;
+
   private static final int MAX_PIECES_PER_DOCUMENT = 8;
 
   /** Passes batches of parsed quads to its argument. */
@@ -61,7 +64,7 @@ public final class DocumentEncoder {
         Math.clamp(
             memoryByteLimit / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
             2,
-            2 * Runtime.getRuntime().availableProcessors());
+            Math.max(MIN_WORKER_LIMIT, 2 * Runtime.getRuntime().availableProcessors()));
     long cacheBytes =
         Math.clamp(
             memoryByteLimit / workerCount - WORKER_BUFFER_BYTES, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
