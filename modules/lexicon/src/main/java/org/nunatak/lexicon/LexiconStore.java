@@ -220,6 +220,12 @@ public final class LexiconStore implements Lexicon {
     } catch (CorruptDataException failure) {
       environment.halt(failure);
       throw failure;
+    } catch (InternalError error) {
+      // The JVM reports a disk error or a truncated file under a mapping this way.
+      CorruptDataException failure =
+          new CorruptDataException("cannot read a lexicon segment: " + error.getMessage());
+      environment.halt(failure);
+      throw failure;
     }
   }
 

@@ -203,6 +203,18 @@ class LexiconStoreTest {
   }
 
   @Test
+  void anUnreadablePageHaltsTheNode() {
+    long[] ids = lexicon.intern(createBatch(LongStream.range(0, 1000)));
+    lexicon.checkpoint().join();
+    try (DiskFile file = environment.getDisk().openFile(LexiconSegment.getFileName(0))) {
+      file.truncate(0);
+    }
+    assertThatThrownBy(() -> lexicon.getTerms(ids, ids.length))
+        .isInstanceOfAny(CorruptDataException.class, InternalError.class);
+    assertThat(haltCause.getAndSet(null)).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
   void readersSeeEveryInternedTermDuringFlushesAndMerges() {
     AtomicLong internedCount = new AtomicLong(100);
     AtomicBoolean isDone = new AtomicBoolean();

@@ -3,12 +3,16 @@ package org.nunatak.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -38,6 +42,26 @@ class FileDiskTest {
     }
     root.delete("segments");
     assertThat(root.listNames()).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aRandomAccessMappingHasNoReadAheadAndToleratesAnyAdvice() throws IOException {
+    Files.write(directory.resolve("data"), new byte[300_000]);
+    try (MappedFile mapped = new FileDisk(directory).mapFileForRandomAccess("data")) {
+      for (long offset : new long[] {-5, 0, 299_999, 300_000, 1L << 40}) {
+        mapped.prefetch(offset, 1 << 20);
+        mapped.markAccessed(offset);
+      }
+      String addressPrefix = Long.toHexString(mapped.getMemory().address()) + "-";
+      assertThat(
+              Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+                  .dropWhile(line -> !line.startsWith(addressPrefix))
+                  .filter(line -> line.startsWith("VmFlags:"))
+                  .findFirst()
+                  .orElseThrow())
+          .contains(" rr");
+    }
   }
 
   @Test

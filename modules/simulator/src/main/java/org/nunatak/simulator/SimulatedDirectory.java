@@ -129,6 +129,12 @@ class SimulatedDirectory implements Disk {
       return requireNonNull(memory, "the mapping is closed");
     }
 
+    /** Makes readers take their prefetching paths. */
+    @Override
+    public boolean isCacheCold() {
+      return true;
+    }
+
     @Override
     public void close() {
       memory = null;

@@ -31,7 +31,10 @@ final class ColumnEncoder {
   int encodeBlock(int count, ByteBuffer output, int blockOffset) {
     long minimum = values[0];
     long maximum = values[0];
-    for (int i = 1; i < count; i++) {
+    // A vectorized comparison with the next row finds a constant column, as two of five usually
+    // are.
+    boolean isConstant = Arrays.equals(values, 0, count - 1, values, 1, count);
+    for (int i = 1; i < count && !isConstant; i++) {
       minimum = Math.min(minimum, values[i]);
       maximum = Math.max(maximum, values[i]);
     }
@@ -45,7 +48,7 @@ final class ColumnEncoder {
     }
     baseCount = 1;
     bases[0] = minimum;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < count && !isConstant; i++) {
       codes[i] = values[i] - minimum;
     }
     return writeColumn(count, rangeWidth, Math.min(rangeWidth, 63), output, blockOffset);

@@ -238,8 +238,8 @@ final class Segment {
     // Codes are read 8 bytes at a time. The rest of the slack is for the following blocks.
     byte[] copy =
         buffer.length >= length + Long.BYTES ? buffer : new byte[length + length / 8 + Long.BYTES];
-    data.get(offset, copy, 0, length);
     try {
+      data.get(offset, copy, 0, length);
       Checksums.verifyChecksum(
           data.getInt(locationsOffset + block * LOCATION_BYTES + Integer.BYTES) ^ block,
           Checksums.computeChecksum(copy, 0, length),
@@ -247,6 +247,9 @@ final class Segment {
           offset);
     } catch (CorruptDataException failure) {
       throw handleCorruption(failure);
+    } catch (InternalError failure) {
+      // The JVM reports a disk error or a truncated file under a mapping this way.
+      throw reportCorruption("cannot read block %d: %s".formatted(block, failure.getMessage()));
     }
     return copy;
   }
