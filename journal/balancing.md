@@ -100,3 +100,61 @@ passed, but 100 queries/s and 100 commits/s were not served at all. The five vot
 got a third of a core each, were the busiest. The simulator shows why: every node fetched and reported
 every commit, so 200 commits/s caused 20,800 reports per second at the leader with 100 nodes, and 38,400
 with 500, where pacing bounded them. The pacing limit was halved afterwards; that run was not repeated.
+
+## Copy speed
+
+A rebuild ran at 21 MiB/s of stored data, with one request at a time: the source read a chunk, the
+network carried it, the receiver stored it, and only then did the next request leave. Lexicon chunks were
+256 KiB, because each was interned in one task of the apply loop. Each stage alone does 100 MB/s or more.
+
+Now a copy fetches one chunk while it stores the previous one, four copies run at once, and a lexicon
+chunk is 1 MiB, interned in tasks of 32 KiB. Placement assigns three ranges ahead instead of one, or
+large ranges would leave the parallel copies idle. We measured these together only. A second node joins
+one that holds 60 million triples (1,205 MiB), both on one 8-core machine, alternating:
+
+| Seconds | Before | After, `--max-copy-rate 0` |
+|---|---|---|
+| Until the statements (675 MiB) are copied | 13.9, 15.2, 15.5 | 5.6, 5.9, 5.2 |
+| Until the lexicon (530 MiB) is too | 37.2, 37.3, 35.9 | 14.1, 14.7, 14.1 |
+
+The lexicon is the limit, at 38 MiB/s of stored bytes: every term is decoded, hashed, inserted, encoded
+again and merged. Shipping its segment files would avoid all that, but a file holds all shards of a node,
+so runs would have to be cut out of it and shared with their symbol tables. We did not build that.
+
+The apply loop also used to refuse any change of ranges while an import ran, in case the import landed
+after its range was dropped. With overlapping imports that would have starved the log. The guard was
+never needed, because the store applies a drop to the imports in progress.
+
+## Copy throttle
+
+Each node limits what it receives and what it sends; a source tells each receiver how long to wait, so
+no request is held until it times out. The default of 32 MiB/s is a third of one copy's speed, and
+fills a production node (18 GB) in about ten minutes. A lexicon copy is throttled only up to the terms
+that existed when it began, or a fast load would keep it from ever ending.
+
+A node cannot see whether other voters have gaps, so a voter's own gaps are never throttled.
+
+We considered letting garbage collection continue up to the position of the oldest gap, since throttled
+copies pause it for longer. That breaks the store's rule that a key has all its versions below the
+watermark, and we left it.
+
+## Replica groups after a repair
+
+Repair and balancing moved single replicas, so one replaced node left voter sets that overlapped for
+good. When the node count permits, each round now derives a partition into groups from the heaviest voter
+sets, moves stray ranges to the closest group, and balances only between groups.
+
+The first version copied 4.7 times a node's data to replace one of 12 nodes in the model. The balancer
+had filled the empty replacement during the repair delay, and then moved more to its incomplete group. An
+empty node is now held back while another is unreachable, and a group is balanced only once it is complete.
+
+With local copies, the margin for a move was 5% of a mean that was mostly copies, which could hide that one
+node held all of the order that is left out. The margin now refers to the data that can move.
+
+## Loads that failed during decommissioning
+
+The first run on separate machines lost a load with 503. Balancing paused while a load staged, but
+decommissioning counted as repair and replaced all three voters of a range, none of which had the
+segments. Pausing it too would let overlapping loads block it for ever. The copy now proceeds, and only
+the switch waits for the loads that began before it. The regression test failed once more after that fix:
+the leader was among the leaving nodes, and its successor took the new replicas to have been there all along.

@@ -22,6 +22,7 @@ import org.nunatak.term.TermIds;
 final class RangeReconfigurer {
   private final LeaderContext context;
   private final StagedLayouts stagedLayouts;
+  private final WarmUpTracker warmUp = new WarmUpTracker();
 
   RangeReconfigurer(LeaderContext context) {
     this.context = context;
@@ -50,6 +51,7 @@ final class RangeReconfigurer {
 
   /** Takes the next step for each range whose replicas have made the required progress. */
   void advanceMoves() {
+    warmUp.observeMembers(context.nodes());
     observeLoads();
     List<Range> changed = new ArrayList<>();
     for (Range range : context.getState().getRangeMap().getRanges()) {
@@ -81,7 +83,8 @@ final class RangeReconfigurer {
       }
     } else if (Collections.disjoint(learners, range.targetVoters())
         && 2 * filter(range.targetVoters(), isFilled).size() > range.targetVoters().size()
-        && (stagedLayouts.isStagedOnTargetVoters(range) || !nodes.isAvailable(range))) {
+        && (stagedLayouts.isStagedOnTargetVoters(range) || !nodes.isAvailable(range))
+        && !warmUp.isSwitchEarly(range, nodes)) {
       nonVoters =
           filter(concatenate(voters, nonVoters), nodeId -> !range.targetVoters().contains(nodeId));
       voters = range.targetVoters();

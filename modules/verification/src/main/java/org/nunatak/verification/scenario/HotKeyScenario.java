@@ -1,5 +1,7 @@
 package org.nunatak.verification.scenario;
 
+import static org.nunatak.verification.scenario.ScenarioCluster.countReadReplicas;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -90,14 +92,6 @@ final class HotKeyScenario {
         status.get("ranges").size(),
         countReadReplicas(status));
     return work.getMax() / work.getAverage();
-  }
-
-  private static int countReadReplicas(JsonNode status) {
-    return status
-        .get("ranges")
-        .valueStream()
-        .mapToInt(range -> range.get("readReplicas").size())
-        .sum();
   }
 
   private void runClient(int clientIndex) {

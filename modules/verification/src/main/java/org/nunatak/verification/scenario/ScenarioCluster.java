@@ -171,6 +171,14 @@ final class ScenarioCluster implements AutoCloseable {
         .summaryStatistics();
   }
 
+  static int countReadReplicas(JsonNode status) {
+    return status
+        .get("ranges")
+        .valueStream()
+        .mapToInt(range -> range.get("readReplicas").size())
+        .sum();
+  }
+
   /** Returns the size of the files of all nodes. */
   long measureDiskBytes() {
     return listNodeDirectories().mapToLong(ScenarioCluster::measureFileBytes).sum();

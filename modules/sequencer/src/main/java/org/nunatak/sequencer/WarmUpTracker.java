@@ -1,0 +1,65 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.NodeStatistics;
+import org.nunatak.cluster.Range;
+import org.nunatak.placement.ClusterObservation;
+
+/**
+ * Decides when a node that has joined a busy cluster may replace voters. At first its code is not
+ * compiled and its memory is untouched, so it answers slowly and stalls. Until then it serves its
+ * copies beside the old replicas: reads can avoid it, and no commit waits for it.
+ */
+final class WarmUpTracker {
+  private static final long WARM_UP_NANOS = Duration.ofSeconds(40).toNanos();
+
+  /** Nodes that join within this time of each other are equally cold. */
+  private static final long SAME_AGE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** With less read work per second, nothing would warm the node up. */
+  private static final double MIN_READ_WORK = 100;
+
+  private final Map<Long, Long> joinNanosByNode = new HashMap<>();
+
+  /** Notes the members that are new since the last call. */
+  void observeMembers(ClusterObservation observation) {
+    ClusterState state = observation.getState();
+    joinNanosByNode.keySet().removeIf(nodeId -> state.findNode(nodeId) == null);
+    for (NodeInfo node : state.getNodes()) {
+      joinNanosByNode.putIfAbsent(node.getNodeId(), observation.getNanoTime());
+    }
+  }
+
+  /** Returns whether the switch of {@code range} should wait. That of a repair never does. */
+  boolean isSwitchEarly(Range range, ClusterObservation observation) {
+    long targetAgeNanos = findYoungestAge(range.targetVoters(), observation);
+    return targetAgeNanos < WARM_UP_NANOS
+        && findYoungestAge(range.voters(), observation) - targetAgeNanos > SAME_AGE_NANOS
+        && range.voters().size() >= range.targetVoters().size()
+        && range.voters().stream().allMatch(observation::isReachable)
+        && sumReadWork(range.voters(), observation) >= MIN_READ_WORK;
+  }
+
+  private long findYoungestAge(List<Long> nodeIds, ClusterObservation observation) {
+    long nowNanos = observation.getNanoTime();
+    return nodeIds.stream()
+        .mapToLong(nodeId -> nowNanos - joinNanosByNode.getOrDefault(nodeId, nowNanos))
+        .min()
+        .orElse(0);
+  }
+
+  private static double sumReadWork(List<Long> nodeIds, ClusterObservation observation) {
+    return nodeIds.stream()
+        .map(observation::getStatistics)
+        .filter(Objects::nonNull)
+        .flatMap(statistics -> statistics.ranges().stream())
+        .mapToDouble(NodeStatistics.RangeStatistics::readWorkPerSecond)
+        .sum();
+  }
+}
