@@ -111,7 +111,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
   }
 
-  Server getServer(int index) {
+  private Server getServer(int index) {
     return requireNonNull(servers.get(index));
   }
 

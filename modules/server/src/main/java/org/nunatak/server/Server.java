@@ -68,7 +68,6 @@ public final class Server implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final CompletableFuture<@Nullable Void> decommissionFuture = new CompletableFuture<>();
-  private final Routes routes = new Routes();
 
   /** Closes resources in the reverse order of their creation. */
   private final Closer closer = Closer.create();
@@ -154,10 +153,6 @@ public final class Server implements AutoCloseable {
     return requireNonNull(node, "the node has not started");
   }
 
-  Routes getRoutes() {
-    return routes;
-  }
-
   /** Finishes the requests in progress, hands over the leadership and releases everything. */
   @Override
   public synchronized void close() throws IOException {
@@ -190,6 +185,7 @@ public final class Server implements AutoCloseable {
       return;
     }
     node = startedNode;
+    Routes routes = new Routes();
     RunningRequests runningRequests = new RunningRequests();
     DataServices services =
         new DataServices(

@@ -2,6 +2,8 @@ package org.nunatak.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -13,12 +15,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -32,12 +34,13 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
-import org.nunatak.server.http.Routes;
 import org.nunatak.server.security.ClusterCredentials;
 import org.nunatak.server.settings.ServerSettings;
 
 @Timeout(300)
 class SecurityTest {
+  private record ExpectedRoute(String method, String path, Role role) {}
+
   /** Written out, so that a new route or a changed role needs a decision here. */
   private static final Map<Role, List<String>> ROUTES_BY_ROLE =
       Map.of(
@@ -83,22 +86,23 @@ class SecurityTest {
   static final ClusterExtension CLUSTER = ClusterExtension.createSecuredCluster(3);
 
   @Test
-  void assignsTheExpectedRoleToEveryRoute() {
-    Map<Role, List<String>> actual =
-        listRoutes().stream()
-            .collect(
-                Collectors.groupingBy(
-                    Routes.Route::role,
-                    Collectors.mapping(
-                        route -> route.method() + " " + route.path(), Collectors.toList())));
+  void hasNoRouteWithoutAnExpectedRole() throws Exception {
+    TestClient client = CLUSTER.createClient(1);
+    String resources = client.sendRequest("GET", "/absent").body().lines().toList().getLast();
+    List<String> routes = new ArrayList<>();
+    for (String path : Splitter.on(' ').split(resources.replace("resources: ", ""))) {
+      String methods =
+          client.sendRequest("OPTIONS", path).headers().firstValue("Allow").orElseThrow();
+      Splitter.on(", ").split(methods).forEach(method -> routes.add(method + " " + path));
+    }
 
-    ROUTES_BY_ROLE.forEach((role, routes) ->
-        assertThat(actual.get(role)).as("%s", role).containsExactlyInAnyOrderElementsOf(routes));
+    assertThat(routes)
+        .containsExactlyInAnyOrderElementsOf(Iterables.concat(ROUTES_BY_ROLE.values()));
   }
 
   @Test
   void enforcesTheRoleOfEveryRoute() throws Exception {
-    for (Routes.Route route : listRoutes()) {
+    for (ExpectedRoute route : listRoutes()) {
       for (Role role : Role.values()) {
         TestClient client =
             role == Role.NONE ? CLUSTER.createClient(1) : CLUSTER.createClient(1, role.toString());
@@ -239,8 +243,15 @@ class SecurityTest {
     }
   }
 
-  private static List<Routes.Route> listRoutes() {
-    return CLUSTER.getCluster().getServer(1).getRoutes().listRoutes();
+  private static List<ExpectedRoute> listRoutes() {
+    List<ExpectedRoute> routes = new ArrayList<>();
+    for (Role role : Role.values()) {
+      for (String route : ROUTES_BY_ROLE.get(role)) {
+        List<String> words = Splitter.on(' ').splitToList(route);
+        routes.add(new ExpectedRoute(words.getFirst(), words.getLast(), role));
+      }
+    }
+    return routes;
   }
 
   private static int fetchStatusCode(String authorization) throws Exception {

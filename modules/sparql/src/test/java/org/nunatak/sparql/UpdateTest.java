@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -71,6 +75,58 @@ class UpdateTest {
     assertThat(cluster.selectLines("SELECT ?v { :a :p ?v }")).containsExactlyInAnyOrder("9", "10");
     assertThatThrownBy(() -> cluster.runUpdate("INSERT {\n:a :p 1 } WHERE { :a }"))
         .hasMessageContaining("line 2, column 22");
+  }
+
+  @Test
+  void concurrentCommitsAgreeOnTheirNewTerms() {
+    int writerCount = 6;
+    int termCount = 40;
+    try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Void>> results = new ArrayList<>();
+      for (int writer = 0; writer < writerCount; writer++) {
+        String update =
+            "INSERT DATA { :writer" + writer + " :says 'shared %1$d', 'own " + writer + " %1$d' }";
+        results.add(
+            CompletableFuture.runAsync(
+                () ->
+                    IntStream.range(0, termCount)
+                        .forEach(number ->
+                            cluster.runUpdate(update.replace("%1$d", Integer.toString(number)))),
+                writers));
+      }
+      results.forEach(CompletableFuture::join);
+    }
+
+    assertThat(
+            cluster.selectLines(
+                "SELECT ?text { ?writer :says ?text } GROUP BY ?text HAVING (COUNT(*) = "
+                    + writerCount
+                    + ")"))
+        .hasSize(termCount)
+        .allMatch(row -> row.contains("shared"));
+    assertThat(cluster.selectLines("SELECT DISTINCT (STR(?text) AS ?copy) { ?writer :says ?text }"))
+        .hasSize(termCount * (writerCount + 1));
+  }
+
+  @Test
+  void dataOperationsOnNewTermsApplyInOrder() {
+    cluster.runUpdate("DELETE DATA { :s :p 'first' }; INSERT DATA { :s :p 'first', 'first' }");
+    cluster.runUpdate("INSERT DATA { :s :p 'second' }; DELETE DATA { :s :p 'second' }");
+
+    assertThat(cluster.selectLines("SELECT ?o { :s :p ?o }"))
+        .singleElement()
+        .asString()
+        .contains("first");
+  }
+
+  @Test
+  void acknowledgedCommitsNeverAbortALaterRetraction() {
+    for (int value = 0; value < 100; value++) {
+      cluster.runUpdate(
+          "DELETE DATA { :s :p %d }; INSERT DATA { :s :p %d }".formatted(value, value + 1));
+    }
+
+    assertThat(cluster.selectLines("SELECT ?o { :s :p ?o }")).containsExactly("100");
   }
 
   @Test

@@ -92,7 +92,10 @@ public final class Dispatcher {
     String path = Objects.requireNonNullElse(request.path(), "");
     Map<String, Routes.Route> routesByMethod = currentRoutes.findRoutes(path);
     if (routesByMethod.isEmpty()) {
-      throw new HttpException(404, "no resource at " + path + "; queries go to /sparql");
+      throw new HttpException(
+          404,
+          "no resource at %s; queries go to /sparql\nresources: %s"
+              .formatted(path, String.join(" ", currentRoutes.getPaths())));
     }
     HttpMethod method = request.method();
     Routes.Route route = routesByMethod.get(method.equals(HttpMethod.HEAD) ? "GET" : method.name());

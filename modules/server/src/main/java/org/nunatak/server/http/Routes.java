@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The table from method and path to a handler and the role that it requires. */
@@ -37,8 +37,8 @@ public final class Routes {
     checkArgument(previous == null, "duplicate route %s %s", method, path);
   }
 
-  public List<Route> listRoutes() {
-    return routesByPath.values().stream().flatMap(routes -> routes.values().stream()).toList();
+  Set<String> getPaths() {
+    return routesByPath.keySet();
   }
 
   /** Returns the routes of {@code path} by method; a trailing slash is ignored. */
