@@ -61,6 +61,9 @@ public final class QueryEngine implements AutoCloseable {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
   private static final double PARALLEL_PLAN_COST = 150_000;
 
+  /** A plan with this estimated work, about 10 ms, runs at a lower priority than requests. */
+  private static final double BACKGROUND_PLAN_COST = 3_000_000;
+
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
   private final ArrayPool arrayPool;
@@ -129,13 +132,18 @@ public final class QueryEngine implements AutoCloseable {
         memoryLimits.heapByteLimit());
   }
 
-  /** Runs a query on the calling thread and, if it is long, on helper threads. */
+  /** Runs a query to its end. A long one calls {@code sink} on other threads. */
   public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory()) {
       Bindings bindings = bindRequest(query, request);
       Plan plan = query.getPlans().getPlan(bindings);
-      runPlan(query, plan, bindings, new Resources(request, running, memory, null), sink);
+      Resources resources = new Resources(request, running, memory, null);
+      if (plan.cost() >= BACKGROUND_PLAN_COST) {
+        scheduler.runInBackground(() -> runPlan(query, plan, bindings, resources, sink));
+      } else {
+        runPlan(query, plan, bindings, resources, sink);
+      }
     }
   }
 

@@ -130,6 +130,32 @@ class QueryControlTest {
     assertThat(engine.cancelQuery(Long.MAX_VALUE)).isFalse();
   }
 
+  @Test
+  void onlyACostlyPlanLeavesTheCallingThread() {
+    assertThat(findSinkThread("SELECT * { ?a :type :Mayor }")).isSameAs(Thread.currentThread());
+    assertThat(findSinkThread("SELECT * " + CROSS_PRODUCT + " LIMIT 5"))
+        .isSameAs(Thread.currentThread());
+    assertThat(findSinkThread("SELECT * " + CROSS_PRODUCT).getPriority())
+        .isEqualTo(Thread.MIN_PRIORITY);
+  }
+
+  private static Thread findSinkThread(String text) {
+    PreparedQuery query = cluster.prepareQuery(text);
+    List<Thread> threads = new ArrayList<>();
+    ResultSink sink =
+        (_, _) -> {
+          threads.add(Thread.currentThread());
+          return false;
+        };
+    cluster.runRequest(
+        List.of(),
+        request -> {
+          cluster.getEngine().execute(query, request, sink);
+          return "";
+        });
+    return threads.getFirst();
+  }
+
   private static String explainFirstStep(PreparedQuery query, String... constants) {
     List<Node> parameters = Stream.of(constants).map(SocialGraph::createIri).toList();
     return cluster

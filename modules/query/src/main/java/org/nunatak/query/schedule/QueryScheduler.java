@@ -1,10 +1,17 @@
 package org.nunatak.query.schedule;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,9 +27,9 @@ import org.nunatak.runtime.ThreadClass;
 /**
  * Admits queries and divides the cores among the long ones. Thread-safe.
  *
- * <p>Every query starts as a short one, on its caller's thread, and never waits. A query that
- * processes many rows becomes long: it yields after each slice, and it shares a budget of cores
- * with the other long queries. The budget shrinks while short queries arrive.
+ * <p>Every query starts as a short one and never waits. A query that processes many rows becomes
+ * long: it yields after each slice, and it shares a budget of cores with the other long queries.
+ * The budget shrinks while short queries arrive.
  */
 public final class QueryScheduler implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 4096;
@@ -54,7 +61,9 @@ public final class QueryScheduler implements AutoCloseable {
 
   private final int coreCount;
   private final IntSupplier colocatedNodeCount;
-  private final ThreadPoolExecutor helpers;
+  private final int longQueryLimit;
+  private final ExecutorService helpers;
+  private final ExecutorService backgroundRunners;
   private final Map<Long, RunningQuery> queries = new ConcurrentHashMap<>();
   private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastQueryId = new AtomicLong();
@@ -77,15 +86,23 @@ public final class QueryScheduler implements AutoCloseable {
     this.colocatedNodeCount = colocatedNodeCount;
     this.coreCount = coreCount;
     this.coreShare = coreCount;
+    this.longQueryLimit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
     this.helpers =
-        new ThreadPoolExecutor(
-            0,
-            Math.clamp(memoryBytes / HELPER_BUFFER_BYTES, 1, 4 * (coreCount + REMOTE_THREAD_COUNT)),
-            60,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            ThreadClass.BACKGROUND.createFactory(
-                Thread.ofPlatform().name("query-helper-", 0).daemon()));
+        createPool(
+            "query-helper-",
+            Math.clamp(
+                memoryBytes / HELPER_BUFFER_BYTES, 1, 4 * (coreCount + REMOTE_THREAD_COUNT)));
+    this.backgroundRunners = createPool("query-runner-", longQueryLimit);
+  }
+
+  private static ExecutorService createPool(String namePrefix, int threadLimit) {
+    return new ThreadPoolExecutor(
+        0,
+        threadLimit,
+        60,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        ThreadClass.BACKGROUND.createFactory(Thread.ofPlatform().name(namePrefix, 0).daemon()));
   }
 
   /** Admits a query, which the caller must close, or refuses it at once. */
@@ -109,11 +126,10 @@ public final class QueryScheduler implements AutoCloseable {
   }
 
   void admitLongQuery(RunningQuery query) {
-    int limit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
-    if (longQueries.size() >= limit) {
+    if (longQueries.size() >= longQueryLimit) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "the node is running its limit of %d long queries".formatted(limit));
+          "the node is running its limit of %d long queries".formatted(longQueryLimit));
     }
     longQueries.add(query);
     rebalanceCores(System.nanoTime());
@@ -137,9 +153,31 @@ public final class QueryScheduler implements AutoCloseable {
     return Math.max(1, (int) Math.round(coreShare + (isRemote ? remoteThreadShare : 0)));
   }
 
-  boolean tryStartHelper(Runnable task) {
+  /**
+   * Runs {@code work} on a thread that gives way to requests, and waits for it. Past the limit on
+   * such threads it runs on the calling one.
+   */
+  public void runInBackground(Runnable work) {
+    FutureTask<?> task = new FutureTask<>(work, null);
+    if (!tryExecute(backgroundRunners, task)) {
+      work.run();
+      return;
+    }
     try {
-      helpers.execute(task);
+      Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+      throw StoreException.from(failure);
+    }
+  }
+
+  boolean tryStartHelper(Runnable task) {
+    return tryExecute(helpers, task);
+  }
+
+  private static boolean tryExecute(ExecutorService pool, Runnable task) {
+    try {
+      pool.execute(task);
       return true;
     } catch (RejectedExecutionException _) {
       return false;
@@ -191,5 +229,6 @@ public final class QueryScheduler implements AutoCloseable {
   public void close() {
     queries.values().forEach(query -> query.getDeadline().cancel());
     helpers.shutdown();
+    backgroundRunners.shutdown();
   }
 }
