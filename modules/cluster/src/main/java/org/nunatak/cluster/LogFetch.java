@@ -22,6 +22,11 @@ public record LogFetch(
   public static final RpcMethod<LogFetch, Response> METHOD =
       RpcMethod.ofControl("log.fetch", LogFetch.class, Response.class);
 
+  /** Returns the request that follows this one at the same server. */
+  public LogFetch continueAfter(long position, long hash) {
+    return new LogFetch(nodeId, position, hash, filterVersion, null);
+  }
+
   /** The answer to a fetch. */
   public sealed interface Response {}
 
@@ -56,6 +61,16 @@ public record LogFetch(
   /** The node has applied an entry that differs from the server's. */
   public record Diverged(long expectedHash) implements Response {}
 
-  /** The relay cannot serve the position, so the node must fetch from a voter. */
+  /** The server cannot serve the position, so the node must fetch from another one. */
   public record Unavailable() implements Response {}
+
+  /** An unfiltered entry, with the log hash at its position. */
+  public record HashedEntry(long position, long hash, byte[] payload) {}
+
+  /**
+   * One or more consecutive entries for a relay.
+   *
+   * @param isContinuation false if the entries replace those that the relay has
+   */
+  public record Tail(List<HashedEntry> entries, boolean isContinuation) implements Response {}
 }

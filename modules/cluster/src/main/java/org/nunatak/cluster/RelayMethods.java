@@ -6,8 +6,9 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 
 /**
- * The messages that a relay handles. A relay stands between a group of nodes and the log voters. It
- * holds no durable state and decides nothing, so any node can bypass it at any time.
+ * The messages that a relay handles, besides {@link LogStream}. A relay stands between a group of
+ * nodes and the log voters. It holds no durable state and decides nothing, so any node can bypass
+ * it at any time.
  */
 public final class RelayMethods {
   /** A heartbeat, and the nodes to which the relay forwards it, including itself. */
@@ -18,9 +19,6 @@ public final class RelayMethods {
 
   public static final RpcMethod<ProgressReport, Empty> FORWARD_PROGRESS =
       RpcMethod.ofControl("relay.progress", ProgressReport.class, Empty.class);
-
-  public static final RpcMethod<LogFetch, LogFetch.Response> FETCH_LOG =
-      RpcMethod.ofControl("relay.fetch", LogFetch.class, LogFetch.Response.class);
 
   /** Returns a snapshot that the relay requested from the voters after this call arrived. */
   public static final RpcMethod<Empty, Long> GET_SNAPSHOT =

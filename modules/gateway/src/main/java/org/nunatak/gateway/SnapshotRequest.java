@@ -27,9 +27,12 @@ final class SnapshotRequest {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** A current snapshot, the leader's voters and the majority of them that confirmed it. */
-  record Result(long snapshot, List<Peer> voters, List<Peer> quorum) {
-    static final Result NONE = new Result(0, List.of(), List.of());
+  /**
+   * A current snapshot, the leader's voters and the majority of them that confirmed it, and the
+   * time that took.
+   */
+  record Result(long snapshot, List<Peer> voters, List<Peer> quorum, Duration latency) {
+    static final Result NONE = new Result(0, List.of(), List.of(), Duration.ZERO);
   }
 
   private final GatewayContext context;
@@ -53,7 +56,12 @@ final class SnapshotRequest {
 
   static CompletableFuture<Result> start(GatewayContext context, Result previous) {
     SnapshotRequest request = new SnapshotRequest(context, previous.voters());
-    request.probe(previous.quorum(), FIRST_RETRY_DELAY);
+    // On a slow network a fixed delay would send most requests to all voters.
+    Duration retryDelay =
+        Comparators.min(
+            FIRST_RETRY_DELAY.plus(previous.latency().multipliedBy(2)),
+            LAST_RETRY_DELAY.dividedBy(2));
+    request.probe(previous.quorum(), retryDelay);
     return request.future;
   }
 
@@ -136,6 +144,10 @@ final class SnapshotRequest {
     }
     return quorum.size() < majority
         ? null
-        : new Result(leadership.snapshot(), voters, quorum.subList(0, majority));
+        : new Result(
+            leadership.snapshot(),
+            voters,
+            quorum.subList(0, majority),
+            Duration.ofNanos(context.loop().getNanoTime() - startNanos));
   }
 }

@@ -9,6 +9,8 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.LogStream;
+import org.nunatak.cluster.LogSubscription;
 import org.nunatak.cluster.ProgressReport;
 import org.nunatak.cluster.RelayMethods;
 import org.nunatak.cluster.SpanSet;
@@ -31,6 +33,7 @@ public final class Replica {
 
   private final ReplicaContext context;
   private final LogFollower follower;
+  private final LogSubscription subscription;
   private final GapFiller filler;
   private final ReadSampler sampler = new ReadSampler();
   private final long bootId;
@@ -61,6 +64,15 @@ public final class Replica {
     CopyLimits copyLimits = CopyLimits.fromSettings(settings);
     filler = new GapFiller(context, copyLimits);
     follower = new LogFollower(context, this::repeatProgress);
+    subscription =
+        new LogSubscription(
+            loop,
+            environment.getRandom(),
+            transport,
+            leaderTracker,
+            self,
+            LogStream.TO_REPLICA,
+            follower);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::reportNewProgress);
     new CopyServer(context, copyLimits).registerHandlers();
@@ -155,7 +167,7 @@ public final class Replica {
   private void tick() {
     context.loop().schedule(TICK_INTERVAL, this::tick);
     context.writer().tick();
-    follower.tick();
+    subscription.tick();
     filler.tick();
   }
 

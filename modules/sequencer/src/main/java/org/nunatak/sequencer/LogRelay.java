@@ -4,12 +4,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterState;
-import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.LogFetch;
-import org.nunatak.cluster.LogFetchScheduler;
-import org.nunatak.cluster.LogFetchScheduler.Attempt;
-import org.nunatak.cluster.RelayMethods;
+import org.nunatak.cluster.LogStream;
+import org.nunatak.cluster.LogSubscription;
 import org.nunatak.log.LogEntry;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -18,7 +16,7 @@ import org.nunatak.runtime.EventLoop;
 
 /**
  * While this node is a relay, fetches the whole log from a voter and serves each member of its
- * group that member's part. Confined to the control loop, apart from {@link #handleFetch}.
+ * group that member's part. Confined to the control loop.
  */
 final class LogRelay {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
@@ -27,14 +25,14 @@ final class LogRelay {
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(300);
 
   private final EventLoop loop;
-  private final Transport transport;
+
   private final LeaderTracker leaderTracker;
   private final Peer self;
   private final RelayLog log;
   private final LogServer server;
-  private final LogFetchScheduler scheduler;
+  private final LogSubscription subscription;
   private boolean isRunning;
-  private volatile long lastResponseNanos;
+  private long lastResponseNanos;
 
   LogRelay(
       Environment environment,
@@ -44,16 +42,24 @@ final class LogRelay {
       Peer self,
       Supplier<ClusterState> state) {
     this.loop = loop;
-    this.transport = transport;
+
     this.leaderTracker = leaderTracker;
     this.self = self;
     log = new RelayLog(state);
     server = new LogServer(loop, environment.getIoExecutor(), log);
-    scheduler =
-        new LogFetchScheduler(
-            loop, environment.getRandom(), leaderTracker, self, false, this::fetchEntries);
+    subscription =
+        new LogSubscription(
+            loop,
+            environment.getRandom(),
+            transport,
+            leaderTracker,
+            self,
+            LogStream.TO_RELAY,
+            new RelaySubscriber());
     lastResponseNanos = loop.getNanoTime() - STALL_TIMEOUT.toNanos();
-    transport.register(RelayMethods.FETCH_LOG, Runnable::run, this::handleFetch);
+    // The voter paces the batches, and each goes on to all members at once.
+    LogStreamServer.register(
+        loop, transport, LogStream.TO_REPLICA, this::handleFetch, () -> Duration.ZERO);
   }
 
   /** Starts to relay the log if the last heartbeat made this node a relay. */
@@ -78,8 +84,7 @@ final class LogRelay {
       return;
     }
     loop.schedule(TICK_INTERVAL, this::tick);
-    scheduler.checkTimeout();
-    fetchEntries();
+    subscription.tick();
   }
 
   private CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
@@ -88,46 +93,47 @@ final class LogRelay {
         : server.handleFetch(request);
   }
 
-  private void fetchEntries() {
-    Attempt attempt = isRunning ? scheduler.startAttempt(log.getState()) : null;
-    if (attempt == null) {
-      return;
+  private final class RelaySubscriber implements LogSubscription.Subscriber {
+    @Override
+    public ClusterState getClusterState() {
+      return log.getState();
     }
-    TailServer.Request request = createRequest();
-    Futures.onCompletion(
-        transport.call(
-            attempt.source().peer(), TailServer.METHOD, request, LogFetchScheduler.CALL_TIMEOUT),
-        loop,
-        response -> handleResponse(attempt, request, response),
-        _ -> scheduler.recordFailure(attempt));
-  }
 
-  private TailServer.Request createRequest() {
-    LogEntry last = log.getLastEntry();
-    return last == null
-        ? new TailServer.Request(0, 0)
-        : new TailServer.Request(last.position(), last.hash());
-  }
+    @Override
+    public boolean isReady() {
+      return isRunning;
+    }
 
-  private void handleResponse(
-      Attempt attempt, TailServer.Request request, TailServer.Response response) {
-    scheduler.recordResponse(attempt);
-    if (!isRunning || !request.equals(createRequest())) {
-      fetchEntries();
-    } else if (response.entries().isEmpty()) {
-      if (!scheduler.recordIdleResponse(attempt, request.afterPosition())) {
-        lastResponseNanos = loop.getNanoTime();
+    @Override
+    public boolean isAt(long position, long hash) {
+      LogEntry last = log.getLastEntry();
+      return last == null ? position == 0 : last.position() == position && last.hash() == hash;
+    }
+
+    @Override
+    public LogFetch createRequest(LogSubscription.Source source) {
+      LogEntry last = log.getLastEntry();
+      return last == null
+          ? new LogFetch(self.nodeId(), 0, 0, 0, null)
+          : new LogFetch(self.nodeId(), last.position(), last.hash(), 0, null);
+    }
+
+    @Override
+    public void handleResponse(LogFetch.Response response) {
+      if (!isRunning) {
+        return;
       }
-      fetchEntries();
-    } else {
-      if (!response.isContinuation()) {
-        log.clearEntries();
-      }
-      log.addEntries(response.entries());
       lastResponseNanos = loop.getNanoTime();
-      scheduler.recordAdvance(attempt, log.getState());
-      fetchEntries();
-      server.onCommitted();
+      if (response instanceof LogFetch.Tail tail) {
+        if (!tail.isContinuation()) {
+          log.clearEntries();
+        }
+        log.addEntries(
+            tail.entries().stream()
+                .map(entry -> new LogEntry(entry.position(), entry.hash(), entry.payload()))
+                .toList());
+        server.onCommitted();
+      }
     }
   }
 }

@@ -12,7 +12,9 @@ import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.LogStream;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.Pacing;
 import org.nunatak.cluster.TermProbe;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
@@ -46,6 +48,7 @@ public final class Sequencer implements AutoCloseable {
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
 
+  private int relayCount;
   private Runnable syncListener = () -> {};
 
   /**
@@ -75,12 +78,13 @@ public final class Sequencer implements AutoCloseable {
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
     ServedLog servedLog = new VoterLog(log, committedLog);
     logServer = new LogServer(loop, environment.getIoExecutor(), servedLog);
-    tailServer = new TailServer(loop, environment.getIoExecutor(), transport, servedLog);
+    tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
     registerHandlers();
   }
 
-  /** Records the leader's current snapshot. Must be called on the event loop. */
+  /** Records the leader's current snapshot and relay count. Must be called on the event loop. */
   public void onHeartbeat(Heartbeat heartbeat) {
+    relayCount = heartbeat.relayCount();
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
   }
 
@@ -115,6 +119,12 @@ public final class Sequencer implements AutoCloseable {
 
   private void registerHandlers() {
     transport.register(LogFetch.METHOD, Runnable::run, logServer::handleFetch);
+    LogStreamServer.register(
+        loop,
+        transport,
+        LogStream.TO_RELAY,
+        tailServer::handleFetch,
+        () -> Pacing.getInterval(relayCount));
     transport.register(
         TermProbe.METHOD,
         Runnable::run,

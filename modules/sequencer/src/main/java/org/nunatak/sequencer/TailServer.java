@@ -3,35 +3,20 @@ package org.nunatak.sequencer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.nunatak.cluster.LogFetch;
 import org.nunatak.log.LogEntry;
-import org.nunatak.rpc.RpcMethod;
-import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.EventLoop;
 
 /** Serves the end of a voter's log, unfiltered, to relays. Thread-safe. */
 final class TailServer {
-  /** Names the last entry that the relay has, or position 0. */
-  record Request(long afterPosition, long afterHash) {}
-
-  /**
-   * Consecutive entries, or none if the log has not advanced.
-   *
-   * @param isContinuation false if the entries replace those that the relay has
-   */
-  record Response(List<LogEntry> entries, boolean isContinuation) {}
-
-  static final RpcMethod<Request, Response> METHOD =
-      RpcMethod.ofControl("log.tail", Request.class, Response.class);
-
   private final Executor ioExecutor;
   private final ServedLog log;
   private final HeldRequests heldRequests;
 
-  TailServer(EventLoop loop, Executor ioExecutor, Transport transport, ServedLog log) {
+  TailServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
     this.ioExecutor = ioExecutor;
     this.log = log;
     heldRequests = new HeldRequests(loop, log::getLastPosition);
-    transport.register(METHOD, Runnable::run, this::handleRequest);
   }
 
   /** Answers the held requests after the log has grown. */
@@ -39,8 +24,9 @@ final class TailServer {
     heldRequests.answerRequests();
   }
 
-  private CompletableFuture<Response> handleRequest(Request request) {
-    CompletableFuture<Response> future = new CompletableFuture<>();
+  /** Answers a request that names the last entry that the relay has, or position 0. */
+  CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+    CompletableFuture<LogFetch.Response> future = new CompletableFuture<>();
     heldRequests.addRequest(
         request.afterPosition(),
         () -> {
@@ -51,16 +37,16 @@ final class TailServer {
           Executor executor = isRecent ? Runnable::run : ioExecutor;
           executor.execute(() -> future.complete(createResponse(request)));
         },
-        () -> future.complete(new Response(List.of(), true)));
+        () -> future.complete(new LogFetch.Idle()));
     return future;
   }
 
-  private Response createResponse(Request request) {
+  private LogFetch.Response createResponse(LogFetch request) {
     long lastPosition = log.getLastPosition();
     if (lastPosition - request.afterPosition() <= RelayLog.ENTRY_LIMIT) {
       List<LogEntry> previous = log.readEntries(request.afterPosition(), 0);
       if (!previous.isEmpty() && previous.getFirst().hash() == request.afterHash()) {
-        return new Response(
+        return createTail(
             log.readEntries(request.afterPosition() + 1, ServedLog.BATCH_BYTE_LIMIT), true);
       }
     }
@@ -68,6 +54,17 @@ final class TailServer {
     List<LogEntry> entries =
         log.readEntries(
             Math.max(1, lastPosition - ServedLog.RECENT_ENTRY_COUNT), ServedLog.BATCH_BYTE_LIMIT);
-    return new Response(entries.isEmpty() ? log.readEntries(lastPosition, 0) : entries, false);
+    return createTail(entries.isEmpty() ? log.readEntries(lastPosition, 0) : entries, false);
+  }
+
+  private static LogFetch.Response createTail(List<LogEntry> entries, boolean isContinuation) {
+    return entries.isEmpty()
+        ? new LogFetch.Unavailable()
+        : new LogFetch.Tail(
+            entries.stream()
+                .map(entry ->
+                    new LogFetch.HashedEntry(entry.position(), entry.hash(), entry.payload()))
+                .toList(),
+            isContinuation);
   }
 }
