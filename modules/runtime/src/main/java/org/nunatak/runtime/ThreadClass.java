@@ -1,13 +1,20 @@
 package org.nunatak.runtime;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,18 +24,27 @@ import org.slf4j.LoggerFactory;
  * effect there. Needs no privilege, and does nothing on other systems. Time slices take effect from
  * Linux 6.12 on. See journal/thread-scheduling.md.
  *
- * <p>A new thread inherits the class of its creator, and cannot leave {@link #BACKGROUND}. So a
- * pool of another class to which background threads submit must start its threads in advance.
+ * <p>Nice values are relative to that with which the process started. A new thread inherits the
+ * class of its creator, and cannot lower its nice value. So a pool to which threads of a later
+ * class submit must start its threads in advance.
  */
 public enum ThreadClass {
-  /** Runs for microseconds at a time. Its short slice lets it preempt the others when it wakes. */
+  /**
+   * Runs for microseconds at a time. Its short slice lets it preempt the others when it wakes, but
+   * only while it has used less than its share of the core, so that share is the largest.
+   */
   PROTOCOL(Linux.SCHED_OTHER, 0, 100_000),
 
   /** Serves short queries and updates. */
-  REQUEST(Linux.SCHED_OTHER, 0, 700_000),
+  REQUEST(Linux.SCHED_OTHER, 5, 700_000),
 
-  /** Never preempts another thread, and gets about a tenth of a core that it shares with one. */
-  BACKGROUND(Linux.SCHED_BATCH, 10, 3_000_000);
+  /** Compiles or marks concurrently. It has the share of a request, but does not preempt one. */
+  JVM_HELPER(Linux.SCHED_OTHER, 5, 3_000_000),
+
+  /**
+   * Never preempts another thread, and gets about a tenth of a core that it shares with a request.
+   */
+  BACKGROUND(Linux.SCHED_BATCH, 15, 3_000_000);
 
   private final int policy;
   private final int niceValue;
@@ -45,7 +61,24 @@ public enum ThreadClass {
   public void applyToCurrentThread() {
     Thread.currentThread()
         .setPriority(this == BACKGROUND ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY);
-    Linux.setAttributes(policy, niceValue, sliceNanos);
+    applyToThread(Linux.CURRENT_THREAD_ID);
+  }
+
+  /** Applies this class to the running threads whose kernel names match {@code namePattern}. */
+  public void applyToNativeThreads(Pattern namePattern) {
+    Path threadsDirectory = Path.of("/proc/self/task");
+    if (!Files.isDirectory(threadsDirectory)) {
+      return;
+    }
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(threadsDirectory)) {
+      for (Path thread : threads) {
+        if (namePattern.matcher(readThreadName(thread)).matches()) {
+          applyToThread(Long.parseLong(thread.getFileName().toString()));
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns a factory of the threads of {@code builder} in this class. */
@@ -58,35 +91,65 @@ public enum ThreadClass {
         });
   }
 
+  private void applyToThread(long threadId) {
+    Linux.setAttributes(threadId, policy, niceValue, sliceNanos);
+  }
+
+  private static String readThreadName(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1).strip();
+    } catch (IOException threadEnded) {
+      return "";
+    }
+  }
+
   /** The sched_setattr system call, for which older C libraries have no function. */
   private static final class Linux {
     static final int SCHED_OTHER = 0;
     static final int SCHED_BATCH = 3;
+    static final long CURRENT_THREAD_ID = 0;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadClass.class);
     private static final int ATTRIBUTE_BYTES = 48;
     private static final int POLICY_OFFSET = 4;
     private static final int NICE_OFFSET = 16;
     private static final int RUNTIME_OFFSET = 24;
+    private static final int MAX_NICE_VALUE = 19;
+
+    /** The number of sched_setattr; that of sched_getattr is the next. */
     private static final @Nullable Long CALL_NUMBER =
         Map.of("Linux amd64", 314L, "Linux aarch64", 274L)
             .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+
     private static final @Nullable MethodHandle SYSCALL =
         CALL_NUMBER == null ? null : linkSyscall();
 
-    static void setAttributes(int policy, int niceValue, long sliceNanos) {
+    static void setAttributes(long threadId, int policy, int niceIncrement, long sliceNanos) {
       if (SYSCALL == null || CALL_NUMBER == null) {
         return;
       }
       try (Arena arena = Arena.ofConfined()) {
         MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+        // The launcher's thread, whose ID is that of the process, keeps the initial nice value.
+        long status =
+            (long)
+                SYSCALL.invokeExact(
+                    CALL_NUMBER + 1,
+                    ProcessHandle.current().pid(),
+                    attributes,
+                    (long) ATTRIBUTE_BYTES,
+                    /* flags= */ 0L);
+        int initialNiceValue = status == 0 ? attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) : 0;
+        int niceValue = Math.min(MAX_NICE_VALUE, initialNiceValue + niceIncrement);
+        attributes.fill((byte) 0);
         attributes.set(ValueLayout.JAVA_INT, 0, ATTRIBUTE_BYTES);
         attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
         attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, niceValue);
         attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-        long status =
+        status =
             (long)
-                SYSCALL.invokeExact((long) CALL_NUMBER, /* pid= */ 0L, attributes, /* flags= */ 0L);
+                SYSCALL.invokeExact(
+                    (long) CALL_NUMBER, threadId, attributes, /* flags= */ 0L, /* unused= */ 0L);
         if (status != 0) {
           LOGGER.debug("sched_setattr refused policy {} with nice value {}", policy, niceValue);
         }
@@ -104,6 +167,7 @@ public enum ThreadClass {
               ValueLayout.JAVA_LONG,
               ValueLayout.JAVA_LONG,
               ValueLayout.ADDRESS,
+              ValueLayout.JAVA_LONG,
               ValueLayout.JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
     }

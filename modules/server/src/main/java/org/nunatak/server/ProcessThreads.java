@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.nunatak.runtime.ThreadClass;
 import org.slf4j.Logger;
@@ -16,11 +17,19 @@ public final class ProcessThreads {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final int ADDED_CARRIER_LIMIT = 128;
 
+  /** The whole node waits for these threads during a collection. */
+  private static final Pattern PAUSE_THREAD_NAMES = Pattern.compile("VM Thread|GC Thread#.*");
+
+  private static final Pattern HELPER_THREAD_NAMES = Pattern.compile("C[12] Compiler.*|G1 .*");
+
   private ProcessThreads() {}
 
   /** Must be called before the node starts, whose threads then inherit the protocol class. */
   public static void configureThreads() throws InterruptedException {
     ThreadClass.PROTOCOL.applyToCurrentThread();
+    // The JVM starts further threads of both kinds from these, so they inherit the class.
+    ThreadClass.PROTOCOL.applyToNativeThreads(PAUSE_THREAD_NAMES);
+    ThreadClass.JVM_HELPER.applyToNativeThreads(HELPER_THREAD_NAMES);
     startCarriers();
     Thread.ofPlatform().name("carrier-watchdog").daemon().start(ProcessThreads::watchCarriers);
   }

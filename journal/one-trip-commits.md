@@ -1,0 +1,56 @@
+# One trip through the log per commit
+
+## Problem
+
+Most commits have new terms. Such a commit sent its terms through the log, waited until a replica had
+minted them, looked them up, and then sent its statements through the log. One with retractions also
+asked the voters for a snapshot. That is two fsyncs on each voter, three requests to the leader and
+four wakeups of the request's thread.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One record with terms and statements, resolved when it is applied | Works only where every node has the whole lexicon: an SPO replica cannot learn an ID from a shard that it lacks |
+| Keep two trips, and batch the terms of concurrent commits | Saves messages at peak, but no latency, and the batch makes commits wait for each other |
+| A separate ID space for the terms of commits, assigned by the leader | The leader never sees a load's staged terms, so a load and a commit could give one term two IDs |
+| The leader predicts what the shards will mint (chosen) | The shards stay the only authority, and it works with any placement |
+
+## How the prediction works
+
+A shard is a sequence, and a term's ID is its index in it. The gateway's lookup, which it needs anyway,
+now also returns the size of each absent term's shard and the replica's position P. If no later batch
+touched that shard, the size is the index. If only predicted batches did, the leader knows the next
+index, and a window of their hashes shows that none had the same term. The leader then appends the
+terms and the commit back to back. The term record carries the predicted IDs: replicas start their
+search there, and halt if they mint anything else.
+
+A load's batches, and the terms of updates with variables in their templates, are opaque to the leader.
+A commit whose lookup is older than such a batch takes the old two trips: 10% of the commits in a
+scaled-down working day, none in runs without a load.
+
+## A trap: the fallback feeds itself
+
+The fallback's own batch is opaque too, and spoils the lookups in flight for its shards. With 4 new
+terms per commit and 140 commits in flight, each fallback would cause about 9 more, so one load batch
+would end predictions for good (an estimate; that version was not built). The leader therefore appends
+a fallback batch only if a batch without a commit arrived after the lookup. Otherwise it asks for
+another lookup, which spoils nothing. That happened to under 0.3% of the commits at peak and about 1%
+beside a load.
+
+## No snapshot for a write that reads nothing
+
+`DELETE DATA` needs a base snapshot only to decide an abort. The gateway submits its applied position
+as the validated one. If nothing that the commit retracts has changed since then, it is valid for any
+later base as well. Only if the leader's window has a hit does the gateway ask for the current
+snapshot and validate from there, so a commit acknowledged before the request began cannot abort it.
+At most 0.3% of the commits took that path.
+
+The first design let the leader use its own snapshot as the base. A refusal would then not be final:
+a delayed earlier attempt could be admitted after the client had been told 409.
+
+## Checks
+
+Simulated clients commit with placeholders for terms that other clients and staged batches also draw,
+and a third of them without a base. The IDs that appear in the log join the bijection that
+`UniqueTermIds` checks against all lexicon replicas.
