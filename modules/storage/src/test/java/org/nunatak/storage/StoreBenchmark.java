@@ -126,6 +126,8 @@ public final class StoreBenchmark {
       previousNanos = backgroundNanos;
       backgroundNanos = getBackgroundCpuNanos();
     }
+    // An idle store would otherwise compact at full speed beside the measurements.
+    store.setPressureSignal(() -> true);
     System.out.println(store.getStatistics());
     double rowCount = (double) commitCount * COMMIT_TRIPLE_COUNT * ORDERS.size();
     System.out.printf(
