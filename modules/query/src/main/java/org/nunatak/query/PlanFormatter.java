@@ -25,7 +25,8 @@ final class PlanFormatter {
   private final @Nullable Profile profile;
   private final Map<Step, StageReport> reports;
   private final Map<Step, Pipeline> substitutes = new HashMap<>();
-  private final StringBuilder text = new StringBuilder();
+  private final Map<Step, Step> replacements = new HashMap<>();
+private final StringBuilder text = new StringBuilder();
 
   PlanFormatter(
       Symbols symbols,
@@ -39,7 +40,8 @@ final class PlanFormatter {
   }
 
   String formatPlan(Plan plan, List<Fragment> fragments) {
-    fragments.forEach(fragment -> substitutes.put(fragment.replacedStep(), fragment.remainder()));
+    for (Fragment fragment : fragments) { substitutes.put(fragment.replacedStep(), fragment.remainder());
+fragment.stages().forEach(stage -> replacements.putAll(stage.replacements())); }
     appendPipeline(plan.pipeline(), "", "");
     if (plan.offset() > 0) {
       text.append("Offset ").append(plan.offset()).append('\n');
@@ -65,7 +67,7 @@ final class PlanFormatter {
 
   private void appendSteps(List<Step> steps, String firstIndent, String indent) {
     String lineIndent = firstIndent;
-    for (Step step : steps) {
+    for (Step planned : steps) { Step step = replacements.getOrDefault(planned, planned);
       if (step instanceof ExchangeStep exchange) {
         appendPipeline(exchange.getProducer(), lineIndent, indent);
         lineIndent = indent;

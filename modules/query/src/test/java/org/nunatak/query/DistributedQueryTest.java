@@ -34,8 +34,8 @@ import org.nunatak.runtime.StoreException;
 /** Disturbs the nodes of a cluster while they run the stages of a query. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DistributedQueryTest {
-  private static final int NODE_COUNT = 5;
-  private static final int COORDINATOR_INDEX = NODE_COUNT - 1;
+  private static final int CLUSTER_SIZE = 5;
+  private static final int COORDINATOR_INDEX = CLUSTER_SIZE - 1;
   private static final String JOIN = "SELECT ?a ?c { ?a :livesIn ?d ; :knows ?b . ?b :livesIn ?c }";
 
   private static EngineCluster cluster;
@@ -43,7 +43,7 @@ class DistributedQueryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = new EngineCluster(directory, NODE_COUNT, 64 << 20, 1L << 30);
+    cluster = new EngineCluster(directory, CLUSTER_SIZE, 64 << 20, 1L << 30);
     cluster.insertQuads(SocialGraph.generateQuads());
     coordinator = cluster.getEngine().getCoordinator();
     coordinator.setMode(DistributionMode.ALWAYS);
@@ -157,7 +157,7 @@ class DistributedQueryTest {
 
   /** Calls {@code listener} with the node index and the deadline at the start of each task. */
   private static void setTaskListener(BiConsumer<Integer, Deadline> listener) {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       int nodeIndex = index;
       cluster
           .getEngines()

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.Source;
+import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.rpc.Transport;
@@ -42,14 +43,11 @@ final class PageFetcher implements Supplier<long[]> {
 
   /** {@code activityCheck} runs during each wait, and ends it by throwing. */
   PageFetcher(
-      Transport transport, PageRequest firstRequest, List<Source> sources, Runnable activityCheck) {
+      Transport transport, TaskInput input, Runnable activityCheck) {
     this.transport = transport;
-    this.firstRequest = firstRequest;
+    this.firstRequest = input.firstRequest();
     this.activityCheck = activityCheck;
-    // Each receiver starts with another source.
-    for (int i = 0; i < sources.size(); i++) {
-      idleCursors.add(new Cursor(sources.get((i + firstRequest.nodeIndex()) % sources.size()), 0));
-    }
+    input.sources().forEach(source -> idleCursors.add(new Cursor(source, 0)));
     requestPages();
   }
 

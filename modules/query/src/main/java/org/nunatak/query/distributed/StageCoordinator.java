@@ -46,6 +46,7 @@ public final class StageCoordinator {
 
   private final Gateway gateway;
   private final NodeHealth health;
+private final ScanSamples samples = new ScanSamples();
   private final Cache<Plan, StagedPlan> stagedPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
   private final LongAdder finishedFragmentCount = new LongAdder();
@@ -88,7 +89,7 @@ public final class StageCoordinator {
         && nodes.stream().map(node -> node.peer().host()).distinct().count() == 1) {
       return StagedPlan.NONE;
     }
-    ClusterShape shape = new ClusterShape(nodes.size(), isForced);
+    ClusterShape shape = new ClusterShape(nodes.size(), isForced ? ClusterShape.Basis.FORCED : ClusterShape.Basis.ESTIMATES);
     StagedPlan staged = stagedPlans.getIfPresent(plan);
     if (staged == null || !staged.shape().equals(shape)) {
       List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
@@ -123,7 +124,7 @@ public final class StageCoordinator {
         substitutes.put(fragment.replacedStep(), fragment.remainder());
       }
     }
-    execution.setRole(new NodeRole(substitutes, Map.of(), Set.of()));
+    execution.setRole(new NodeRole(substitutes, Map.of(), Map.of(), Set.of()));
     return reports;
   }
 
@@ -141,20 +142,12 @@ public final class StageCoordinator {
       if (nodes.isEmpty() || nodes.getFirst().nodeId() != gateway.getNodeId()) {
         return false;
       }
-      TaskPlacer placer =
-          new TaskPlacer(
-              state.getRangeMap(), nodes, execution.getBindings(), plan.shape().isForced());
-      BlockBuffer rows = new BlockBuffer(execution.getMemory());
-      try (FragmentAttempt attempt =
-          new FragmentAttempt(
-              gateway.getTransport(),
-              health,
-              nodes,
-              placer,
-              createContext(plan, index, snapshot, execution),
-              execution)) {
-        try {
-          reports.putAll(attempt.runFragment(fragment, rows));
+TaskPlacer placer = new TaskPlacer(state.getRangeMap(), nodes, fragment.hashNodeCount(), execution.getBindings(), samples, plan.shape().isForced());
+SessionContext context = createContext(plan, index, snapshot, execution);
+BlockBuffer rows = new BlockBuffer(execution.getMemory());
+try (Participants participants = new Participants(gateway.getTransport(), health, nodes, context.sessionId(), execution.getTerms().getDeadline())) {
+try {
+reports.putAll(new FragmentAttempt(fragment, participants, placer, context, execution).runFragment(rows));
           fragment
               .stages()
               .getLast()
@@ -176,7 +169,7 @@ public final class StageCoordinator {
           if (!isCausedByNode(failure)) {
             return false;
           }
-          excludedNodes.addAll(attempt.findFailedNodes());
+          excludedNodes.addAll(participants.findFailedNodes());
         }
       }
     }

@@ -1,5 +1,9 @@
 package org.nunatak.query.distributed;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import org.nunatak.query.exchange.Routing;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -15,6 +19,7 @@ import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.Source;
+import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.exchange.BlockBuffer;
@@ -37,8 +42,7 @@ import org.nunatak.query.table.QueryMemory;
 import org.nunatak.term.TermBatch;
 
 /**
- * One node's state for one attempt at a fragment: its snapshot and stage outputs. It runs one task
- * at a time; the other methods may be called meanwhile.
+ * One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe.
  */
 final class StageSession {
   /** A result of this size, 64 KiB, is part of the reply to the last task. */
@@ -48,13 +52,13 @@ final class StageSession {
   private final Deadline deadline;
   private final QueryMemory outputMemory;
   private final Map<Integer, StageOutput> outputsByStage = new HashMap<>();
-  private @Nullable Snapshot snapshot;
+  private final CompletableFuture<Snapshot> snapshot;
 
   private int userCount = 1;
   private boolean isClosed;
   private volatile long renewalNanos = System.nanoTime();
 
-  StageSession(NodeServices services, Duration timeout) {
+  StageSession(NodeServices services, long timestamp, Duration timeout) { this.snapshot = services.gateway().openSnapshotAt(timestamp, timeout);
     this.services = services;
     this.deadline = new Deadline(timeout);
     this.outputMemory = services.memoryFactory().get();
@@ -77,12 +81,9 @@ final class StageSession {
     try (RunningQuery query =
             services.scheduler().admitQuery("stage of a distributed query", deadline);
         QueryMemory memory = services.memoryFactory().get()) {
-      query.markLong();
-      Stage stage =
-          plan.fragments()
-              .get(request.context().fragmentIndex())
-              .stages()
-              .get(request.stageIndex());
+      query.markLong(); releaseOutputs(request.releasedStages());
+      List<Stage> stages = plan.fragments().get(request.context().fragmentIndex()).stages();
+Stage stage = stages.get(request.stageIndex());
       Profile profile = request.context().isProfiled() ? new Profile() : null;
       Execution execution =
           new Execution(
@@ -114,7 +115,7 @@ final class StageSession {
           output::createWriter);
       output.flushWriters();
       publishOutput(request.stageIndex(), output);
-      return createResult(stage, output, profile);
+      return createResult(stage, request.stageIndex() == stages.size() - 1, output, profile);
     } finally {
       removeUser();
     }
@@ -141,14 +142,10 @@ final class StageSession {
   }
 
   private Bindings openBindings(SessionContext context) {
-    if (snapshot == null) {
-      snapshot =
-          Futures.await(
-              services.gateway().openSnapshotAt(context.snapshot(), deadline.getRemaining()));
-    }
-    QueryTerms terms = services.termsFactory().apply(snapshot, deadline);
+    Snapshot opened = Futures.await(snapshot);
+    QueryTerms terms = services.termsFactory().apply(opened, deadline);
     return new Bindings(
-        services.sourceFactory().apply(snapshot, deadline),
+        services.sourceFactory().apply(opened, deadline),
         terms,
         terms.resolveTerms(context.constants()),
         resolveGraphs(terms, context.defaultGraphs(), true),
@@ -165,42 +162,25 @@ final class StageSession {
     for (int i = 0; i < stage.scans().size(); i++) {
       scanKeys.put(stage.scans().get(i), request.scanKeys().get(i));
     }
-    execution.setRole(new NodeRole(Map.of(), scanKeys, stage.ownerLookups()));
-    execution.enableParallelism();
-    ExchangeStep input = stage.input();
-    if (input != null) {
-      PageRequest firstRequest =
-          new PageRequest(
-              request.context().sessionId(), request.stageIndex() - 1, request.nodeIndex(), 0);
-      input.setInput(
-          execution,
-          new StageInput(
-              new PageFetcher(
-                  services.gateway().getTransport(),
-                  firstRequest,
-                  request.sources(),
-                  deadline::checkActive),
-              request.sources().stream().mapToLong(Source::rowCount).sum(),
-              request.inputRouting()));
-    }
-  }
+execution.setRole(new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups()));
+execution.enableParallelism();
+List<ExchangeStep> exchanges = stage.listInputs();
+for (int i = 0; i < exchanges.size(); i++) {
+TaskInput input = request.inputs().get(i);
+exchanges.get(i).setInput(execution, new StageInput(new PageFetcher(services.gateway().getTransport(), input, deadline::checkActive),
+input.sources().stream().mapToLong(Source::rowCount).sum(), i == 0 && stage.source() != null ? request.inputRouting() : Routing.fromNodes(0)));
+}
+}
 
-  /** Only the previous stage's rows may still be needed, by nodes that have not finished. */
-  private synchronized void publishOutput(int stageIndex, StageOutput output) {
-    outputsByStage.put(stageIndex, output);
-    outputsByStage.forEach((index, older) -> {
-      if (index < stageIndex - 1) {
-        older.close();
-      }
-    });
-  }
+private synchronized void publishOutput(int stageIndex, StageOutput output) { outputsByStage.put(stageIndex, output); }
+
+private synchronized void releaseOutputs(List<Integer> stageIndexes) { stageIndexes.stream().map(outputsByStage::remove).filter(Objects::nonNull).forEach(StageOutput::close); }
 
   private static TaskResult createResult(
-      Stage stage, StageOutput output, @Nullable Profile profile) {
+      Stage stage, boolean isLast, StageOutput output, @Nullable Profile profile) {
     List<BlockBuffer> buffers = output.getBuffers();
     boolean isInline =
-        stage.output().getExchange() instanceof Exchange.Gather
-            && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
+        isLast && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
     long[] stepTotals =
         profile == null
             ? Buffers.NO_LONGS
@@ -226,9 +206,7 @@ final class StageSession {
       // A closed buffer returns no blocks, so a late reader never sees memory that has been reused.
       outputsByStage.values().forEach(StageOutput::close);
       outputMemory.close();
-      if (snapshot != null) {
-        snapshot.close();
-      }
+      snapshot.thenAccept(Snapshot::close);
     }
   }
 }

@@ -33,38 +33,34 @@ final class TaskPlacer {
   /** Runs of this many adjacent IDs go to one replica, so that its lookups stay dense. */
   private static final int CHUNK_BITS = 12;
 
-  private static final int MIN_PIECE_ROW_COUNT = 32_768;
-  private static final int PIECES_PER_RANGE = 24;
-  private static final int MAX_PIECE_COUNT = 384;
-  private static final int FORCED_PIECE_COUNT = 8;
+private static final int FORCED_CHUNK_BITS = 1;
 
-  private final RangeMap rangeMap;
-  private final Map<Long, Integer> indexesByNodeId = new HashMap<>();
-  private final Bindings bindings;
-  private final boolean isForced;
+/** A smaller scan is divided only at the boundaries of ranges. */
+private static final int MIN_SAMPLED_ROW_COUNT = 50_000;
 
-  /** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
-  TaskPlacer(RangeMap rangeMap, List<Peer> nodes, Bindings bindings, boolean isForced) {
-    this.rangeMap = rangeMap;
-    this.bindings = bindings;
-    this.isForced = isForced;
-    nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
-  }
+private final RangeMap rangeMap;
+private final Map<Long, Integer> indexesByNodeId = new HashMap<>();
+private final Bindings bindings;
+private final ScanSamples samples;
+private final boolean isForced;
+private final Routing hashRouting;
 
-  Routing createRouting(Exchange exchange) {
-    int nodeCount = indexesByNodeId.size();
-    return switch (exchange) {
-      case Exchange.Gather _ -> Routing.fromNodes(0);
-      case Exchange.ByHash byHash -> {
-        int first = ThreadLocalRandom.current().nextInt(nodeCount);
-        yield Routing.fromNodes(
-            IntStream.range(first, first + Math.min(nodeCount, byHash.nodeCount()))
-                .map(i -> i % nodeCount)
-                .toArray());
-      }
-      case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
-    };
-  }
+/** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
+TaskPlacer(RangeMap rangeMap, List<Peer> nodes, int hashNodeCount, Bindings bindings, ScanSamples samples, boolean isForced) {
+this.rangeMap = rangeMap; this.bindings = bindings; this.samples = samples; this.isForced = isForced;
+nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
+int first = ThreadLocalRandom.current().nextInt(nodes.size());
+hashRouting = Routing.fromNodes(IntStream.range(first, first + Math.min(nodes.size(), hashNodeCount)).map(i -> i % nodes.size()).toArray());
+}
+
+/** Equal exchanges get equal routings, so that the two sides of a join meet. */
+Routing getRouting(Exchange exchange) {
+return switch (exchange) {
+case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
+case Exchange.ByHash _ -> hashRouting;
+case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
+};
+}
 
   private Routing createOwnerRouting(Exchange.ByOwner exchange) {
     long[][] prefix =
@@ -84,7 +80,7 @@ final class TaskPlacer {
       }
     }
     return new Routing(
-        starts.toLongArray(), destinations.toArray(int[][]::new), isForced ? 0 : CHUNK_BITS);
+        starts.toLongArray(), destinations.toArray(int[][]::new), isForced ? FORCED_CHUNK_BITS : CHUNK_BITS);
   }
 
   /** Returns, for each node, its part of {@code keys}. The parts cover every key exactly once. */
@@ -97,16 +93,7 @@ final class TaskPlacer {
           .findRanges(new Span(keyspace, interval))
           .forEach(range -> boundaries.add(range.span().getStart()));
     }
-    int pieceCount =
-        isForced
-            ? FORCED_PIECE_COUNT
-            : (int)
-                Math.min(
-                    rowCount / MIN_PIECE_ROW_COUNT,
-                    Math.min(MAX_PIECE_COUNT, PIECES_PER_RANGE * boundaries.size()));
-    if (pieceCount > 1 && !boundaries.isEmpty()) {
-      boundaries.addAll(bindings.source().sampleKeys(order, keys.intervals(), pieceCount - 1));
-    }
+if (!boundaries.isEmpty() && (isForced || rowCount >= MIN_SAMPLED_ROW_COUNT)) { boundaries.addAll(samples.getKeys(bindings.source(), rangeMap, keys)); }
     List<List<KeyInterval>> parts =
         Stream.<List<KeyInterval>>generate(ArrayList::new).limit(indexesByNodeId.size()).toList();
     for (List<KeyInterval> piece : Morsels.cutIntervals(keys.intervals(), boundaries)) {

@@ -1,24 +1,24 @@
 package org.nunatak.query.exchange;
 
-import java.util.List;
 import org.nunatak.query.table.Batch;
 import org.nunatak.storage.IndexOrder;
+import java.util.List;
 
 /** How the output of a stage is divided among the nodes of the next. */
 public sealed interface Exchange {
-  /** Returns the slot whose value decides where a row goes. */
-  int slot();
-
-  /** All rows go to the node that received the query. */
-  record Gather() implements Exchange {
-    @Override
-    public int slot() {
-      return Batch.ROW_NUMBER_SLOT;
-    }
+  /** Returns the slot whose value decides where a row goes; an unbound one if none does. */
+  default int slot() {
+    return Batch.ROW_NUMBER_SLOT;
   }
 
-  /** Rows are spread evenly over {@code nodeCount} nodes. */
-  record ByHash(int slot, int nodeCount) implements Exchange {}
+  /** All rows go to the node that received the query. */
+  record Gather() implements Exchange {}
+
+  /** Every node of the next stage gets all rows. */
+  record Broadcast() implements Exchange {}
+
+  /** Rows are spread evenly, over the same nodes for all such exchanges of a fragment. */
+  record ByHash(int slot) implements Exchange {}
 
   /**
    * A row goes to a replica of the keys of {@code order} that have the constants {@code

@@ -61,6 +61,7 @@ public final class ExchangeStep extends Step {
   public String describeStep(IntFunction<String> formatOperand) {
     return switch (exchange) {
       case Exchange.Gather _ -> "Gather";
+case Exchange.Broadcast _ -> "Broadcast";
       case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
       case Exchange.ByOwner byOwner ->
           "Exchange to the %s owner of %s"
@@ -127,7 +128,7 @@ public final class ExchangeStep extends Step {
     }
 
     private boolean pushRuns(int preferredRowCount) {
-      boolean isSorted = exchange instanceof Exchange.ByOwner;
+      boolean isSorted = input.getRouting().chunkBits() > 0;
       if (runRowLimit == 0) {
         long byteCount = (long) preferredRowCount * Long.BYTES * (slots.length + SORT_ARRAY_COUNT);
         runRowLimit =

@@ -1,5 +1,7 @@
 package org.nunatak.query.execution;
 
+import java.util.List;
+import com.google.common.collect.Lists;
 import java.util.Map;
 import java.util.Set;
 
@@ -7,17 +9,21 @@ import java.util.Set;
  * The part of a plan that one node runs.
  *
  * @param substitutes pipelines that run in place of those of the plan, keyed by the first step
+ * @param replacements joins that run in place of those of the plan
  * @param scanKeys for a scan that is divided among nodes, the keys of this node
  * @param ownerLookups the lookups whose input has been sent to the nodes that store its keys
  */
 public record NodeRole(
-    Map<Step, Pipeline> substitutes, Map<Step, ScanKeys> scanKeys, Set<Step> ownerLookups) {
+    Map<Step, Pipeline> substitutes, Map<Step, Step> replacements, Map<Step, ScanKeys> scanKeys, Set<Step> ownerLookups) {
   /** The role of a node that runs the whole plan. */
-  public static final NodeRole WHOLE_PLAN = new NodeRole(Map.of(), Map.of(), Set.of());
+  public static final NodeRole WHOLE_PLAN = new NodeRole(Map.of(), Map.of(), Map.of(), Set.of());
 
-  Pipeline getPipeline(Pipeline planned) {
-    return substitutes.isEmpty() || planned.steps().isEmpty()
-        ? planned
-        : substitutes.getOrDefault(planned.steps().getFirst(), planned);
+  /** Returns the steps that this node runs for {@code planned}. */
+  List<Step> getSteps(Pipeline planned) {
+    List<Step> steps = planned.steps();
+    if (!substitutes.isEmpty() && !steps.isEmpty()) {
+      steps = substitutes.getOrDefault(steps.getFirst(), planned).steps();
+    }
+    return replacements.isEmpty() ? steps : Lists.transform(steps, step -> replacements.getOrDefault(step, step));
   }
 }

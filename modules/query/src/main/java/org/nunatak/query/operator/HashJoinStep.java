@@ -43,7 +43,16 @@ public final class HashJoinStep extends Step {
     this.overlapSlots = overlapSlots;
   }
 
-  @Override
+  public SlotSet getSharedSlots() { return sharedSlots; }
+
+/** Returns a finished copy of this finished step, whose table {@code source} fills. */
+public HashJoinStep copyStep(Pipeline source) {
+HashJoinStep copy = new HashJoinStep(source, outputSlots, sharedSlots, overlapSlots);
+new Pipeline(List.of(copy)).applyDemand(Demand.of(SlotSet.of(getLiveSlots()), ignoresDuplicates));
+return copy;
+}
+
+@Override
   protected Demand propagateDemand(Demand demand) {
     SlotSet liveOutput = demand.slots().intersect(outputSlots);
     tableSlots = Ints.concat(sharedSlots.toArray(), liveOutput.subtract(sharedSlots).toArray());

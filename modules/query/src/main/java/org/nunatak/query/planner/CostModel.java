@@ -148,13 +148,7 @@ final class CostModel {
 
   private Pipeline buildHashJoin(Pattern.Quad quad, SlotSet boundSlots) {
     long rowCount = getEstimate(quad).rowCount();
-    Step scan = new LookupStep(quad, SlotSet.EMPTY, rowCount >= LARGE_SCAN_ROW_COUNT, null);
-    scan.setEstimatedRowCount((double) rowCount);
-    SlotSet slots = quad.scope().certain();
-    return new Pipeline(
-        List.of(
-            new HashJoinStep(
-                new Pipeline(List.of(scan)), slots, slots.intersect(boundSlots), null)));
+    return new Pipeline(List.of(LookupStep.createHashJoin(quad, boundSlots, rowCount, rowCount >= LARGE_SCAN_ROW_COUNT)));
   }
 
   /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */

@@ -1,8 +1,17 @@
 package org.nunatak.query.stage;
 
-/**
- * What the division of a plan into stages knows about the cluster.
- *
- * @param isForced whether to divide the plan however small it is
- */
-public record ClusterShape(int nodeCount, boolean isForced) {}
+/** What the division of a plan into stages knows about the cluster and the estimates. */
+public record ClusterShape(int nodeCount, Basis basis) {
+  /** What the methods of the joins are chosen by. */
+  public enum Basis {
+    ESTIMATES,
+    /** The query has proved much larger than estimated, so every step may have many rows. */
+    OVERRUN,
+    /** The plan is divided however small it is, with a mix of all methods. */
+    FORCED
+  }
+
+  public boolean isForced() {
+    return basis == Basis.FORCED;
+  }
+}

@@ -1,13 +1,22 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.exchange.ExchangeStep;
 import java.util.List;
+import com.google.common.collect.Lists;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 
 /**
  * The stages that compute the first part of a pipeline on the cluster.
  *
- * @param replacedStep the first step of that pipeline
+ * @param stages each stage follows those that it reads, and the last one gathers
+ * @param hashNodeCount the number of nodes over which rows are spread by hash
+ * @param replacedStep the first step of the pipeline
  * @param remainder the pipeline that the coordinator runs instead, from the gathered rows
  */
-public record Fragment(List<Stage> stages, Step replacedStep, Pipeline remainder) {}
+public record Fragment(List<Stage> stages, int hashNodeCount, Step replacedStep, Pipeline remainder) {
+  /** Returns the index of the stage that sends its rows to {@code exchange}. */
+  public int findProducer(ExchangeStep exchange) {
+    return Lists.transform(stages, Stage::output).indexOf(exchange);
+  }
+}

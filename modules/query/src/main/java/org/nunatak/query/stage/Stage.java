@@ -1,37 +1,45 @@
 package org.nunatak.query.stage;
 
-import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
-import org.nunatak.query.execution.Step;
+import java.util.List;
 import org.nunatak.query.operator.LookupStep;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.nunatak.query.execution.Step;
+import java.util.stream.Stream;
 
 /**
  * A pipeline that runs on several nodes at once, each on its own part of the input.
  *
- * @param input the first step, or null in the first stage
- * @param scans the scans among which the first stage is divided; with none it runs on one node
- * @param ownerLookups the lookups whose keys the input has been routed to
- * @param output holds the pipeline, and receives its rows in the next stage
+ * @param source the exchange that the pipeline starts with, if any
+ * @param scans without a source, the scans that are divided; with neither the stage runs on one node
+ * @param tableInputs the exchanges that fill its hash tables
+ * @param replacements for some joins of the plan, the hash join that runs instead
+ * @param ownerLookups the lookups whose keys the rows have been routed to
+ * @param output holds the pipeline, and receives its rows in a later stage
  * @param rowLimit the number of output rows after which a node may stop
  */
-public record Stage(
-    @Nullable ExchangeStep input,
-    List<LookupStep> scans,
-    Set<Step> ownerLookups,
-    ExchangeStep output,
-    long rowLimit) {
+public record Stage(@Nullable ExchangeStep source, List<LookupStep> scans, List<ExchangeStep> tableInputs, Map<Step, Step> replacements, Set<Step> ownerLookups, ExchangeStep output, long rowLimit) {
+
+  /** Returns the source, if there is one, and then the table inputs. */
+  public List<ExchangeStep> listInputs() {
+    return Stream.concat(Stream.ofNullable(source), tableInputs.stream()).toList();
+  }
+
+  /** Returns whether the stage runs on the coordinator alone, even if its input is empty. */
+  public boolean isUndivided() {
+    return source == null ? scans.isEmpty() : source.getExchange() instanceof Exchange.Gather;
+  }
 
   /** Returns the steps of the stage and all steps below them, in the same order on every node. */
   public List<Step> listSteps() {
-    return output.getProducer().steps().stream().flatMap(Steps::streamSteps).toList();
+    return output.getProducer().steps().stream().flatMap(step -> Steps.streamSteps(step, replacements)).toList();
   }
 
   /** Returns whether the threads of the stage are expected to wait for other nodes. */
   public boolean readsRemotely() {
-    return listSteps().stream()
-        .anyMatch(step ->
-            step instanceof LookupStep && !ownerLookups.contains(step) && !scans.contains(step));
+    return listSteps().stream().anyMatch(step -> step instanceof LookupStep lookup && lookup.hasKeys() && !ownerLookups.contains(step));
   }
 }

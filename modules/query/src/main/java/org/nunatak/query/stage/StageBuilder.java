@@ -1,45 +1,51 @@
 package org.nunatak.query.stage;
 
-import com.google.common.primitives.Ints;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
-import org.nunatak.query.exchange.RowFormat;
-import org.nunatak.query.execution.Demand;
-import org.nunatak.query.execution.Pipeline;
-import org.nunatak.query.execution.Step;
-import org.nunatak.query.operator.EqualityStep;
+import java.util.function.Function;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.operator.HashJoinStep;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import org.nunatak.query.operator.LookupStep;
-import org.nunatak.query.table.Buffers;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.exchange.RowFormat;
+import java.util.Set;
 import org.nunatak.query.table.SlotSet;
+import org.nunatak.query.execution.Step;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 
-/** Collects the stages of one fragment, a step at a time. */
+import com.google.common.primitives.Ints;
+/** Collects the stages of one spine, a step at a time. */
 final class StageBuilder {
   private final QueryTraits traits;
-  private final List<Stage> stages = new ArrayList<>();
+  private final List<Stage> stages;
   private final List<LookupStep> scans;
-  private final Set<Step> ownerLookups = new HashSet<>();
   private final List<Step> steps = new ArrayList<>();
-  private @Nullable ExchangeStep input;
-
+  private final List<ExchangeStep> tableInputs = new ArrayList<>();
+  private final Map<Step, Step> replacements = new HashMap<>();
+  private final Set<Step> ownerLookups = new HashSet<>();
+  private @Nullable ExchangeStep source;
   private SlotSet storedSlots = SlotSet.EMPTY;
   private SlotSet copiedSlots = SlotSet.EMPTY;
   private int[] outputSlots = Buffers.NO_INTS;
   private double rowCount = 1;
+  private boolean isOrdered;
 
-  StageBuilder(QueryTraits traits, Step firstStep) {
+  /** Finished stages are appended to {@code stages}, which the spines of a fragment share. */
+  StageBuilder(QueryTraits traits, List<Stage> stages, List<LookupStep> scans) {
     this.traits = traits;
-    this.scans = Steps.findScans(firstStep);
-  }
-
-  List<Stage> getStages() {
-    return stages;
+    this.stages = stages;
+    this.scans = scans;
   }
 
   /** Returns the estimated output rows of the last step, on all nodes together. */
@@ -52,26 +58,29 @@ final class StageBuilder {
   }
 
   /** Returns the exchange before the current stage, or null in the first stage. */
-  @Nullable Exchange findInputExchange() {
-    return input == null ? null : input.getExchange();
+  @Nullable Exchange findSourceExchange() {
+    return source == null ? null : source.getExchange();
   }
 
-  /** Returns whether the current stage runs on one node, because it has no scan to divide. */
+  /** Returns whether the current stage runs on one node. */
   boolean isUndivided() {
-    return input == null && scans.isEmpty();
+    return source == null ? scans.isEmpty() : source.getExchange() instanceof Exchange.Gather;
   }
 
-  /**
-   * Returns whether a statement binds {@code slot} in every row, so that all nodes agree on its ID.
-   */
+  /** Returns whether a statement binds {@code slot} in every row, so that all nodes agree on its ID. */
   boolean canRouteBy(int slot) {
-    return Ints.contains(outputSlots, slot) && storedSlots.contains(slot);
+    return !isOrdered && Ints.contains(outputSlots, slot) && storedSlots.contains(slot);
+  }
+
+  /** Returns the first of {@code slots} by which rows can be routed, or -1. */
+  int findRoutingSlot(int[] slots) {
+    return Arrays.stream(slots).filter(this::canRouteBy).findFirst().orElse(-1);
   }
 
   /** Returns whether all rows that agree in {@code slots} are on one node. */
   boolean isPartitionedBy(int[] slots) {
-    Exchange exchange = findInputExchange();
-    return exchange == null ? scans.isEmpty() : Ints.contains(slots, exchange.slot());
+    Exchange exchange = findSourceExchange();
+    return isUndivided() || (exchange != null && Ints.contains(slots, exchange.slot()) && storedSlots.contains(exchange.slot()));
   }
 
   void addStep(Step step) {
@@ -79,47 +88,57 @@ final class StageBuilder {
     outputSlots = step.getLiveSlots();
     rowCount = step.getEstimatedRowCount();
     storedSlots = storedSlots.union(Steps.findStoredSlots(step));
-    // An equality copies a term that may be computed, into a slot that only the next lookup
-    // verifies.
+    // An equality copies a term that may be computed, into a slot that only the next lookup verifies.
     copiedSlots = step instanceof EqualityStep ? SlotSet.of(outputSlots) : SlotSet.EMPTY;
-    Exchange exchange = findInputExchange();
-    Steps.streamSteps(step)
-        .filter(inner ->
-            exchange != null
-                && inner instanceof LookupStep lookup
-                && exchange.equals(Steps.findOwnerExchange(lookup)))
-        .forEach(ownerLookups::add);
   }
 
   /** Makes the steps so far the input of the step that {@code factory} creates. */
   void addModifier(Function<Pipeline, Step> factory, int[] slots, double newRowCount) {
-    Step step = factory.apply(new Pipeline(List.of(new SegmentStep(steps))));
+    Step step = factory.apply(createSegment());
     new Pipeline(List.of(step)).applyDemand(Demand.of(SlotSet.of(slots), false));
     step.setEstimatedRowCount(newRowCount);
     steps.clear();
     steps.add(step);
     outputSlots = slots;
     rowCount = newRowCount;
+    if (step instanceof GroupStep group) {
+      storedSlots = storedSlots.intersect(SlotSet.of(group.getKeySlots()));
+    }
   }
 
-  /** Records that only {@code keySlots} keep their values through a grouping. */
-  void retainSlots(int[] keySlots) {
-    storedSlots = storedSlots.intersect(SlotSet.of(keySlots));
+  /** Keeps the rows on their node from now on, because a later LIMIT may depend on their order. */
+  void preserveOrder() {
+    isOrdered = true;
+  }
+
+  void addOwnerLookup(LookupStep lookup) {
+    ownerLookups.add(lookup);
+  }
+
+  /** Replaces {@code planned} by a hash join whose table {@code exchange} fills from {@code table}. */
+  void addHashJoin(Step planned, HashJoinStep join, StageBuilder table, Exchange exchange) {
+    if (!exchange.equals(table.findSourceExchange()) ) {
+      table.addExchange(exchange, Long.MAX_VALUE);
+    }
+    // The rows of the table are on the right nodes now, so its last steps run in this stage.
+    tableInputs.add(requireNonNull(table.source));
+    tableInputs.addAll(table.tableInputs);
+    replacements.putAll(table.replacements);
+    ownerLookups.addAll(table.ownerLookups);
+    Step replacement = join.copyStep(table.createSegment());
+    replacement.setEstimatedRowCount(planned.getEstimatedRowCount());
+    replacements.put(planned, replacement);
   }
 
   /** Ends the current stage, and starts the next with its rows. */
   void addExchange(Exchange exchange, long rowLimit) {
     SlotSet computedSlots = traits.getComputedSlots().union(copiedSlots).subtract(storedSlots);
-    ExchangeStep output =
-        new ExchangeStep(
-            exchange,
-            new RowFormat(outputSlots, computedSlots, traits.getComparedSlots()),
-            new Pipeline(List.copyOf(steps)));
+    ExchangeStep output = new ExchangeStep(exchange, new RowFormat(outputSlots, computedSlots, traits.getComparedSlots()), buildPipeline(List.of()));
     output.setEstimatedRowCount(rowCount);
-    stages.add(
-        new Stage(
-            input, input == null ? scans : List.of(), Set.copyOf(ownerLookups), output, rowLimit));
-    input = output;
+    stages.add(new Stage(source, source == null ? scans : List.of(), List.copyOf(tableInputs), Map.copyOf(replacements), Set.copyOf(ownerLookups), output, rowLimit));
+    source = output;
+    tableInputs.clear();
+    replacements.clear();
     ownerLookups.clear();
     steps.clear();
     steps.add(output);
@@ -128,5 +147,9 @@ final class StageBuilder {
   /** Returns the steps of the current stage, followed by {@code laterSteps}. */
   Pipeline buildPipeline(List<Step> laterSteps) {
     return new Pipeline(Stream.concat(steps.stream(), laterSteps.stream()).toList());
+  }
+
+  private Pipeline createSegment() {
+    return new Pipeline(List.of(new SegmentStep(steps)));
   }
 }

@@ -1,5 +1,7 @@
 package org.nunatak.query.stage;
 
+import java.util.Map;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,21 +23,18 @@ import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.table.SlotSet;
 
 /** Properties of the steps of a finished plan. */
-public final class Steps {
+final class Steps {
   private Steps() {}
 
-  /** Returns {@code step} and all steps below it that run on the same node. */
-  public static Stream<Step> streamSteps(Step step) {
-    return Stream.concat(
-        Stream.of(step),
-        step.getChildren().stream()
-            .flatMap(child -> child.steps().stream())
-            .flatMap(Steps::streamSteps));
-  }
+/** Returns {@code planned} and all steps below it that run on the same node, or their replacements. */
+static Stream<Step> streamSteps(Step planned, Map<Step, Step> replacements) {
+Step step = replacements.getOrDefault(planned, planned);
+return Stream.concat(Stream.of(step), step.getChildren().stream().flatMap(child -> child.steps().stream()).flatMap(inner -> streamSteps(inner, replacements)));
+}
 
   /** Returns the estimated rows of {@code step} and of the steps below it. */
   static double estimateWork(Step step) {
-    return streamSteps(step).mapToDouble(Step::getEstimatedRowCount).sum();
+    return streamSteps(step, Map.of()).mapToDouble(Step::getEstimatedRowCount).sum();
   }
 
   /** Returns whether {@code step} applies a solution modifier to the output of a pipeline. */
@@ -48,8 +47,7 @@ public final class Steps {
    * Returns whether several nodes that evaluate the pipelines of {@code step} get equal results.
    */
   static boolean isRepeatable(Step step) {
-    return streamSteps(step)
-        .noneMatch(inner ->
+    return streamSteps(step, Map.of()).noneMatch(inner ->
             inner instanceof SliceStep
                 || (inner instanceof GroupStep group && !group.hasOnlyCounts()));
   }
@@ -95,18 +93,6 @@ public final class Steps {
     return pipeline.steps().stream()
         .map(Steps::findStoredSlots)
         .reduce(SlotSet.EMPTY, SlotSet::union);
-  }
-
-  /** Returns the first lookup that {@code step} makes with the values of its input, if any. */
-  static @Nullable LookupStep findFirstLookup(Step step) {
-    if (step instanceof LookupStep lookup) {
-      return lookup;
-    }
-    boolean passesInput =
-        step instanceof NestedStep || step instanceof UnionStep || step instanceof IntersectStep;
-    return !passesInput || step.getChildren().getFirst().steps().isEmpty()
-        ? null
-        : findFirstLookup(step.getChildren().getFirst().steps().getFirst());
   }
 
   /** Returns the exchange that makes {@code lookup} local, or null if its key has no variable. */

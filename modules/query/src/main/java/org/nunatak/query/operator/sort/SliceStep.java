@@ -109,7 +109,8 @@ public final class SliceStep extends Step {
         || (last instanceof DistinctStep && endsInSort(last.getChildren().getFirst()));
   }
 
-  private long getEndIndex() {
+  /** Returns the number of rows up to the end of the window. */
+public long getEndIndex() {
     return LongMath.saturatedAdd(slice.offset(), slice.limit());
   }
 

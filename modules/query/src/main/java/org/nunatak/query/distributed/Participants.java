@@ -1,0 +1,98 @@
+package org.nunatak.query.distributed;
+
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.expression.Deadline;
+import org.nunatak.cluster.Futures;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+import java.util.Set;
+import org.nunatak.runtime.StoreException;
+import java.util.concurrent.TimeUnit;
+import org.nunatak.rpc.Transport;
+
+import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+/** The nodes of one attempt at a fragment. It renews their sessions and notices their failures. */
+final class Participants implements AutoCloseable {
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Transport transport;
+  private final NodeHealth health;
+  private final List<Peer> nodes;
+  private final long sessionId;
+  private final Deadline deadline;
+  private final Set<Peer> startedNodes = new LinkedHashSet<>();
+  private long probeNanos = System.nanoTime();
+  private volatile @Nullable Peer silentNode;
+  private @Nullable Peer refusingNode;
+
+  Participants(Transport transport, NodeHealth health, List<Peer> nodes, long sessionId, Deadline deadline) {
+    this.transport = transport;
+    this.health = health;
+    this.nodes = nodes;
+    this.sessionId = sessionId;
+    this.deadline = deadline;
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  int getNodeCount() {
+    return nodes.size();
+  }
+
+  Peer getPeer(int nodeIndex) {
+    return nodes.get(nodeIndex);
+  }
+
+  CompletableFuture<TaskResult> startTask(int nodeIndex, TaskRequest task) {
+    startedNodes.add(nodes.get(nodeIndex));
+    return transport.call(nodes.get(nodeIndex), StageMessages.RUN_TASK, task, task.timeout());
+  }
+
+  void recordRefusal(int nodeIndex) {
+    refusingNode = nodes.get(nodeIndex);
+  }
+
+  /** Throws if the query or a node has ended, and renews the leases when they are due. */
+  void checkActive() {
+    deadline.checkActive();
+    Peer silent = silentNode;
+    if (silent != null) {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, "node %s:%d does not answer".formatted(silent.host(), silent.port()));
+    }
+    if (System.nanoTime() - probeNanos > PROBE_INTERVAL_NANOS) {
+      probeNanos = System.nanoTime();
+      for (Peer peer : startedNodes) {
+        health.probeNode(peer, sessionId).thenAccept(hasAnswered -> {
+          if (!hasAnswered) {
+            silentNode = peer;
+          }
+        });
+      }
+    }
+  }
+
+  /** After a failure, returns the nodes that the next attempt should not use. */
+  List<Peer> findFailedNodes() {
+    Peer silent = silentNode;
+    if (silent != null) {
+      return List.of(silent);
+    }
+    // A task also fails if it cannot pull its rows, which is the fault of their source.
+    List<Peer> probed = List.copyOf(startedNodes);
+    List<Boolean> answers = Futures.await(Futures.collect(probed.stream().map(peer -> health.probeNode(peer, sessionId)).toList()));
+    List<Peer> failed = IntStream.range(0, probed.size()).filter(i -> !answers.get(i)).mapToObj(probed::get).toList();
+    return failed.isEmpty() && refusingNode != null ? List.of(refusingNode) : failed;
+  }
+
+  /** Cancels the tasks that are still running and releases the sessions. */
+  @Override
+  public void close() {
+    startedNodes.forEach(peer -> transport.send(peer, StageMessages.CLOSE_SESSION, sessionId));
+  }
+}

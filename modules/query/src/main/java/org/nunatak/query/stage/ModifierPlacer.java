@@ -1,0 +1,143 @@
+package org.nunatak.query.stage;
+
+import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.operator.group.GroupPhase;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.operator.sort.SliceStep;
+import org.nunatak.query.table.SlotSet;
+import org.nunatak.query.execution.Step;
+
+/** Divides groupings, DISTINCT and top-k among the nodes. */
+final class ModifierPlacer {
+  /** Fewer keys or arguments are merged on one node. */
+  private static final double MIN_HASHED_ROW_COUNT = 30_000;
+
+  private static final double MIN_HASHED_PARTIAL_ROW_COUNT = 200_000;
+
+  private final ClusterShape shape;
+  private final StageBuilder builder;
+  private boolean hasPartialGroups;
+
+  ModifierPlacer(ClusterShape shape, StageBuilder builder) {
+    this.shape = shape;
+    this.builder = builder;
+  }
+
+  /**
+   * Adds what the nodes can do of {@code modifier}, and returns whether that is all of it. Otherwise
+   * the caller gathers the rows for {@link #finishModifier}.
+   */
+  boolean startModifier(Step modifier) {
+    hasPartialGroups = false;
+    return switch (modifier) {
+      case GroupStep group -> startGroup(group);
+      case DistinctStep distinct -> startDistinct(distinct);
+      default -> startSlice((SliceStep) modifier);
+    };
+  }
+
+  /** Returns whether the rows are partial groups, which the plan's own step cannot consume. */
+  boolean hasPartialGroups() {
+    return hasPartialGroups;
+  }
+
+  /** Adds the rest of {@code modifier}, once the rows that belong together are on one node. */
+  void finishModifier(Step modifier) {
+    builder.addModifier(input -> switch (modifier) {
+      case GroupStep group -> group.copyStep(input, hasPartialGroups ? GroupPhase.MERGE : GroupPhase.COMPLETE);
+      case DistinctStep distinct -> new DistinctStep(input, distinct.getKeySlots());
+      default -> new SliceStep(input, ((SliceStep) modifier).getSlice());
+    }, modifier.getLiveSlots(), modifier.getEstimatedRowCount());
+    if (modifier instanceof SliceStep) {
+      builder.preserveOrder();
+    }
+  }
+
+  private boolean startGroup(GroupStep group) {
+    if (!builder.isPartitionedBy(group.getKeySlots())) {
+      int keySlot = hasManyKeys(group) ? builder.findRoutingSlot(group.getKeySlots()) : -1;
+      if (keySlot < 0) {
+        routeDistinctArguments(group);
+      }
+      hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows(group));
+      if (hasPartialGroups) {
+        builder.addModifier(input -> group.copyStep(input, GroupPhase.PARTIAL), group.getPartialSlots(), estimatePartialRowCount(group));
+      }
+      if (keySlot < 0) {
+        return false;
+      }
+      builder.addExchange(new Exchange.ByHash(keySlot), Long.MAX_VALUE);
+    }
+    finishModifier(group);
+    return true;
+  }
+
+  /** Brings equal arguments of DISTINCT counts together, so that partial counts can be added. */
+  private void routeDistinctArguments(GroupStep group) {
+    if (allowsPartialGroups(group) || !hasAtLeast(builder.getRowCount(), MIN_HASHED_ROW_COUNT)) {
+      return;
+    }
+    int slot = builder.findRoutingSlot(group.getCalls().stream()
+        .filter(Pattern.AggregateCall::isDistinct)
+        .map(call -> call.function() == null ? SlotSet.of(call.argumentSlots()) : SlotSet.EMPTY)
+        .reduce(SlotSet::intersect)
+        .orElseThrow()
+        .toArray());
+    if (slot >= 0) {
+      builder.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
+    }
+  }
+
+  private boolean allowsPartialGroups(GroupStep group) {
+    return group.getCalls().stream().allMatch(call -> !call.isDistinct() || (call.function() == null && builder.isPartitionedBy(call.argumentSlots())));
+  }
+
+  private boolean startDistinct(DistinctStep distinct) {
+    if (!builder.isPartitionedBy(distinct.getKeySlots())) {
+      int keySlot = hasManyKeys(distinct) ? builder.findRoutingSlot(distinct.getKeySlots()) : -1;
+      if (keySlot < 0 || reducesRows(distinct)) {
+        builder.addModifier(input -> new DistinctStep(input, distinct.getKeySlots()), builder.getOutputSlots(), estimatePartialRowCount(distinct));
+      }
+      if (keySlot < 0) {
+        return false;
+      }
+      builder.addExchange(new Exchange.ByHash(keySlot), Long.MAX_VALUE);
+    }
+    finishModifier(distinct);
+    return true;
+  }
+
+  private boolean startSlice(SliceStep step) {
+    Pattern.Slice slice = step.getSlice();
+    if (step.getEndIndex() < Long.MAX_VALUE && !builder.isUndivided()) {
+      Pattern.Slice partial = new Pattern.Slice(slice.input(), slice.keys(), 0, step.getEndIndex(), slice.scope());
+      builder.addModifier(input -> new SliceStep(input, partial), builder.getOutputSlots(), Math.min(builder.getRowCount(), (double) step.getEndIndex() * shape.nodeCount()));
+    }
+    return false;
+  }
+
+  private double estimatePartialRowCount(Step modifier) {
+    return Math.min(builder.getRowCount(), modifier.getEstimatedRowCount() * shape.nodeCount());
+  }
+
+  /**
+   * A row costs more in a large hash table than in an exchange. But estimates of keys are often far
+   * too high, and a few keys without a partial phase would send all rows to a few nodes.
+   */
+  private boolean reducesRows(Step modifier) {
+    return shape.isForced() || modifier.getEstimatedRowCount() >= builder.getRowCount() || estimatePartialRowCount(modifier) < builder.getRowCount();
+  }
+
+  /** Returns whether the keys of {@code modifier} should be merged on several nodes. */
+  private boolean hasManyKeys(Step modifier) {
+    return shape.isForced()
+        ? modifier.getEstimatedRowCount() > shape.nodeCount()
+        : estimatePartialRowCount(modifier) >= MIN_HASHED_PARTIAL_ROW_COUNT && modifier.getEstimatedRowCount() >= MIN_HASHED_ROW_COUNT;
+  }
+
+  private boolean hasAtLeast(double rowCount, double threshold) {
+    return shape.basis() != ClusterShape.Basis.ESTIMATES || rowCount >= threshold;
+  }
+}
