@@ -26,7 +26,7 @@ final class PlanFormatter {
   private final Map<Step, StageReport> reports;
   private final Map<Step, Pipeline> substitutes = new HashMap<>();
   private final Map<Step, Step> replacements = new HashMap<>();
-private final StringBuilder text = new StringBuilder();
+  private final StringBuilder text = new StringBuilder();
 
   PlanFormatter(
       Symbols symbols,
@@ -40,8 +40,10 @@ private final StringBuilder text = new StringBuilder();
   }
 
   String formatPlan(Plan plan, List<Fragment> fragments) {
-    for (Fragment fragment : fragments) { substitutes.put(fragment.replacedStep(), fragment.remainder());
-fragment.stages().forEach(stage -> replacements.putAll(stage.replacements())); }
+    for (Fragment fragment : fragments) {
+      substitutes.put(fragment.replacedStep(), fragment.remainder());
+      fragment.stages().forEach(stage -> replacements.putAll(stage.replacements()));
+    }
     appendPipeline(plan.pipeline(), "", "");
     if (plan.offset() > 0) {
       text.append("Offset ").append(plan.offset()).append('\n');
@@ -67,7 +69,8 @@ fragment.stages().forEach(stage -> replacements.putAll(stage.replacements())); }
 
   private void appendSteps(List<Step> steps, String firstIndent, String indent) {
     String lineIndent = firstIndent;
-    for (Step planned : steps) { Step step = replacements.getOrDefault(planned, planned);
+    for (Step planned : steps) {
+      Step step = replacements.getOrDefault(planned, planned);
       if (step instanceof ExchangeStep exchange) {
         appendPipeline(exchange.getProducer(), lineIndent, indent);
         lineIndent = indent;

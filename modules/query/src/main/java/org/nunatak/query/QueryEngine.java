@@ -1,6 +1,5 @@
 package org.nunatak.query;
 
-import com.google.common.math.LongMath;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.expression.Deadline;
@@ -27,23 +25,13 @@ import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.distributed.NodeServices;
+import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
-import org.nunatak.query.distributed.StageReport;
 import org.nunatak.query.distributed.StageServer;
-import org.nunatak.query.distributed.StagedPlan;
 import org.nunatak.query.execution.Bindings;
-import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.Operator;
-import org.nunatak.query.execution.PipelineRun;
-import org.nunatak.query.execution.Profile;
-import org.nunatak.query.execution.RowWindow;
-import org.nunatak.query.execution.Step;
-import org.nunatak.query.execution.Worker;
-import org.nunatak.query.planner.Plan;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
-import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
@@ -57,9 +45,6 @@ import org.nunatak.runtime.ThreadClass;
  */
 public final class QueryEngine implements AutoCloseable {
   private static final long SPILL_BYTE_LIMIT = 16L << 30;
-
-  /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
-  private static final double PARALLEL_PLAN_COST = 150_000;
 
   /** A plan with this estimated work, about 10 ms, runs at a lower priority than requests. */
   private static final double BACKGROUND_PLAN_COST = 3_000_000;
@@ -136,48 +121,42 @@ public final class QueryEngine implements AutoCloseable {
   public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory()) {
-      Bindings bindings = bindRequest(query, request);
-      Plan plan = query.getPlans().getPlan(bindings);
-      Resources resources = new Resources(request, running, memory, null);
-      if (plan.cost() >= BACKGROUND_PLAN_COST) {
-        scheduler.runInBackground(() -> runPlan(query, plan, bindings, resources, sink));
+      PlannedQuery planned = planQuery(query, request);
+      PlanRun run = new PlanRun(coordinator, planned, request, running, memory);
+      if (planned.plan().cost() >= BACKGROUND_PLAN_COST) {
+        scheduler.runInBackground(() -> run.runPlan(sink));
       } else {
-        runPlan(query, plan, bindings, resources, sink);
+        run.runPlan(sink);
       }
     }
   }
 
   /** Returns the plan that {@link #execute} would use, with estimated row counts. */
   public String explain(PreparedQuery query, QueryRequest request) {
-    Bindings bindings = bindRequest(query, request);
-    Plan plan = query.getPlans().getPlan(bindings);
-    return new PlanFormatter(query.getQuery().symbols(), bindings, null, Map.of())
-        .formatPlan(plan, planStages(query, plan, bindings).fragments());
+    PlannedQuery planned = planQuery(query, request);
+    return new PlanFormatter(query.getQuery().symbols(), planned.bindings(), null, Map.of())
+        .formatPlan(planned.plan(), coordinator.planStages(planned).fragments());
   }
 
   /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
   public String analyze(PreparedQuery query, QueryRequest request) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory()) {
-      Bindings bindings = bindRequest(query, request);
-      Plan plan = query.getPlans().getPlan(bindings);
+      PlannedQuery planned = planQuery(query, request);
       long planningNanos = running.getElapsedNanos();
-      Profile profile = new Profile();
       long[] rowCount = {0};
-      Map<Step, StageReport> reports =
-          runPlan(
-              query,
-              plan,
-              bindings,
-              new Resources(request, running, memory, profile),
-              (_, count) -> {
+      String steps =
+          new PlanRun(coordinator, planned, request, running, memory)
+              .analyzePlan((_, count) -> {
                 rowCount[0] += count;
                 return true;
               });
       long messageCount =
-          bindings.source() instanceof ClusterSource source ? source.getMessageCount() : 0L;
-      String summary =
-          String.format(
+          planned.bindings().source() instanceof ClusterSource source
+              ? source.getMessageCount()
+              : 0L;
+      return steps
+          + String.format(
               Locale.ROOT,
               "Result rows %d, planning %.3f ms, execution %.3f ms, messages %d, spilled bytes %d\n",
               rowCount[0],
@@ -185,13 +164,6 @@ public final class QueryEngine implements AutoCloseable {
               (running.getElapsedNanos() - planningNanos) / 1e6,
               messageCount,
               memory.getPeakSpillByteCount());
-      List<Fragment> fragments =
-          planStages(query, plan, bindings).fragments().stream()
-              .filter(fragment -> reports.containsKey(fragment.stages().getLast().output()))
-              .toList();
-      return new PlanFormatter(query.getQuery().symbols(), bindings, profile, reports)
-              .formatPlan(plan, fragments)
-          + summary;
     }
   }
 
@@ -246,8 +218,10 @@ public final class QueryEngine implements AutoCloseable {
             spanOperations, read, gateway.getClusterState().getRangeMap(), deadline);
   }
 
-  private StagedPlan planStages(PreparedQuery query, Plan plan, Bindings bindings) {
-    return coordinator.planStages(query.getAlgebra(), query.getQuery(), plan, bindings);
+  private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
+    Bindings bindings = bindRequest(query, request);
+    return new PlannedQuery(
+        query.getAlgebra(), query.getQuery(), query.getPlans().getPlan(bindings), bindings);
   }
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
@@ -261,51 +235,6 @@ public final class QueryEngine implements AutoCloseable {
         query.resolveConstants(request.parameterIds(), request.terms()),
         GraphSet.of(request.dataset().defaultGraphs(), true),
         GraphSet.of(request.dataset().namedGraphs(), false));
-  }
-
-  private record Resources(
-      QueryRequest request, RunningQuery running, QueryMemory memory, @Nullable Profile profile) {}
-
-  /** Returns a report for each exchange that ran. */
-  private Map<Step, StageReport> runPlan(
-      PreparedQuery query, Plan plan, Bindings bindings, Resources resources, ResultSink sink) {
-    if (plan.limit() == 0) {
-      return Map.of();
-    }
-    Execution execution =
-        new Execution(
-            bindings,
-            query.getQuery().symbols().getSlotCount(),
-            plan.batchRowLimit(),
-            resources.running,
-            resources.memory,
-            resources.request.serviceHandler()::callService,
-            resources.profile);
-    if (plan.cost() >= PARALLEL_PLAN_COST) {
-      execution.enableParallelism();
-    }
-    if (!bindings.source().isLocal()) {
-      resources.running.markRemote();
-    }
-    StagedPlan stages = planStages(query, plan, bindings);
-    Map<Step, StageReport> reports = Map.of();
-    if (!stages.fragments().isEmpty()) {
-      resources.running.markLong();
-      reports =
-          coordinator.runFragments(stages, resources.request.snapshot().getTimestamp(), execution);
-    }
-    Operator terminal =
-        new RowWindow(plan.offset(), plan.limit(), sink::acceptRows)
-            .createTerminal(query.getQuery().resultSlots());
-    sink.startRows(resources.running);
-    PipelineRun.runPipeline(
-        plan.pipeline(),
-        execution.createUnitBatch(),
-        new Worker(execution),
-        LongMath.saturatedAdd(plan.offset(), plan.limit()),
-        _ -> terminal);
-    sink.finishRows();
-    return reports;
   }
 
   /** Cancels the running queries and stops the engine's threads. */

@@ -1,41 +1,42 @@
 package org.nunatak.query.distributed;
 
-import org.nunatak.query.access.AccessPath;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.nunatak.query.exchange.BlockBuffer;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import org.nunatak.query.exchange.Exchange;
-import org.nunatak.query.exchange.ExchangeStep;
-import org.nunatak.query.execution.Execution;
-import org.nunatak.query.stage.Fragment;
-import org.nunatak.cluster.Futures;
-import org.nunatak.storage.IndexOrder;
-import org.nunatak.storage.KeyInterval;
 import java.util.List;
-import org.nunatak.query.operator.LookupStep;
 import java.util.Map;
-import org.nunatak.query.execution.Profile;
-import org.nunatak.query.exchange.Routing;
-import org.nunatak.query.execution.ScanKeys;
-import org.nunatak.query.stage.Stage;
-import org.nunatak.query.execution.Step;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.nunatak.cluster.Futures;
+import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.Stage;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.KeyInterval;
+
 /**
- * Starts each stage of a fragment once its inputs are complete, and gathers the rows of the last. It
- * either delivers all rows or fails, so a repetition can neither lose nor repeat any. Used by one thread.
+ * Starts each stage of a fragment once its inputs are complete, and gathers the rows of the last.
+ * It either delivers all rows or fails, so a repetition can neither lose nor repeat any. Used by
+ * one thread.
  */
 final class FragmentAttempt {
   private record Reply(StageRun run, int nodeIndex, CompletableFuture<TaskResult> result) {}
@@ -67,7 +68,12 @@ final class FragmentAttempt {
   /** The stages whose rows have been consumed. */
   private final List<Integer> consumedStages = new ArrayList<>();
 
-  FragmentAttempt(Fragment fragment, Participants participants, TaskPlacer placer, SessionContext context, Execution execution) {
+  FragmentAttempt(
+      Fragment fragment,
+      Participants participants,
+      TaskPlacer placer,
+      SessionContext context,
+      Execution execution) {
     this.fragment = fragment;
     this.participants = participants;
     this.placer = placer;
@@ -99,7 +105,9 @@ final class FragmentAttempt {
   private void startReadyStages() {
     for (int index = 0; index < runs.size(); index++) {
       StageRun run = runs.get(index);
-      if (run.taskCount < 0 && run.stage.listInputs().stream().allMatch(input -> runs.get(fragment.findProducer(input)).isFinished())) {
+      if (run.taskCount < 0
+          && run.stage.listInputs().stream()
+              .allMatch(input -> runs.get(fragment.findProducer(input)).isFinished())) {
         startStage(index);
       }
     }
@@ -112,17 +120,33 @@ final class FragmentAttempt {
     run.endNanos = run.startNanos;
     run.taskCount = 0;
     ExchangeStep source = stage.source();
-    Routing inputRouting = placer.getRouting(source == null ? new Exchange.Gather() : source.getExchange());
+    Routing inputRouting =
+        placer.getRouting(source == null ? new Exchange.Gather() : source.getExchange());
     Routing outputRouting = placer.getRouting(stage.output().getExchange());
     List<List<ScanKeys>> scanKeys = divideScans(stage);
     List<Integer> releasedStages = List.copyOf(consumedStages);
     for (int node = 0; node < participants.getNodeCount(); node++) {
       int nodeIndex = node;
-      List<TaskInput> inputs = stage.listInputs().stream().map(input -> createInput(input, nodeIndex)).toList();
-      boolean hasRows = source != null ? !inputs.getFirst().sources().isEmpty() : scanKeys.get(node).stream().anyMatch(keys -> !keys.intervals().isEmpty());
+      List<TaskInput> inputs =
+          stage.listInputs().stream().map(input -> createInput(input, nodeIndex)).toList();
+      boolean hasRows =
+          source != null
+              ? !inputs.getFirst().sources().isEmpty()
+              : scanKeys.get(node).stream().anyMatch(keys -> !keys.intervals().isEmpty());
       if (stage.isUndivided() ? node == 0 : hasRows) {
         run.taskCount++;
-        CompletableFuture<TaskResult> result = participants.startTask(node, new TaskRequest(context, stageIndex, scanKeys.get(node), inputs, inputRouting, outputRouting, releasedStages, execution.getTerms().getDeadline().getRemaining()));
+        CompletableFuture<TaskResult> result =
+            participants.startTask(
+                node,
+                new TaskRequest(
+                    context,
+                    stageIndex,
+                    scanKeys.get(node),
+                    inputs,
+                    inputRouting,
+                    outputRouting,
+                    releasedStages,
+                    execution.getTerms().getDeadline().getRemaining()));
         result.whenComplete((_, _) -> replies.add(new Reply(run, nodeIndex, result)));
       }
     }
@@ -130,10 +154,12 @@ final class FragmentAttempt {
 
   /** Returns, for each node, its keys of each scan. */
   private List<List<ScanKeys>> divideScans(Stage stage) {
-    List<List<ScanKeys>> keysByNode = Stream.<List<ScanKeys>>generate(ArrayList::new).limit(participants.getNodeCount()).toList();
+    List<List<ScanKeys>> keysByNode =
+        Stream.<List<ScanKeys>>generate(ArrayList::new).limit(participants.getNodeCount()).toList();
     for (LookupStep scan : stage.scans()) {
       ScanKeys found = scan.findScanKeys(execution.getBindings(), execution.createUnitBatch());
-      ScanKeys keys = found != null ? found : new ScanKeys(new AccessPath(IndexOrder.SPO, 0), List.of());
+      ScanKeys keys =
+          found != null ? found : new ScanKeys(new AccessPath(IndexOrder.SPO, 0), List.of());
       List<List<KeyInterval>> parts = placer.divideScan(keys, scan.getEstimatedRowCount());
       for (int node = 0; node < parts.size(); node++) {
         keysByNode.get(node).add(new ScanKeys(keys.path(), parts.get(node)));
@@ -146,19 +172,34 @@ final class FragmentAttempt {
     int stageIndex = fragment.findProducer(exchange);
     int destination = exchange.getExchange() instanceof Exchange.Broadcast ? 0 : nodeIndex;
     List<Source> sources = new ArrayList<>();
-    runs.get(stageIndex).resultsByNode.forEach((node, result) -> {
-      if (destination < result.rowCounts().length && result.rowCounts()[destination] > 0 && result.page().length == 0) {
-        sources.add(new Source(participants.getPeer(node), result.rowCounts()[destination], result.wordCounts()[destination]));
-      }
-    });
+    runs.get(stageIndex)
+        .resultsByNode
+        .forEach((node, result) -> {
+          if (destination < result.rowCounts().length
+              && result.rowCounts()[destination] > 0
+              && result.page().length == 0) {
+            sources.add(
+                new Source(
+                    participants.getPeer(node),
+                    result.rowCounts()[destination],
+                    result.wordCounts()[destination]));
+          }
+        });
     // Each receiver starts with another source.
     Collections.rotate(sources, nodeIndex);
     return new TaskInput(new PageRequest(context.sessionId(), stageIndex, destination, 0), sources);
   }
 
   private void gatherRows(BlockBuffer target) {
-    PageFetcher pages = new PageFetcher(participants.getTransport(), createInput(runs.getLast().stage.output(), 0), participants::checkActive);
-    runs.getLast().resultsByNode.values().forEach(result -> target.appendBlocks(result.page(), result.page().length));
+    PageFetcher pages =
+        new PageFetcher(
+            participants.getTransport(),
+            createInput(runs.getLast().stage.output(), 0),
+            participants::checkActive);
+    runs.getLast()
+        .resultsByNode
+        .values()
+        .forEach(result -> target.appendBlocks(result.page(), result.page().length));
     for (long[] page = pages.get(); page.length > 0; page = pages.get()) {
       target.appendBlocks(page, page.length);
     }
@@ -171,7 +212,9 @@ final class FragmentAttempt {
     for (TaskResult result : run.resultsByNode.values()) {
       wordCount += Arrays.stream(result.wordCounts()).sum();
       for (int i = 0; profile != null && i < steps.size(); i++) {
-        profile.getCounters(steps.get(i)).addTotals(result.stepTotals()[2 * i], result.stepTotals()[2 * i + 1]);
+        profile
+            .getCounters(steps.get(i))
+            .addTotals(result.stepTotals()[2 * i], result.stepTotals()[2 * i + 1]);
       }
     }
     return new StageReport(run.taskCount, wordCount * Long.BYTES, run.endNanos - run.startNanos);

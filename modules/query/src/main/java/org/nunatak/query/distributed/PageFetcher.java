@@ -3,7 +3,6 @@ package org.nunatak.query.distributed;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -42,8 +41,7 @@ final class PageFetcher implements Supplier<long[]> {
   private @Nullable StoreException failure;
 
   /** {@code activityCheck} runs during each wait, and ends it by throwing. */
-  PageFetcher(
-      Transport transport, TaskInput input, Runnable activityCheck) {
+  PageFetcher(Transport transport, TaskInput input, Runnable activityCheck) {
     this.transport = transport;
     this.firstRequest = input.firstRequest();
     this.activityCheck = activityCheck;

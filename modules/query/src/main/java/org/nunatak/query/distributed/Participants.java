@@ -1,20 +1,20 @@
 package org.nunatak.query.distributed;
 
-import java.util.concurrent.CompletableFuture;
-import org.nunatak.expression.Deadline;
-import org.nunatak.cluster.Futures;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.nunatak.rpc.Peer;
 import java.util.Set;
-import org.nunatak.runtime.StoreException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.nunatak.rpc.Transport;
-
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.expression.Deadline;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.StoreException;
+
 /** The nodes of one attempt at a fragment. It renews their sessions and notices their failures. */
 final class Participants implements AutoCloseable {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -29,7 +29,8 @@ final class Participants implements AutoCloseable {
   private volatile @Nullable Peer silentNode;
   private @Nullable Peer refusingNode;
 
-  Participants(Transport transport, NodeHealth health, List<Peer> nodes, long sessionId, Deadline deadline) {
+  Participants(
+      Transport transport, NodeHealth health, List<Peer> nodes, long sessionId, Deadline deadline) {
     this.transport = transport;
     this.health = health;
     this.nodes = nodes;
@@ -63,16 +64,20 @@ final class Participants implements AutoCloseable {
     deadline.checkActive();
     Peer silent = silentNode;
     if (silent != null) {
-      throw new StoreException(StoreException.Code.UNAVAILABLE, "node %s:%d does not answer".formatted(silent.host(), silent.port()));
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "node %s:%d does not answer".formatted(silent.host(), silent.port()));
     }
     if (System.nanoTime() - probeNanos > PROBE_INTERVAL_NANOS) {
       probeNanos = System.nanoTime();
       for (Peer peer : startedNodes) {
-        health.probeNode(peer, sessionId).thenAccept(hasAnswered -> {
-          if (!hasAnswered) {
-            silentNode = peer;
-          }
-        });
+        health
+            .probeNode(peer, sessionId)
+            .thenAccept(hasAnswered -> {
+              if (!hasAnswered) {
+                silentNode = peer;
+              }
+            });
       }
     }
   }
@@ -85,8 +90,15 @@ final class Participants implements AutoCloseable {
     }
     // A task also fails if it cannot pull its rows, which is the fault of their source.
     List<Peer> probed = List.copyOf(startedNodes);
-    List<Boolean> answers = Futures.await(Futures.collect(probed.stream().map(peer -> health.probeNode(peer, sessionId)).toList()));
-    List<Peer> failed = IntStream.range(0, probed.size()).filter(i -> !answers.get(i)).mapToObj(probed::get).toList();
+    List<Boolean> answers =
+        Futures.await(
+            Futures.collect(
+                probed.stream().map(peer -> health.probeNode(peer, sessionId)).toList()));
+    List<Peer> failed =
+        IntStream.range(0, probed.size())
+            .filter(i -> !answers.get(i))
+            .mapToObj(probed::get)
+            .toList();
     return failed.isEmpty() && refusingNode != null ? List.of(refusingNode) : failed;
   }
 

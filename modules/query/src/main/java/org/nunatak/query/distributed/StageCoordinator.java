@@ -2,6 +2,8 @@ package org.nunatak.query.distributed;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +20,6 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.OverlaySource;
 import org.nunatak.query.algebra.LogicalQuery;
-import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Routing;
@@ -44,11 +45,16 @@ public final class StageCoordinator {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int MAX_PLAN_COUNT = 1024;
 
+  /** A run whose exchanges carry fewer bytes did not need stages. */
+  private static final long MIN_OVERRUN_BYTES = 256 << 10;
+
   private final Gateway gateway;
   private final NodeHealth health;
-private final ScanSamples samples = new ScanSamples();
+  private final ScanSamples samples = new ScanSamples();
   private final Cache<Plan, StagedPlan> stagedPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
+  private final Set<Plan> overrunPlans =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
   private final LongAdder finishedFragmentCount = new LongAdder();
   private final LongAdder failedAttemptCount = new LongAdder();
   private volatile DistributionMode mode = DistributionMode.AUTO;
@@ -73,15 +79,26 @@ private final ScanSamples samples = new ScanSamples();
     return failedAttemptCount.sum();
   }
 
-  /** Returns the fragments of {@code plan} that should run on the cluster, which may be none. */
-  public StagedPlan planStages(
-      QueryAlgebra algebra, LogicalQuery query, Plan plan, Bindings bindings) {
+  /**
+   * Records that a run of the plan of {@code planned} far exceeded its estimates, and returns
+   * whether the plan now has stages. It keeps them until a run proves small.
+   */
+  public boolean recordOverrun(PlannedQuery planned) {
+    overrunPlans.add(planned.plan());
+    return !planStages(planned).fragments().isEmpty();
+  }
+
+  /** Returns the fragments of the plan that should run on the cluster, which may be none. */
+  public StagedPlan planStages(PlannedQuery planned) {
+    Plan plan = planned.plan();
     boolean isForced = mode == DistributionMode.ALWAYS;
+    boolean isOverrun = !plan.inputs().isLocal() && overrunPlans.contains(plan);
     if (mode == DistributionMode.NEVER
-        || !(isForced || StagePlanner.isCandidate(plan))
-        || bindings.source() instanceof OverlaySource) {
+        || !(isForced || isOverrun || StagePlanner.isCandidate(plan))
+        || planned.bindings().source() instanceof OverlaySource) {
       return StagedPlan.NONE;
     }
+    LogicalQuery query = planned.query();
     List<NodeInfo> nodes = gateway.getClusterState().getNodes();
     // Further processes on one machine add no cores.
     if (!isForced
@@ -89,14 +106,19 @@ private final ScanSamples samples = new ScanSamples();
         && nodes.stream().map(node -> node.peer().host()).distinct().count() == 1) {
       return StagedPlan.NONE;
     }
-    ClusterShape shape = new ClusterShape(nodes.size(), isForced ? ClusterShape.Basis.FORCED : ClusterShape.Basis.ESTIMATES);
+    ClusterShape shape =
+        new ClusterShape(
+            nodes.size(),
+            isForced
+                ? ClusterShape.Basis.FORCED
+                : isOverrun ? ClusterShape.Basis.OVERRUN : ClusterShape.Basis.ESTIMATES);
     StagedPlan staged = stagedPlans.getIfPresent(plan);
     if (staged == null || !staged.shape().equals(shape)) {
       List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
       PlanDescription description =
           fragments.isEmpty()
               ? null
-              : PlanDescription.describePlan(algebra, query, plan, shape, fragments);
+              : PlanDescription.describePlan(planned.algebra(), query, plan, shape, fragments);
       staged =
           new StagedPlan(
               description == null ? List.of() : fragments,
@@ -110,12 +132,13 @@ private final ScanSamples samples = new ScanSamples();
   }
 
   /**
-   * Runs the fragments of {@code plan} and makes {@code execution} continue from their rows. It
-   * runs a fragment that keeps failing as it would without stages.
+   * Runs the fragments {@code plan} of {@code original} and makes {@code execution} continue from
+   * their rows. It runs a fragment that keeps failing as it would without stages.
    *
    * @return a report for each exchange
    */
-  public Map<Step, StageReport> runFragments(StagedPlan plan, long snapshot, Execution execution) {
+  public Map<Step, StageReport> runFragments(
+      Plan original, StagedPlan plan, long snapshot, Execution execution) {
     Map<Step, StageReport> reports = new HashMap<>();
     Map<Step, Pipeline> substitutes = new HashMap<>();
     for (int index = 0; index < plan.fragments().size(); index++) {
@@ -123,6 +146,9 @@ private final ScanSamples samples = new ScanSamples();
       if (runFragment(plan, index, snapshot, execution, reports)) {
         substitutes.put(fragment.replacedStep(), fragment.remainder());
       }
+    }
+    if (reports.values().stream().mapToLong(StageReport::byteCount).sum() < MIN_OVERRUN_BYTES) {
+      overrunPlans.remove(original);
     }
     execution.setRole(new NodeRole(substitutes, Map.of(), Map.of(), Set.of()));
     return reports;
@@ -142,12 +168,27 @@ private final ScanSamples samples = new ScanSamples();
       if (nodes.isEmpty() || nodes.getFirst().nodeId() != gateway.getNodeId()) {
         return false;
       }
-TaskPlacer placer = new TaskPlacer(state.getRangeMap(), nodes, fragment.hashNodeCount(), execution.getBindings(), samples, plan.shape().isForced());
-SessionContext context = createContext(plan, index, snapshot, execution);
-BlockBuffer rows = new BlockBuffer(execution.getMemory());
-try (Participants participants = new Participants(gateway.getTransport(), health, nodes, context.sessionId(), execution.getTerms().getDeadline())) {
-try {
-reports.putAll(new FragmentAttempt(fragment, participants, placer, context, execution).runFragment(rows));
+      TaskPlacer placer =
+          new TaskPlacer(
+              state.getRangeMap(),
+              nodes,
+              fragment.hashNodeCount(),
+              execution.getBindings(),
+              samples,
+              plan.shape().isForced());
+      SessionContext context = createContext(plan, index, snapshot, execution);
+      BlockBuffer rows = new BlockBuffer(execution.getMemory());
+      try (Participants participants =
+          new Participants(
+              gateway.getTransport(),
+              health,
+              nodes,
+              context.sessionId(),
+              execution.getTerms().getDeadline())) {
+        try {
+          reports.putAll(
+              new FragmentAttempt(fragment, participants, placer, context, execution)
+                  .runFragment(rows));
           fragment
               .stages()
               .getLast()

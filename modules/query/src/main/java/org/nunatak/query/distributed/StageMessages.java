@@ -43,18 +43,26 @@ final class StageMessages {
   /** The rows that {@code peer} holds for one node. */
   record Source(Peer peer, long rowCount, long wordCount) {}
 
-/** The rows of one exchange for one node, with the request for their first page at any source. */
-record TaskInput(PageRequest firstRequest, List<Source> sources) {}
+  /** The rows of one exchange for one node, with the request for their first page at any source. */
+  record TaskInput(PageRequest firstRequest, List<Source> sources) {}
 
-/**
- * One node's part of a stage.
- *
- * @param scanKeys the keys of each scan of the stage
- * @param inputs the rows of each input of the stage
- * @param inputRouting the routing of its source
- * @param releasedStages the stages whose rows no node needs any more
- */
-record TaskRequest(SessionContext context, int stageIndex, List<ScanKeys> scanKeys, List<TaskInput> inputs, Routing inputRouting, Routing outputRouting, List<Integer> releasedStages, Duration timeout) {}
+  /**
+   * One node's part of a stage.
+   *
+   * @param scanKeys the keys of each scan of the stage
+   * @param inputs the rows of each input of the stage
+   * @param inputRouting the routing of its source
+   * @param releasedStages the stages whose rows no node needs any more
+   */
+  record TaskRequest(
+      SessionContext context,
+      int stageIndex,
+      List<ScanKeys> scanKeys,
+      List<TaskInput> inputs,
+      Routing inputRouting,
+      Routing outputRouting,
+      List<Integer> releasedStages,
+      Duration timeout) {}
 
   /**
    * The size of a task's output, by destination.

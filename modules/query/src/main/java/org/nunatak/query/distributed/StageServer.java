@@ -67,7 +67,9 @@ public final class StageServer implements AutoCloseable {
                   .formatted(MAX_SESSION_COUNT)));
     }
     StageSession session =
-        sessions.computeIfAbsent(sessionId, _ -> new StageSession(services, request.context().snapshot(), request.timeout()));
+        sessions.computeIfAbsent(
+            sessionId,
+            _ -> new StageSession(services, request.context().snapshot(), request.timeout()));
     session.renewLease();
     return CompletableFuture.supplyAsync(
         () -> session.runTask(getPlan(request.context().plan(), session.getDeadline()), request),

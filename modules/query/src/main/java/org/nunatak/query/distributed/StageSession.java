@@ -1,14 +1,12 @@
 package org.nunatak.query.distributed;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import org.nunatak.query.exchange.Routing;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
@@ -23,8 +21,8 @@ import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.exchange.BlockBuffer;
-import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.StageInput;
 import org.nunatak.query.exchange.StageOutput;
 import org.nunatak.query.execution.Bindings;
@@ -41,9 +39,7 @@ import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.term.TermBatch;
 
-/**
- * One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe.
- */
+/** One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe. */
 final class StageSession {
   /** A result of this size, 64 KiB, is part of the reply to the last task. */
   private static final int MAX_INLINE_WORD_COUNT = 8192;
@@ -58,7 +54,8 @@ final class StageSession {
   private boolean isClosed;
   private volatile long renewalNanos = System.nanoTime();
 
-  StageSession(NodeServices services, long timestamp, Duration timeout) { this.snapshot = services.gateway().openSnapshotAt(timestamp, timeout);
+  StageSession(NodeServices services, long timestamp, Duration timeout) {
+    this.snapshot = services.gateway().openSnapshotAt(timestamp, timeout);
     this.services = services;
     this.deadline = new Deadline(timeout);
     this.outputMemory = services.memoryFactory().get();
@@ -81,9 +78,10 @@ final class StageSession {
     try (RunningQuery query =
             services.scheduler().admitQuery("stage of a distributed query", deadline);
         QueryMemory memory = services.memoryFactory().get()) {
-      query.markLong(); releaseOutputs(request.releasedStages());
+      query.markLong();
+      releaseOutputs(request.releasedStages());
       List<Stage> stages = plan.fragments().get(request.context().fragmentIndex()).stages();
-Stage stage = stages.get(request.stageIndex());
+      Stage stage = stages.get(request.stageIndex());
       Profile profile = request.context().isProfiled() ? new Profile() : null;
       Execution execution =
           new Execution(
@@ -162,25 +160,39 @@ Stage stage = stages.get(request.stageIndex());
     for (int i = 0; i < stage.scans().size(); i++) {
       scanKeys.put(stage.scans().get(i), request.scanKeys().get(i));
     }
-execution.setRole(new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups()));
-execution.enableParallelism();
-List<ExchangeStep> exchanges = stage.listInputs();
-for (int i = 0; i < exchanges.size(); i++) {
-TaskInput input = request.inputs().get(i);
-exchanges.get(i).setInput(execution, new StageInput(new PageFetcher(services.gateway().getTransport(), input, deadline::checkActive),
-input.sources().stream().mapToLong(Source::rowCount).sum(), i == 0 && stage.source() != null ? request.inputRouting() : Routing.fromNodes(0)));
-}
-}
+    execution.setRole(new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups()));
+    execution.enableParallelism();
+    List<ExchangeStep> exchanges = stage.listInputs();
+    for (int i = 0; i < exchanges.size(); i++) {
+      TaskInput input = request.inputs().get(i);
+      exchanges
+          .get(i)
+          .setInput(
+              execution,
+              new StageInput(
+                  new PageFetcher(services.gateway().getTransport(), input, deadline::checkActive),
+                  input.sources().stream().mapToLong(Source::rowCount).sum(),
+                  i == 0 && stage.source() != null
+                      ? request.inputRouting()
+                      : Routing.fromNodes(0)));
+    }
+  }
 
-private synchronized void publishOutput(int stageIndex, StageOutput output) { outputsByStage.put(stageIndex, output); }
+  private synchronized void publishOutput(int stageIndex, StageOutput output) {
+    outputsByStage.put(stageIndex, output);
+  }
 
-private synchronized void releaseOutputs(List<Integer> stageIndexes) { stageIndexes.stream().map(outputsByStage::remove).filter(Objects::nonNull).forEach(StageOutput::close); }
+  private synchronized void releaseOutputs(List<Integer> stageIndexes) {
+    stageIndexes.stream()
+        .map(outputsByStage::remove)
+        .filter(Objects::nonNull)
+        .forEach(StageOutput::close);
+  }
 
   private static TaskResult createResult(
       Stage stage, boolean isLast, StageOutput output, @Nullable Profile profile) {
     List<BlockBuffer> buffers = output.getBuffers();
-    boolean isInline =
-        isLast && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
+    boolean isInline = isLast && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
     long[] stepTotals =
         profile == null
             ? Buffers.NO_LONGS

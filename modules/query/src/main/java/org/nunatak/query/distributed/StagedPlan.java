@@ -16,5 +16,6 @@ public record StagedPlan(
     ClusterShape shape,
     byte[] description) {
   static final StagedPlan NONE =
-      new StagedPlan(List.of(), 0, 0, new ClusterShape(0, ClusterShape.Basis.ESTIMATES), new byte[0]);
+      new StagedPlan(
+          List.of(), 0, 0, new ClusterShape(0, ClusterShape.Basis.ESTIMATES), new byte[0]);
 }

@@ -33,34 +33,47 @@ final class TaskPlacer {
   /** Runs of this many adjacent IDs go to one replica, so that its lookups stay dense. */
   private static final int CHUNK_BITS = 12;
 
-private static final int FORCED_CHUNK_BITS = 1;
+  private static final int FORCED_CHUNK_BITS = 1;
 
-/** A smaller scan is divided only at the boundaries of ranges. */
-private static final int MIN_SAMPLED_ROW_COUNT = 50_000;
+  /** A smaller scan is divided only at the boundaries of ranges. */
+  private static final int MIN_SAMPLED_ROW_COUNT = 1000;
 
-private final RangeMap rangeMap;
-private final Map<Long, Integer> indexesByNodeId = new HashMap<>();
-private final Bindings bindings;
-private final ScanSamples samples;
-private final boolean isForced;
-private final Routing hashRouting;
+  private final RangeMap rangeMap;
+  private final Map<Long, Integer> indexesByNodeId = new HashMap<>();
+  private final Bindings bindings;
+  private final ScanSamples samples;
+  private final boolean isForced;
+  private final Routing hashRouting;
 
-/** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
-TaskPlacer(RangeMap rangeMap, List<Peer> nodes, int hashNodeCount, Bindings bindings, ScanSamples samples, boolean isForced) {
-this.rangeMap = rangeMap; this.bindings = bindings; this.samples = samples; this.isForced = isForced;
-nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
-int first = ThreadLocalRandom.current().nextInt(nodes.size());
-hashRouting = Routing.fromNodes(IntStream.range(first, first + Math.min(nodes.size(), hashNodeCount)).map(i -> i % nodes.size()).toArray());
-}
+  /** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
+  TaskPlacer(
+      RangeMap rangeMap,
+      List<Peer> nodes,
+      int hashNodeCount,
+      Bindings bindings,
+      ScanSamples samples,
+      boolean isForced) {
+    this.rangeMap = rangeMap;
+    this.bindings = bindings;
+    this.samples = samples;
+    this.isForced = isForced;
+    nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
+    int first = ThreadLocalRandom.current().nextInt(nodes.size());
+    hashRouting =
+        Routing.fromNodes(
+            IntStream.range(first, first + Math.min(nodes.size(), hashNodeCount))
+                .map(i -> i % nodes.size())
+                .toArray());
+  }
 
-/** Equal exchanges get equal routings, so that the two sides of a join meet. */
-Routing getRouting(Exchange exchange) {
-return switch (exchange) {
-case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
-case Exchange.ByHash _ -> hashRouting;
-case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
-};
-}
+  /** Equal exchanges get equal routings, so that the two sides of a join meet. */
+  Routing getRouting(Exchange exchange) {
+    return switch (exchange) {
+      case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
+      case Exchange.ByHash _ -> hashRouting;
+      case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
+    };
+  }
 
   private Routing createOwnerRouting(Exchange.ByOwner exchange) {
     long[][] prefix =
@@ -80,7 +93,9 @@ case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
       }
     }
     return new Routing(
-        starts.toLongArray(), destinations.toArray(int[][]::new), isForced ? FORCED_CHUNK_BITS : CHUNK_BITS);
+        starts.toLongArray(),
+        destinations.toArray(int[][]::new),
+        isForced ? FORCED_CHUNK_BITS : CHUNK_BITS);
   }
 
   /** Returns, for each node, its part of {@code keys}. The parts cover every key exactly once. */
@@ -93,7 +108,9 @@ case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
           .findRanges(new Span(keyspace, interval))
           .forEach(range -> boundaries.add(range.span().getStart()));
     }
-if (!boundaries.isEmpty() && (isForced || rowCount >= MIN_SAMPLED_ROW_COUNT)) { boundaries.addAll(samples.getKeys(bindings.source(), rangeMap, keys)); }
+    if (!boundaries.isEmpty() && (isForced || rowCount >= MIN_SAMPLED_ROW_COUNT)) {
+      boundaries.addAll(samples.getKeys(bindings.source(), rangeMap, keys));
+    }
     List<List<KeyInterval>> parts =
         Stream.<List<KeyInterval>>generate(ArrayList::new).limit(indexesByNodeId.size()).toList();
     for (List<KeyInterval> piece : Morsels.cutIntervals(keys.intervals(), boundaries)) {

@@ -19,14 +19,18 @@ import org.nunatak.term.TermIds;
  *
  * <pre>
  * block   word count (32 bits), row count (32 bits); then each column
- * column  smallest value; term bytes (32 bits), bits per value (32 bits); values; terms
+ * column  base; gathered bits; term bytes (32 bits), bits per value (32 bits); values; terms
  * </pre>
  *
- * An ID that means nothing to another node travels as a local ID that indexes the column's terms.
+ * A value is its offset from the base or, if that is much shorter, its bits that differ within the
+ * column, which suits IDs of several kinds. An ID that means nothing to another node travels as a
+ * local ID that indexes the column's terms.
  */
 final class BlockCodec {
   private static final Codec<TermBatch> TERM_CODEC = Codecs.of(TermBatch.class);
   private static final byte[] NO_BYTES = {};
+  private static final int COLUMN_HEADER_WORD_COUNT = 3;
+  private static final int MIN_SAVED_BITS = 4;
 
   private final RowFormat format;
   private final QueryTerms terms;
@@ -67,9 +71,14 @@ final class BlockCodec {
     int position = start + 1;
     for (int column = 0; column < columns.length; column++) {
       long base = page[position++];
+      long gatheredBits = page[position++];
       int termByteCount = (int) (page[position] >>> 32);
       int bits = (int) page[position++];
-      unpackValues(page, position, bits, base, columns[column], firstRow, rowCount);
+      long[] values = columns[column];
+      unpackValues(page, position, bits, gatheredBits == 0 ? base : 0, values, firstRow, rowCount);
+      for (int row = firstRow; gatheredBits != 0 && row < firstRow + rowCount; row++) {
+        values[row] = base | Long.expand(values[row], gatheredBits);
+      }
       position += countValueWords(bits, rowCount);
       if (termByteCount > 0) {
         int wordCount = Math.ceilDiv(termByteCount, Long.BYTES);
@@ -89,20 +98,36 @@ final class BlockCodec {
   private int encodeColumn(long[] values, int rowCount, byte[] termBytes, int start) {
     long min = Long.MAX_VALUE;
     long max = 0;
+    long varyingBits = 0;
     for (int row = 0; row < rowCount; row++) {
       min = Math.min(min, values[row]);
       max = Math.max(max, values[row]);
+      varyingBits |= values[row] ^ values[0];
     }
     checkState(
         termBytes.length > 0 || !TermIds.isLocal(max), "a column of stored terms has a local ID");
     int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    int termStart = start + 2 + countValueWords(bits, rowCount);
+    boolean isGathered = Long.bitCount(varyingBits) + MIN_SAVED_BITS <= bits;
+    if (isGathered) {
+      bits = Long.bitCount(varyingBits);
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = Long.compress(values[row], varyingBits);
+      }
+    }
+    int termStart = start + COLUMN_HEADER_WORD_COUNT + countValueWords(bits, rowCount);
     int termWordCount = Math.ceilDiv(termBytes.length, Long.BYTES);
     words = Buffers.ensureLength(words, termStart + termWordCount);
-    words[start] = min;
-    words[start + 1] = (long) termBytes.length << 32 | bits;
+    words[start] = isGathered ? min & ~varyingBits : min;
+    words[start + 1] = isGathered ? varyingBits : 0;
+    words[start + 2] = (long) termBytes.length << 32 | bits;
     if (bits > 0) {
-      packValues(values, rowCount, min, bits, start + 2, termStart);
+      packValues(
+          values,
+          rowCount,
+          isGathered ? 0 : min,
+          bits,
+          start + COLUMN_HEADER_WORD_COUNT,
+          termStart);
     }
     if (termWordCount > 0) {
       ByteBuffer.wrap(Arrays.copyOf(termBytes, termWordCount * Long.BYTES))

@@ -1,8 +1,8 @@
 package org.nunatak.query.exchange;
 
+import java.util.List;
 import org.nunatak.query.table.Batch;
 import org.nunatak.storage.IndexOrder;
-import java.util.List;
 
 /** How the output of a stage is divided among the nodes of the next. */
 public sealed interface Exchange {

@@ -61,7 +61,7 @@ public final class ExchangeStep extends Step {
   public String describeStep(IntFunction<String> formatOperand) {
     return switch (exchange) {
       case Exchange.Gather _ -> "Gather";
-case Exchange.Broadcast _ -> "Broadcast";
+      case Exchange.Broadcast _ -> "Broadcast";
       case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
       case Exchange.ByOwner byOwner ->
           "Exchange to the %s owner of %s"

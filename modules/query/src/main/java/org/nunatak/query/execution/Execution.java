@@ -1,5 +1,6 @@
 package org.nunatak.query.execution;
 
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.schedule.RunningQuery;
@@ -22,6 +23,8 @@ public final class Execution {
   private final SharedValues sharedValues = new SharedValues();
 
   private NodeRole role = NodeRole.WHOLE_PLAN;
+  private final AtomicReference<@Nullable Runnable> overrunAction = new AtomicReference<>();
+  private long overrunRowCount = Long.MAX_VALUE;
   private volatile boolean isParallel;
   private volatile @Nullable Throwable failure;
 
@@ -82,6 +85,15 @@ public final class Execution {
     return Batch.createUnit(slotCount);
   }
 
+  /**
+   * Has one thread run {@code action} after {@code rowCount} processed rows. It may end the run by
+   * throwing.
+   */
+  public void setOverrunAction(long rowCount, Runnable action) {
+    overrunRowCount = rowCount;
+    overrunAction.set(action);
+  }
+
   /** Lets the query use several threads from the start, because it is expected to be long. */
   public void enableParallelism() {
     isParallel = true;
@@ -129,6 +141,11 @@ public final class Execution {
     long nextStartNanos = query.finishSlice(rowCount, sliceStartNanos);
     if (!isParallel && query.getProcessedRowCount() >= PARALLEL_ROW_COUNT) {
       isParallel = true;
+    }
+    Runnable action =
+        query.getProcessedRowCount() >= overrunRowCount ? overrunAction.getAndSet(null) : null;
+    if (action != null) {
+      action.run();
     }
     return nextStartNanos;
   }

@@ -1,7 +1,7 @@
 package org.nunatak.query.execution;
 
-import java.util.List;
 import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,7 +14,10 @@ import java.util.Set;
  * @param ownerLookups the lookups whose input has been sent to the nodes that store its keys
  */
 public record NodeRole(
-    Map<Step, Pipeline> substitutes, Map<Step, Step> replacements, Map<Step, ScanKeys> scanKeys, Set<Step> ownerLookups) {
+    Map<Step, Pipeline> substitutes,
+    Map<Step, Step> replacements,
+    Map<Step, ScanKeys> scanKeys,
+    Set<Step> ownerLookups) {
   /** The role of a node that runs the whole plan. */
   public static final NodeRole WHOLE_PLAN = new NodeRole(Map.of(), Map.of(), Map.of(), Set.of());
 
@@ -24,6 +27,8 @@ public record NodeRole(
     if (!substitutes.isEmpty() && !steps.isEmpty()) {
       steps = substitutes.getOrDefault(steps.getFirst(), planned).steps();
     }
-    return replacements.isEmpty() ? steps : Lists.transform(steps, step -> replacements.getOrDefault(step, step));
+    return replacements.isEmpty()
+        ? steps
+        : Lists.transform(steps, step -> replacements.getOrDefault(step, step));
   }
 }

@@ -1,14 +1,17 @@
 package org.nunatak.query.operator;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.SlotSet;
 
 /** Keeps the rows for which a formula is true. */
 public final class FilterStep extends Step {
@@ -16,6 +19,18 @@ public final class FilterStep extends Step {
 
   public FilterStep(Formula formula) {
     this.formula = formula;
+  }
+
+  /** Returns the variables that the formula reads. */
+  public SlotSet getInputSlots() {
+    return formula.slots().add(formula.operands());
+  }
+
+  /** Returns a finished step with the same formula that passes on {@code slots}. */
+  public FilterStep copyStep(SlotSet slots) {
+    FilterStep copy = new FilterStep(formula);
+    new Pipeline(List.of(copy)).applyDemand(Demand.of(slots, false));
+    return copy;
   }
 
   @Override

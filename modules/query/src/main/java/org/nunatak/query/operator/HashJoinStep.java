@@ -43,16 +43,21 @@ public final class HashJoinStep extends Step {
     this.overlapSlots = overlapSlots;
   }
 
-  public SlotSet getSharedSlots() { return sharedSlots; }
+  public SlotSet getSharedSlots() {
+    return sharedSlots;
+  }
 
-/** Returns a finished copy of this finished step, whose table {@code source} fills. */
-public HashJoinStep copyStep(Pipeline source) {
-HashJoinStep copy = new HashJoinStep(source, outputSlots, sharedSlots, overlapSlots);
-new Pipeline(List.of(copy)).applyDemand(Demand.of(SlotSet.of(getLiveSlots()), ignoresDuplicates));
-return copy;
-}
+  /**
+   * Returns a finished copy of this finished step, which passes on {@code slots} and fills its
+   * table from {@code source}.
+   */
+  public HashJoinStep copyStep(Pipeline source, int[] slots) {
+    HashJoinStep copy = new HashJoinStep(source, outputSlots, sharedSlots, overlapSlots);
+    new Pipeline(List.of(copy)).applyDemand(Demand.of(SlotSet.of(slots), ignoresDuplicates));
+    return copy;
+  }
 
-@Override
+  @Override
   protected Demand propagateDemand(Demand demand) {
     SlotSet liveOutput = demand.slots().intersect(outputSlots);
     tableSlots = Ints.concat(sharedSlots.toArray(), liveOutput.subtract(sharedSlots).toArray());

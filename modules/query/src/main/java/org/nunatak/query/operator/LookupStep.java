@@ -84,24 +84,27 @@ public final class LookupStep extends Step {
   }
 
   /** Returns whether the input is expected to bind a variable of the pattern. */
-public boolean hasKeys() { return quad.scope().certain().intersects(boundSlots); }
+  public boolean hasKeys() {
+    return quad.scope().certain().intersects(boundSlots);
+  }
 
-/** Returns a hash join with the same output as this finished step. */
-public HashJoinStep createHashJoin(long patternRowCount) {
-HashJoinStep join = createHashJoin(quad, boundSlots, patternRowCount, true);
-new Pipeline(List.of(join)).applyDemand(demand);
-return join;
-}
+  /** Returns a hash join with the same output as this finished step. */
+  public HashJoinStep createHashJoin(long patternRowCount) {
+    HashJoinStep join = createHashJoin(quad, boundSlots, patternRowCount, true);
+    new Pipeline(List.of(join)).applyDemand(demand);
+    return join;
+  }
 
-/** Returns a join with a table of all {@code rowCount} matches of {@code quad}. */
-public static HashJoinStep createHashJoin(Pattern.Quad quad, SlotSet boundSlots, long rowCount, boolean isLargeScan) {
-Step scan = new LookupStep(quad, SlotSet.EMPTY, isLargeScan, null);
-scan.setEstimatedRowCount((double) rowCount);
-SlotSet slots = quad.scope().certain();
-return new HashJoinStep(new Pipeline(List.of(scan)), slots, slots.intersect(boundSlots), null);
-}
+  /** Returns a join with a table of all {@code rowCount} matches of {@code quad}. */
+  public static HashJoinStep createHashJoin(
+      Pattern.Quad quad, SlotSet boundSlots, long rowCount, boolean isLargeScan) {
+    Step scan = new LookupStep(quad, SlotSet.EMPTY, isLargeScan, null);
+    scan.setEstimatedRowCount((double) rowCount);
+    SlotSet slots = quad.scope().certain();
+    return new HashJoinStep(new Pipeline(List.of(scan)), slots, slots.intersect(boundSlots), null);
+  }
 
-/** Returns the keys that this step reads for the unit row, or null if it has no match. */
+  /** Returns the keys that this step reads for the unit row, or null if it has no match. */
   public @Nullable ScanKeys findScanKeys(Bindings bindings, Batch unit) {
     BoundQuad bound = new BoundQuad(quad, 0, bindings);
     if (bound.isUnsatisfiable()) {

@@ -11,7 +11,6 @@ import org.nunatak.expression.Deadline;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Pipeline;
-import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.table.SlotSet;
@@ -148,7 +147,10 @@ final class CostModel {
 
   private Pipeline buildHashJoin(Pattern.Quad quad, SlotSet boundSlots) {
     long rowCount = getEstimate(quad).rowCount();
-    return new Pipeline(List.of(LookupStep.createHashJoin(quad, boundSlots, rowCount, rowCount >= LARGE_SCAN_ROW_COUNT)));
+    return new Pipeline(
+        List.of(
+            LookupStep.createHashJoin(
+                quad, boundSlots, rowCount, rowCount >= LARGE_SCAN_ROW_COUNT)));
   }
 
   /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */

@@ -40,8 +40,8 @@ final class Planner {
   private static final double NEGLIGIBLE_COST = 2000;
 
   private static final double MIN_DIVIDED_COST = 5e6;
-private static final double DIVIDED_TABLE_PREFERENCE = 2;
-private static final double SERVICE_CALL_COST = 1e6;
+  private static final double DIVIDED_TABLE_PREFERENCE = 2;
+  private static final double SERVICE_CALL_COST = 1e6;
   private static final double SERVICE_ROW_COST = 1000;
   private static final double ASSUMED_TABLE_ROW_COUNT = 1000;
   private static final long SMALL_LIMIT = 10_000;
@@ -177,8 +177,10 @@ private static final double SERVICE_CALL_COST = 1e6;
     }
     PartialPlan hashing = addHashJoin(input, pattern, null);
     // Across nodes only a pattern's first join can be divided, unless it is evaluated alone.
-boolean prefersTable = !costs.getInputs().isLocal() && passing.cost() > MIN_DIVIDED_COST;
-return hashing.cost() < passing.cost() * (prefersTable ? DIVIDED_TABLE_PREFERENCE : 1) ? hashing.withRowCount(passing.rowCount()) : passing;
+    boolean prefersTable = !costs.getInputs().isLocal() && passing.cost() > MIN_DIVIDED_COST;
+    return hashing.cost() < passing.cost() * (prefersTable ? DIVIDED_TABLE_PREFERENCE : 1)
+        ? hashing.withRowCount(passing.rowCount())
+        : passing;
   }
 
   private static PartialPlan addNestedJoin(

@@ -1,8 +1,8 @@
 package org.nunatak.query.stage;
 
-import org.nunatak.query.exchange.ExchangeStep;
-import java.util.List;
 import com.google.common.collect.Lists;
+import java.util.List;
+import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 
@@ -14,7 +14,8 @@ import org.nunatak.query.execution.Step;
  * @param replacedStep the first step of the pipeline
  * @param remainder the pipeline that the coordinator runs instead, from the gathered rows
  */
-public record Fragment(List<Stage> stages, int hashNodeCount, Step replacedStep, Pipeline remainder) {
+public record Fragment(
+    List<Stage> stages, int hashNodeCount, Step replacedStep, Pipeline remainder) {
   /** Returns the index of the stage that sends its rows to {@code exchange}. */
   public int findProducer(ExchangeStep exchange) {
     return Lists.transform(stages, Stage::output).indexOf(exchange);

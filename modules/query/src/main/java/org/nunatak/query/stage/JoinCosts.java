@@ -6,18 +6,29 @@ package org.nunatak.query.stage;
  *
  * @param inputRowCount the rows that probe
  * @param tableRowCount the rows of the other side
+ * @param outputRowCount the matches
+ * @param startsWithScan whether the input comes from a scan, which runs beside that of the table,
+ *     so that moving it adds no round trip
  * @param currentNodeCount the nodes over which the input is spread
  * @param hashNodeCount the nodes over which a hash exchange spreads it
  */
-record JoinCosts(double inputRowCount, double tableRowCount, double currentNodeCount, double hashNodeCount) {
+record JoinCosts(
+    double inputRowCount,
+    double tableRowCount,
+    double outputRowCount,
+    boolean startsWithScan,
+    double currentNodeCount,
+    double hashNodeCount) {
   /** Two round trips, during which four cores are idle. */
   private static final double STAGE_COST = 15e6;
 
   private static final double EXCHANGE_COST = 25;
   private static final double BUILD_COST = 35;
 
+  private static final double PROBE_COST = 10;
+
   /** Includes a share for the later steps, which also gain from more nodes. */
-  private static final double PROBE_COST = 25;
+  private static final double OUTPUT_COST = 20;
 
   /** What one more receiver of a broadcast costs its few senders. */
   private static final double COPY_COST = 2;
@@ -30,30 +41,44 @@ record JoinCosts(double inputRowCount, double tableRowCount, double currentNodeC
 
   /** Each node seeks in its own copy of the data, or builds the whole table from it. */
   double estimateLocalJoin() {
-    return Math.min(inputRowCount * SEEK_COST / currentNodeCount, tableRowCount * BUILD_COST + inputRowCount * PROBE_COST / currentNodeCount);
+    return Math.min(
+            inputRowCount * SEEK_COST / currentNodeCount,
+            tableRowCount * BUILD_COST + inputRowCount * PROBE_COST / currentNodeCount)
+        + outputRowCount * OUTPUT_COST / currentNodeCount;
   }
 
   /** Each node sends its keys to their replicas and receives the matches. */
   double estimateRemoteLookup() {
-    return STAGE_COST / 2 + inputRowCount * REMOTE_SEEK_COST / Math.min(currentNodeCount, getOwnerCount());
+    return STAGE_COST / 2
+        + (inputRowCount * REMOTE_SEEK_COST + outputRowCount * (EXCHANGE_COST + OUTPUT_COST))
+            / Math.min(currentNodeCount, getOwnerCount());
   }
 
   double estimateOwnerLookup(boolean movesInput) {
-    return (movesInput ? estimateMove() : 0) + inputRowCount * SEEK_COST / getOwnerCount();
+    return (movesInput ? STAGE_COST + estimateMove() : 0)
+        + (inputRowCount * SEEK_COST + outputRowCount * OUTPUT_COST) / getOwnerCount();
   }
 
   /** The table's stage runs at the same time as earlier ones, so it rarely adds round trips. */
   double estimateBroadcastJoin() {
-    return STAGE_COST / 3 + tableRowCount * (BUILD_COST + COPY_COST * currentNodeCount) + inputRowCount * PROBE_COST / currentNodeCount;
+    return STAGE_COST / 3
+        + tableRowCount * (BUILD_COST + COPY_COST * currentNodeCount)
+        + estimateProbes() / currentNodeCount;
   }
 
   double estimatePartitionedJoin(boolean movesInput) {
     double nodeCount = movesInput ? hashNodeCount : currentNodeCount;
-    return STAGE_COST / 3 + (movesInput ? estimateMove() : 0) + (tableRowCount * (EXCHANGE_COST + BUILD_COST) + inputRowCount * PROBE_COST) / nodeCount;
+    return STAGE_COST / 3
+        + (movesInput ? (startsWithScan ? 0 : STAGE_COST) + estimateMove() : 0)
+        + (tableRowCount * (EXCHANGE_COST + BUILD_COST) + estimateProbes()) / nodeCount;
+  }
+
+  private double estimateProbes() {
+    return inputRowCount * PROBE_COST + outputRowCount * OUTPUT_COST;
   }
 
   private double estimateMove() {
-    return STAGE_COST + inputRowCount * EXCHANGE_COST / 2 * (1 / currentNodeCount + 1 / hashNodeCount);
+    return inputRowCount * EXCHANGE_COST / 2 * (1 / currentNodeCount + 1 / hashNodeCount);
   }
 
   private double getOwnerCount() {

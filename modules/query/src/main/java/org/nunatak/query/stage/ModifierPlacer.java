@@ -1,13 +1,13 @@
 package org.nunatak.query.stage;
 
-import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.group.GroupPhase;
 import org.nunatak.query.operator.group.GroupStep;
-import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.table.SlotSet;
-import org.nunatak.query.execution.Step;
 
 /** Divides groupings, DISTINCT and top-k among the nodes. */
 final class ModifierPlacer {
@@ -26,8 +26,8 @@ final class ModifierPlacer {
   }
 
   /**
-   * Adds what the nodes can do of {@code modifier}, and returns whether that is all of it. Otherwise
-   * the caller gathers the rows for {@link #finishModifier}.
+   * Adds what the nodes can do of {@code modifier}, and returns whether that is all of it.
+   * Otherwise the caller gathers the rows for {@link #finishModifier}.
    */
   boolean startModifier(Step modifier) {
     hasPartialGroups = false;
@@ -45,11 +45,16 @@ final class ModifierPlacer {
 
   /** Adds the rest of {@code modifier}, once the rows that belong together are on one node. */
   void finishModifier(Step modifier) {
-    builder.addModifier(input -> switch (modifier) {
-      case GroupStep group -> group.copyStep(input, hasPartialGroups ? GroupPhase.MERGE : GroupPhase.COMPLETE);
-      case DistinctStep distinct -> new DistinctStep(input, distinct.getKeySlots());
-      default -> new SliceStep(input, ((SliceStep) modifier).getSlice());
-    }, modifier.getLiveSlots(), modifier.getEstimatedRowCount());
+    builder.addModifier(
+        input ->
+            switch (modifier) {
+              case GroupStep group ->
+                  group.copyStep(input, hasPartialGroups ? GroupPhase.MERGE : GroupPhase.COMPLETE);
+              case DistinctStep distinct -> new DistinctStep(input, distinct.getKeySlots());
+              default -> new SliceStep(input, ((SliceStep) modifier).getSlice());
+            },
+        modifier.getLiveSlots(),
+        modifier.getEstimatedRowCount());
     if (modifier instanceof SliceStep) {
       builder.preserveOrder();
     }
@@ -63,7 +68,10 @@ final class ModifierPlacer {
       }
       hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows(group));
       if (hasPartialGroups) {
-        builder.addModifier(input -> group.copyStep(input, GroupPhase.PARTIAL), group.getPartialSlots(), estimatePartialRowCount(group));
+        builder.addModifier(
+            input -> group.copyStep(input, GroupPhase.PARTIAL),
+            group.getPartialSlots(),
+            estimatePartialRowCount(group));
       }
       if (keySlot < 0) {
         return false;
@@ -79,26 +87,35 @@ final class ModifierPlacer {
     if (allowsPartialGroups(group) || !hasAtLeast(builder.getRowCount(), MIN_HASHED_ROW_COUNT)) {
       return;
     }
-    int slot = builder.findRoutingSlot(group.getCalls().stream()
-        .filter(Pattern.AggregateCall::isDistinct)
-        .map(call -> call.function() == null ? SlotSet.of(call.argumentSlots()) : SlotSet.EMPTY)
-        .reduce(SlotSet::intersect)
-        .orElseThrow()
-        .toArray());
+    int slot =
+        builder.findRoutingSlot(
+            group.getCalls().stream()
+                .filter(Pattern.AggregateCall::isDistinct)
+                .map(call ->
+                    call.function() == null ? SlotSet.of(call.argumentSlots()) : SlotSet.EMPTY)
+                .reduce(SlotSet::intersect)
+                .orElseThrow()
+                .toArray());
     if (slot >= 0) {
       builder.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
     }
   }
 
   private boolean allowsPartialGroups(GroupStep group) {
-    return group.getCalls().stream().allMatch(call -> !call.isDistinct() || (call.function() == null && builder.isPartitionedBy(call.argumentSlots())));
+    return group.getCalls().stream()
+        .allMatch(call ->
+            !call.isDistinct()
+                || (call.function() == null && builder.isPartitionedBy(call.argumentSlots())));
   }
 
   private boolean startDistinct(DistinctStep distinct) {
     if (!builder.isPartitionedBy(distinct.getKeySlots())) {
       int keySlot = hasManyKeys(distinct) ? builder.findRoutingSlot(distinct.getKeySlots()) : -1;
       if (keySlot < 0 || reducesRows(distinct)) {
-        builder.addModifier(input -> new DistinctStep(input, distinct.getKeySlots()), builder.getOutputSlots(), estimatePartialRowCount(distinct));
+        builder.addModifier(
+            input -> new DistinctStep(input, distinct.getKeySlots()),
+            builder.getOutputSlots(),
+            estimatePartialRowCount(distinct));
       }
       if (keySlot < 0) {
         return false;
@@ -112,8 +129,12 @@ final class ModifierPlacer {
   private boolean startSlice(SliceStep step) {
     Pattern.Slice slice = step.getSlice();
     if (step.getEndIndex() < Long.MAX_VALUE && !builder.isUndivided()) {
-      Pattern.Slice partial = new Pattern.Slice(slice.input(), slice.keys(), 0, step.getEndIndex(), slice.scope());
-      builder.addModifier(input -> new SliceStep(input, partial), builder.getOutputSlots(), Math.min(builder.getRowCount(), (double) step.getEndIndex() * shape.nodeCount()));
+      Pattern.Slice partial =
+          new Pattern.Slice(slice.input(), slice.keys(), 0, step.getEndIndex(), slice.scope());
+      builder.addModifier(
+          input -> new SliceStep(input, partial),
+          builder.getOutputSlots(),
+          Math.min(builder.getRowCount(), (double) step.getEndIndex() * shape.nodeCount()));
     }
     return false;
   }
@@ -127,14 +148,17 @@ final class ModifierPlacer {
    * too high, and a few keys without a partial phase would send all rows to a few nodes.
    */
   private boolean reducesRows(Step modifier) {
-    return shape.isForced() || modifier.getEstimatedRowCount() >= builder.getRowCount() || estimatePartialRowCount(modifier) < builder.getRowCount();
+    return shape.isForced()
+        || modifier.getEstimatedRowCount() >= builder.getRowCount()
+        || estimatePartialRowCount(modifier) < builder.getRowCount();
   }
 
   /** Returns whether the keys of {@code modifier} should be merged on several nodes. */
   private boolean hasManyKeys(Step modifier) {
     return shape.isForced()
         ? modifier.getEstimatedRowCount() > shape.nodeCount()
-        : estimatePartialRowCount(modifier) >= MIN_HASHED_PARTIAL_ROW_COUNT && modifier.getEstimatedRowCount() >= MIN_HASHED_ROW_COUNT;
+        : estimatePartialRowCount(modifier) >= MIN_HASHED_PARTIAL_ROW_COUNT
+            && modifier.getEstimatedRowCount() >= MIN_HASHED_ROW_COUNT;
   }
 
   private boolean hasAtLeast(double rowCount, double threshold) {

@@ -1,12 +1,14 @@
 package org.nunatak.query.stage;
 
 import java.util.ArrayList;
-import org.nunatak.query.operator.group.GroupStep;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.execution.Pipeline;
-import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.operator.sort.SliceStep;
 
 /** The steps through which the rows of a pipeline's first scan flow, including its modifiers. */
 record Spine(List<Position> positions) {
@@ -14,6 +16,13 @@ record Spine(List<Position> positions) {
   record Position(Pipeline pipeline, int index) {
     Step getStep() {
       return pipeline.steps().get(index);
+    }
+
+    @Nullable FilterStep findNextFilter() {
+      return index + 1 < pipeline.steps().size()
+              && pipeline.steps().get(index + 1) instanceof FilterStep filter
+          ? filter
+          : null;
     }
 
     /** Returns whether the step consumes the output of the positions before it as a whole. */
@@ -30,11 +39,16 @@ record Spine(List<Position> positions) {
 
   /** Returns the estimated rows of all steps and of the steps below them. */
   double estimateWork() {
-    return positions.stream().mapToDouble(position -> position.isModifier() ? position.getStep().getEstimatedRowCount() : Steps.estimateWork(position.getStep())).sum();
+    return positions.stream()
+        .mapToDouble(position ->
+            position.isModifier()
+                ? position.getStep().getEstimatedRowCount()
+                : Steps.estimateWork(position.getStep()))
+        .sum();
   }
 
   /** Returns whether a LIMIT is expected to end the pipeline before it has read all its input. */
-  boolean stopsEarly(long rowLimit) {
+  boolean stopsEarly(long rowLimit, boolean trustsEstimates) {
     double rowCount = 1;
     for (Position position : positions) {
       Step step = position.getStep();
@@ -44,7 +58,7 @@ record Spine(List<Position> positions) {
       if (step instanceof SliceStep slice) {
         return slice.getSlice().keys().isEmpty() && slice.getEndIndex() < rowCount;
       }
-      rowCount = step.getEstimatedRowCount();
+      rowCount = trustsEstimates ? step.getEstimatedRowCount() : Integer.MAX_VALUE;
     }
     return rowLimit < rowCount;
   }

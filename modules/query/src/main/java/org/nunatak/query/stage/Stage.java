@@ -1,27 +1,35 @@
 package org.nunatak.query.stage;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
-import java.util.List;
-import org.nunatak.query.operator.LookupStep;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import org.nunatak.query.execution.Step;
-import java.util.stream.Stream;
+import org.nunatak.query.operator.LookupStep;
 
 /**
  * A pipeline that runs on several nodes at once, each on its own part of the input.
  *
  * @param source the exchange that the pipeline starts with, if any
- * @param scans without a source, the scans that are divided; with neither the stage runs on one node
+ * @param scans without a source, the scans that are divided; with neither the stage runs on one
+ *     node
  * @param tableInputs the exchanges that fill its hash tables
  * @param replacements for some joins of the plan, the hash join that runs instead
  * @param ownerLookups the lookups whose keys the rows have been routed to
  * @param output holds the pipeline, and receives its rows in a later stage
  * @param rowLimit the number of output rows after which a node may stop
  */
-public record Stage(@Nullable ExchangeStep source, List<LookupStep> scans, List<ExchangeStep> tableInputs, Map<Step, Step> replacements, Set<Step> ownerLookups, ExchangeStep output, long rowLimit) {
+public record Stage(
+    @Nullable ExchangeStep source,
+    List<LookupStep> scans,
+    List<ExchangeStep> tableInputs,
+    Map<Step, Step> replacements,
+    Set<Step> ownerLookups,
+    ExchangeStep output,
+    long rowLimit) {
 
   /** Returns the source, if there is one, and then the table inputs. */
   public List<ExchangeStep> listInputs() {
@@ -35,11 +43,15 @@ public record Stage(@Nullable ExchangeStep source, List<LookupStep> scans, List<
 
   /** Returns the steps of the stage and all steps below them, in the same order on every node. */
   public List<Step> listSteps() {
-    return output.getProducer().steps().stream().flatMap(step -> Steps.streamSteps(step, replacements)).toList();
+    return output.getProducer().steps().stream()
+        .flatMap(step -> Steps.streamSteps(step, replacements))
+        .toList();
   }
 
   /** Returns whether the threads of the stage are expected to wait for other nodes. */
   public boolean readsRemotely() {
-    return listSteps().stream().anyMatch(step -> step instanceof LookupStep lookup && lookup.hasKeys() && !ownerLookups.contains(step));
+    return listSteps().stream()
+        .anyMatch(step ->
+            step instanceof LookupStep lookup && lookup.hasKeys() && !ownerLookups.contains(step));
   }
 }

@@ -1,30 +1,31 @@
 package org.nunatak.query.stage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.nunatak.query.table.Buffers;
-import org.nunatak.query.execution.Demand;
-import org.nunatak.query.operator.EqualityStep;
-import org.nunatak.query.exchange.Exchange;
-import org.nunatak.query.exchange.ExchangeStep;
-import java.util.function.Function;
-import org.nunatak.query.operator.group.GroupStep;
-import org.nunatak.query.operator.HashJoinStep;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import org.nunatak.query.operator.LookupStep;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.nunatak.query.execution.Pipeline;
-import org.nunatak.query.exchange.RowFormat;
-import java.util.Set;
-import org.nunatak.query.table.SlotSet;
-import org.nunatak.query.execution.Step;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.RowFormat;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.EqualityStep;
+import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.SlotSet;
+
 /** Collects the stages of one spine, a step at a time. */
 final class StageBuilder {
   private final QueryTraits traits;
@@ -67,7 +68,9 @@ final class StageBuilder {
     return source == null ? scans.isEmpty() : source.getExchange() instanceof Exchange.Gather;
   }
 
-  /** Returns whether a statement binds {@code slot} in every row, so that all nodes agree on its ID. */
+  /**
+   * Returns whether a statement binds {@code slot} in every row, so that all nodes agree on its ID.
+   */
   boolean canRouteBy(int slot) {
     return !isOrdered && Ints.contains(outputSlots, slot) && storedSlots.contains(slot);
   }
@@ -80,7 +83,10 @@ final class StageBuilder {
   /** Returns whether all rows that agree in {@code slots} are on one node. */
   boolean isPartitionedBy(int[] slots) {
     Exchange exchange = findSourceExchange();
-    return isUndivided() || (exchange != null && Ints.contains(slots, exchange.slot()) && storedSlots.contains(exchange.slot()));
+    return isUndivided()
+        || (exchange != null
+            && Ints.contains(slots, exchange.slot())
+            && storedSlots.contains(exchange.slot()));
   }
 
   void addStep(Step step) {
@@ -88,8 +94,15 @@ final class StageBuilder {
     outputSlots = step.getLiveSlots();
     rowCount = step.getEstimatedRowCount();
     storedSlots = storedSlots.union(Steps.findStoredSlots(step));
-    // An equality copies a term that may be computed, into a slot that only the next lookup verifies.
+    // An equality copies a term that may be computed, into a slot that only the next lookup
+    // verifies.
     copiedSlots = step instanceof EqualityStep ? SlotSet.of(outputSlots) : SlotSet.EMPTY;
+  }
+
+  /** Accounts for a filter that the table of the last join has applied instead. */
+  void skipFilter(FilterStep filter) {
+    outputSlots = filter.getLiveSlots();
+    rowCount = filter.getEstimatedRowCount();
   }
 
   /** Makes the steps so far the input of the step that {@code factory} creates. */
@@ -115,9 +128,12 @@ final class StageBuilder {
     ownerLookups.add(lookup);
   }
 
-  /** Replaces {@code planned} by a hash join whose table {@code exchange} fills from {@code table}. */
-  void addHashJoin(Step planned, HashJoinStep join, StageBuilder table, Exchange exchange) {
-    if (!exchange.equals(table.findSourceExchange()) ) {
+  /**
+   * Replaces {@code planned} by a hash join whose table {@code exchange} fills from {@code table}.
+   */
+  void addHashJoin(
+      Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table, Exchange exchange) {
+    if (!exchange.equals(table.findSourceExchange())) {
       table.addExchange(exchange, Long.MAX_VALUE);
     }
     // The rows of the table are on the right nodes now, so its last steps run in this stage.
@@ -125,7 +141,7 @@ final class StageBuilder {
     tableInputs.addAll(table.tableInputs);
     replacements.putAll(table.replacements);
     ownerLookups.addAll(table.ownerLookups);
-    Step replacement = join.copyStep(table.createSegment());
+    Step replacement = joinFactory.apply(table.createSegment());
     replacement.setEstimatedRowCount(planned.getEstimatedRowCount());
     replacements.put(planned, replacement);
   }
@@ -133,9 +149,21 @@ final class StageBuilder {
   /** Ends the current stage, and starts the next with its rows. */
   void addExchange(Exchange exchange, long rowLimit) {
     SlotSet computedSlots = traits.getComputedSlots().union(copiedSlots).subtract(storedSlots);
-    ExchangeStep output = new ExchangeStep(exchange, new RowFormat(outputSlots, computedSlots, traits.getComparedSlots()), buildPipeline(List.of()));
+    ExchangeStep output =
+        new ExchangeStep(
+            exchange,
+            new RowFormat(outputSlots, computedSlots, traits.getComparedSlots()),
+            buildPipeline(List.of()));
     output.setEstimatedRowCount(rowCount);
-    stages.add(new Stage(source, source == null ? scans : List.of(), List.copyOf(tableInputs), Map.copyOf(replacements), Set.copyOf(ownerLookups), output, rowLimit));
+    stages.add(
+        new Stage(
+            source,
+            source == null ? scans : List.of(),
+            List.copyOf(tableInputs),
+            Map.copyOf(replacements),
+            Set.copyOf(ownerLookups),
+            output,
+            rowLimit));
     source = output;
     tableInputs.clear();
     replacements.clear();

@@ -1,16 +1,16 @@
 package org.nunatak.query.stage;
 
-import java.util.ArrayList;
-import org.nunatak.query.exchange.Exchange;
-import java.util.function.Function;
-import org.nunatak.query.operator.HashJoinStep;
-import java.util.List;
-import org.nunatak.query.algebra.LogicalQuery;
-import org.nunatak.query.execution.Pipeline;
-import org.nunatak.query.planner.Plan;
-import org.nunatak.query.execution.Step;
-
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.HashJoinStep;
+import org.nunatak.query.planner.Plan;
+
 /**
  * Divides a plan into stages. The result depends only on the arguments, so all nodes agree on it.
  * See journal/distributed-joins.md.
@@ -44,11 +44,16 @@ public final class StagePlanner {
     this.shape = shape;
     this.isLocal = isLocal;
     this.work = work;
-    this.hashNodeCount = shape.basis() == ClusterShape.Basis.ESTIMATES ? Math.clamp((long) (work / WORK_PER_NODE) + 1, 1, shape.nodeCount()) : shape.nodeCount();
+    this.hashNodeCount =
+        shape.basis() == ClusterShape.Basis.ESTIMATES
+            ? Math.clamp((long) (work / WORK_PER_NODE) + 1, 1, shape.nodeCount())
+            : shape.nodeCount();
     this.joins = new JoinPlacer(traits, shape, isLocal, hashNodeCount, this::planTable);
   }
 
-  /** Returns false if {@code plan} is too cheap to have a fragment, without inspecting its steps. */
+  /**
+   * Returns false if {@code plan} is too cheap to have a fragment, without inspecting its steps.
+   */
   public static boolean isCandidate(Plan plan) {
     return plan.cost() >= (plan.inputs().isLocal() ? MIN_LOCAL_WORK : MIN_REMOTE_WORK);
   }
@@ -58,16 +63,27 @@ public final class StagePlanner {
     QueryTraits traits = new QueryTraits(query, plan.inputs());
     List<Fragment> fragments = new ArrayList<>();
     if (traits.isPortable()) {
-      collectFragments(plan.pipeline(), LongMath.saturatedAdd(plan.offset(), plan.limit()), work -> new StagePlanner(traits, shape, plan.inputs().isLocal(), work), fragments);
+      collectFragments(
+          plan.pipeline(),
+          LongMath.saturatedAdd(plan.offset(), plan.limit()),
+          work -> new StagePlanner(traits, shape, plan.inputs().isLocal(), work),
+          fragments);
     }
     return fragments;
   }
 
   /** The tables of the hash joins that remain on the coordinator are fragments of their own. */
-  private static void collectFragments(Pipeline pipeline, long rowLimit, Function<Double, StagePlanner> factory, List<Fragment> fragments) {
+  private static void collectFragments(
+      Pipeline pipeline,
+      long rowLimit,
+      Function<Double, StagePlanner> factory,
+      List<Fragment> fragments) {
     Spine spine = Spine.fromPipeline(pipeline);
     List<Spine.Position> positions = spine.positions();
-    int length = positions.isEmpty() ? 0 : factory.apply(spine.estimateWork()).planFragment(spine, rowLimit, fragments);
+    int length =
+        positions.isEmpty()
+            ? 0
+            : factory.apply(spine.estimateWork()).planFragment(spine, rowLimit, fragments);
     for (Spine.Position position : positions.subList(length, positions.size())) {
       if (position.getStep() instanceof HashJoinStep join) {
         collectFragments(join.getChildren().getFirst(), Long.MAX_VALUE, factory, fragments);
@@ -75,22 +91,32 @@ public final class StagePlanner {
     }
   }
 
-  /** Adds a fragment if one pays, and returns the number of positions of {@code spine} that it runs. */
+  /**
+   * Adds a fragment if one pays, and returns the number of positions of {@code spine} that it runs.
+   */
   private int planFragment(Spine spine, long rowLimit, List<Fragment> fragments) {
     List<Spine.Position> positions = spine.positions();
     StageBuilder builder = createBuilder(spine);
     ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
     int length = addPositions(positions, 0, builder, modifiers);
-    if (!shape.isForced() && (spine.stopsEarly(rowLimit) || !paysOff(builder))) {
+    if (!shape.isForced()
+        && (spine.stopsEarly(rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)
+            || !paysOff(builder))) {
       return 0;
     }
-    builder.addExchange(new Exchange.Gather(), length == positions.size() ? rowLimit : Long.MAX_VALUE);
+    builder.addExchange(
+        new Exchange.Gather(), length == positions.size() ? rowLimit : Long.MAX_VALUE);
     if (length < positions.size() && modifiers.hasPartialGroups()) {
       modifiers.finishModifier(positions.get(length++).getStep());
     }
     Spine.Position last = positions.get(length - 1);
     List<Step> steps = last.pipeline().steps();
-    fragments.add(new Fragment(List.copyOf(stages), hashNodeCount, steps.getFirst(), builder.buildPipeline(steps.subList(last.index() + 1, steps.size()))));
+    fragments.add(
+        new Fragment(
+            List.copyOf(stages),
+            hashNodeCount,
+            steps.getFirst(),
+            builder.buildPipeline(steps.subList(last.index() + 1, steps.size()))));
     return length;
   }
 
@@ -100,16 +126,22 @@ public final class StagePlanner {
       return false;
     }
     return gatheredRowCount <= MAX_GATHERED_ROW_COUNT
-        && (shape.basis() == ClusterShape.Basis.OVERRUN || work - GATHER_COST * gatheredRowCount >= (isLocal ? MIN_LOCAL_WORK : MIN_REMOTE_WORK));
+        && (shape.basis() == ClusterShape.Basis.OVERRUN
+            || work - GATHER_COST * gatheredRowCount
+                >= (isLocal ? MIN_LOCAL_WORK : MIN_REMOTE_WORK));
   }
 
-  /** Plans all of {@code pipeline}; a modifier that needs all rows on one node gets a stage there. */
+  /**
+   * Plans all of {@code pipeline}; a modifier that needs all rows on one node gets a stage there.
+   */
   private StageBuilder planTable(Pipeline pipeline) {
     Spine spine = Spine.fromPipeline(pipeline);
     List<Spine.Position> positions = spine.positions();
     StageBuilder builder = createBuilder(spine);
     ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
-    for (int index = addPositions(positions, 0, builder, modifiers); index < positions.size(); index = addPositions(positions, index + 1, builder, modifiers)) {
+    for (int index = addPositions(positions, 0, builder, modifiers);
+        index < positions.size();
+        index = addPositions(positions, index + 1, builder, modifiers)) {
       if (!builder.isUndivided()) {
         builder.addExchange(new Exchange.Gather(), Long.MAX_VALUE);
       }
@@ -118,20 +150,32 @@ public final class StagePlanner {
     return builder;
   }
 
-  /** Returns the index of the first modifier from {@code start} on that needs gathered rows, or the end. */
-  private int addPositions(List<Spine.Position> positions, int start, StageBuilder builder, ModifierPlacer modifiers) {
-    for (int index = start; index < positions.size(); index++) {
+  /**
+   * Returns the index of the first modifier from {@code start} on that needs gathered rows, or the
+   * end.
+   */
+  private int addPositions(
+      List<Spine.Position> positions, int start, StageBuilder builder, ModifierPlacer modifiers) {
+    int index = start;
+    while (index < positions.size()) {
       Spine.Position position = positions.get(index);
-      if (!position.isModifier()) {
-        joins.addStep(builder, position.getStep());
-      } else if (!modifiers.startModifier(position.getStep())) {
+      if (position.isModifier() && !modifiers.startModifier(position.getStep())) {
         return index;
       }
+      boolean hasAddedFilter =
+          !position.isModifier()
+              && joins.addStep(builder, position.getStep(), position.findNextFilter());
+      index += hasAddedFilter ? 2 : 1;
     }
     return positions.size();
   }
 
   private StageBuilder createBuilder(Spine spine) {
-    return new StageBuilder(traits, stages, spine.positions().isEmpty() ? List.of() : Steps.findScans(spine.positions().getFirst().getStep()));
+    return new StageBuilder(
+        traits,
+        stages,
+        spine.positions().isEmpty()
+            ? List.of()
+            : Steps.findScans(spine.positions().getFirst().getStep()));
   }
 }

@@ -1,9 +1,8 @@
 package org.nunatak.query.stage;
 
-import java.util.Map;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
@@ -16,7 +15,6 @@ import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.IntersectStep;
 import org.nunatak.query.operator.LookupStep;
-import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
@@ -26,11 +24,18 @@ import org.nunatak.query.table.SlotSet;
 final class Steps {
   private Steps() {}
 
-/** Returns {@code planned} and all steps below it that run on the same node, or their replacements. */
-static Stream<Step> streamSteps(Step planned, Map<Step, Step> replacements) {
-Step step = replacements.getOrDefault(planned, planned);
-return Stream.concat(Stream.of(step), step.getChildren().stream().flatMap(child -> child.steps().stream()).flatMap(inner -> streamSteps(inner, replacements)));
-}
+  /**
+   * Returns {@code planned} and all steps below it that run on the same node, or their
+   * replacements.
+   */
+  static Stream<Step> streamSteps(Step planned, Map<Step, Step> replacements) {
+    Step step = replacements.getOrDefault(planned, planned);
+    return Stream.concat(
+        Stream.of(step),
+        step.getChildren().stream()
+            .flatMap(child -> child.steps().stream())
+            .flatMap(inner -> streamSteps(inner, replacements)));
+  }
 
   /** Returns the estimated rows of {@code step} and of the steps below it. */
   static double estimateWork(Step step) {
@@ -47,7 +52,8 @@ return Stream.concat(Stream.of(step), step.getChildren().stream().flatMap(child 
    * Returns whether several nodes that evaluate the pipelines of {@code step} get equal results.
    */
   static boolean isRepeatable(Step step) {
-    return streamSteps(step, Map.of()).noneMatch(inner ->
+    return streamSteps(step, Map.of())
+        .noneMatch(inner ->
             inner instanceof SliceStep
                 || (inner instanceof GroupStep group && !group.hasOnlyCounts()));
   }

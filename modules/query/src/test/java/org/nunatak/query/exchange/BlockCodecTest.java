@@ -19,9 +19,10 @@ class BlockCodecTest {
       for (int rowCount : new int[] {1, 63, 64, 65, Batch.MAX_ROW_COUNT}) {
         long[][] expected = {
           random.longs(rowCount, 0, 1L << bits).toArray(),
-          random.longs(rowCount, 1000, 1010).toArray()
+          random.longs(rowCount).map(id -> (id & 0x0C00_0100_0000_00FFL) | 0x1000).toArray()
         };
-        long[] buffer = codec.encodeBlock(expected, rowCount);
+        long[] buffer =
+            codec.encodeBlock(new long[][] {expected[0].clone(), expected[1].clone()}, rowCount);
         long[][] actual = new long[2][rowCount];
         codec.decodeBlock(Arrays.copyOf(buffer, BlockCodec.getWordCount(buffer[0])), 0, actual, 0);
         assertThat(actual).as("%d bits, %d rows", bits, rowCount).isDeepEqualTo(expected);

@@ -110,7 +110,7 @@ public final class SliceStep extends Step {
   }
 
   /** Returns the number of rows up to the end of the window. */
-public long getEndIndex() {
+  public long getEndIndex() {
     return LongMath.saturatedAdd(slice.offset(), slice.limit());
   }
 

@@ -1,0 +1,150 @@
+package org.nunatak.query;
+
+import com.google.common.math.LongMath;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.distributed.PlannedQuery;
+import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.distributed.StageReport;
+import org.nunatak.query.distributed.StagedPlan;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.RowWindow;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.planner.Plan;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.table.QueryMemory;
+
+/**
+ * One run of a plan for a request: first its stages on the cluster, then the rest on this node. A
+ * run that started without stages and proves large starts again with them, unless it has returned a
+ * row.
+ */
+final class PlanRun {
+  /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
+  private static final double PARALLEL_PLAN_COST = 150_000;
+
+  /**
+   * The processed rows, tens of milliseconds on remote data, at which the estimates count as wrong.
+   */
+  private static final long OVERRUN_ROW_COUNT = 1_000_000;
+
+  private enum State {
+    SILENT,
+    RETURNING_ROWS,
+    RESTARTING
+  }
+
+  private static final class RestartException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private final StageCoordinator coordinator;
+  private final PlannedQuery planned;
+  private final QueryRequest request;
+  private final RunningQuery running;
+  private final QueryMemory memory;
+  private final AtomicReference<State> state = new AtomicReference<>(State.SILENT);
+  private @Nullable Profile profile;
+  private List<Fragment> fragments = List.of();
+  private Map<Step, StageReport> reports = Map.of();
+
+  PlanRun(
+      StageCoordinator coordinator,
+      PlannedQuery planned,
+      QueryRequest request,
+      RunningQuery running,
+      QueryMemory memory) {
+    this.coordinator = coordinator;
+    this.planned = planned;
+    this.request = request;
+    this.running = running;
+    this.memory = memory;
+  }
+
+  void runPlan(ResultSink sink) {
+    if (planned.plan().limit() == 0) {
+      return;
+    }
+    sink.startRows(running);
+    try {
+      runOnce(sink, true);
+    } catch (RestartException _) {
+      state.set(State.SILENT);
+      profile = profile == null ? null : new Profile();
+      runOnce(sink, false);
+    }
+    sink.finishRows();
+  }
+
+  /** Runs the plan and returns its text with the measurements. */
+  String analyzePlan(ResultSink sink) {
+    profile = new Profile();
+    runPlan(sink);
+    return new PlanFormatter(planned.query().symbols(), planned.bindings(), profile, reports)
+        .formatPlan(
+            planned.plan(),
+            fragments.stream()
+                .filter(fragment -> reports.containsKey(fragment.stages().getLast().output()))
+                .toList());
+  }
+
+  private void runOnce(ResultSink sink, boolean mayRestart) {
+    Plan plan = planned.plan();
+    Execution execution =
+        new Execution(
+            planned.bindings(),
+            planned.query().symbols().getSlotCount(),
+            plan.batchRowLimit(),
+            running,
+            memory,
+            request.serviceHandler()::callService,
+            profile);
+    if (plan.cost() >= PARALLEL_PLAN_COST) {
+      execution.enableParallelism();
+    }
+    boolean isRemote = !planned.bindings().source().isLocal();
+    if (isRemote) {
+      running.markRemote();
+    }
+    StagedPlan stages = coordinator.planStages(planned);
+    fragments = stages.fragments();
+    if (!fragments.isEmpty()) {
+      running.markLong();
+      reports =
+          coordinator.runFragments(plan, stages, request.snapshot().getTimestamp(), execution);
+    } else if (isRemote && mayRestart) {
+      execution.setOverrunAction(OVERRUN_ROW_COUNT, this::restartIfUseful);
+    }
+    Operator terminal =
+        new RowWindow(
+                plan.offset(),
+                plan.limit(),
+                (columns, rowCount) -> claimResult() && sink.acceptRows(columns, rowCount))
+            .createTerminal(planned.query().resultSlots());
+    PipelineRun.runPipeline(
+        plan.pipeline(),
+        execution.createUnitBatch(),
+        new Worker(execution),
+        LongMath.saturatedAdd(plan.offset(), plan.limit()),
+        _ -> terminal);
+  }
+
+  private boolean claimResult() {
+    return state.compareAndExchange(State.SILENT, State.RETURNING_ROWS) != State.RESTARTING;
+  }
+
+  private void restartIfUseful() {
+    if (state.get() == State.SILENT
+        && coordinator.recordOverrun(planned)
+        && state.compareAndSet(State.SILENT, State.RESTARTING)) {
+      throw new RestartException();
+    }
+  }
+}
