@@ -83,7 +83,7 @@ final class HeartbeatSender {
   private void updateGroups(Set<Long> suspectedIds) {
     ClusterState state = context.getState();
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), suspectedIds);
+        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), suspectedIds, relays);
     long nowNanos = context.loop().getNanoTime();
     if (newRelays.equals(relays)
         && state.getNodes().equals(groupedState.getNodes())
@@ -99,7 +99,7 @@ final class HeartbeatSender {
     groupedState = state;
     groupingNanos = nowNanos;
     groups =
-        RelayPlanner.assignGroups(state, relays).stream()
+        RelayPlanner.assignGroups(state, relays, relaysByNode).stream()
             .map(group -> group.stream().map(NodeInfo::peer).toList())
             .toList();
     relaysByNode.clear();

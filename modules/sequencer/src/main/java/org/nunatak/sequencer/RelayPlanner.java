@@ -11,11 +11,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
+import org.nunatak.rpc.Peer;
 
 /**
  * Chooses the relays and their groups. With about the square root of the node count as relays, the
@@ -24,8 +27,12 @@ import org.nunatak.cluster.RangeMap;
 final class RelayPlanner {
   private RelayPlanner() {}
 
-  /** Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. */
-  static List<NodeInfo> chooseRelays(ClusterState state, int nodeLimit, Set<Long> suspectedIds) {
+  /**
+   * Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. Within a
+   * zone, {@code currentRelays} go first.
+   */
+  static List<NodeInfo> chooseRelays(
+      ClusterState state, int nodeLimit, Set<Long> suspectedIds, List<NodeInfo> currentRelays) {
     if (state.getNodes().size() <= nodeLimit) {
       return List.of();
     }
@@ -33,7 +40,13 @@ final class RelayPlanner {
     Map<String, Deque<NodeInfo>> candidatesByZone = new LinkedHashMap<>();
     for (NodeInfo node : members) {
       if (node.state() == NodeInfo.State.ACTIVE && !suspectedIds.contains(node.getNodeId())) {
-        candidatesByZone.computeIfAbsent(node.zone(), _ -> new ArrayDeque<>()).add(node);
+        Deque<NodeInfo> candidates =
+            candidatesByZone.computeIfAbsent(node.zone(), _ -> new ArrayDeque<>());
+        if (currentRelays.contains(node)) {
+          candidates.addFirst(node);
+        } else {
+          candidates.addLast(node);
+        }
       }
     }
     int factor = state.getReplicationFactor();
@@ -47,14 +60,17 @@ final class RelayPlanner {
         zones.add(zone);
       }
     }
-    return List.copyOf(relays);
+    return members.stream().filter(relays::contains).toList();
   }
 
   /**
    * Returns the group of each of {@code relays}, which starts with that relay. Voters of one range
    * get different relays where possible, so that a failed relay delays only a minority of them.
+   * Otherwise a node keeps its relay in {@code currentRelaysByNode}, because a change costs two TLS
+   * handshakes.
    */
-  static List<List<NodeInfo>> assignGroups(ClusterState state, List<NodeInfo> relays) {
+  static List<List<NodeInfo>> assignGroups(
+      ClusterState state, List<NodeInfo> relays, Map<Long, Peer> currentRelaysByNode) {
     if (relays.isEmpty()) {
       return List.of();
     }
@@ -67,7 +83,14 @@ final class RelayPlanner {
     List<NodeInfo> members = listMembers(state);
     int capacity = Math.ceilDiv(members.size(), relays.size());
     Map<Long, Set<Long>> coVotersByNode = findCoVoters(state.getRangeMap());
-    for (NodeInfo node : members) {
+    List<Peer> relayPeers =
+        relays.stream().map(NodeInfo::peer).collect(Collectors.toCollection(ArrayList::new));
+    ToIntFunction<NodeInfo> findCurrentIndex =
+        node -> relayPeers.indexOf(currentRelaysByNode.get(node.getNodeId()));
+    for (NodeInfo node :
+        members.stream()
+            .sorted(Comparator.comparing(member -> findCurrentIndex.applyAsInt(member) < 0))
+            .toList()) {
       if (groupIndexesByNode.containsKey(node.getNodeId())) {
         continue;
       }
@@ -78,12 +101,14 @@ final class RelayPlanner {
           conflictCounts[groupIndex]++;
         }
       }
+      int currentIndex = findCurrentIndex.applyAsInt(node);
       int bestIndex =
           Collections.min(
               IntStream.range(0, groups.size()).boxed().toList(),
               Comparator.<Integer>comparingInt(index -> conflictCounts[index])
                   .thenComparing(index -> groups.get(index).size() > capacity)
                   .thenComparing(index -> !relays.get(index).zone().equals(node.zone()))
+                  .thenComparing(index -> index != currentIndex)
                   .thenComparingInt(index -> groups.get(index).size()));
       groups.get(bestIndex).add(node);
       groupIndexesByNode.put(node.getNodeId(), bestIndex);

@@ -3,7 +3,10 @@ package org.nunatak.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,20 +26,32 @@ final class RelayPlannerTest {
 
   @Test
   void choosesNoRelayInASmallCluster() {
-    assertThat(RelayPlanner.chooseRelays(createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of()))
+    assertThat(
+            RelayPlanner.chooseRelays(createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of()))
         .isEmpty();
   }
 
   @Test
-  void replacesOnlyASuspectedRelay() {
-    ClusterState state = createState(48, 3);
-    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of());
+  void regroupsOnlyTheMembersOfASuspectedRelay() {
+    ClusterState state = createState(201, 3);
+    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of());
+    Map<Long, Peer> before = mapRelays(RelayPlanner.assignGroups(state, relays, Map.of()));
     NodeInfo failed = relays.getLast();
 
-    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId())))
-        .hasSameSizeAs(relays)
-        .doesNotContain(failed)
-        .containsAll(relays.subList(0, relays.size() - 1));
+    List<NodeInfo> newRelays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId()), relays);
+    Map<Long, Peer> after = mapRelays(RelayPlanner.assignGroups(state, newRelays, before));
+
+    assertThat(newRelays).hasSameSizeAs(relays).doesNotContain(failed);
+    assertThat(
+            before.keySet().stream()
+                .filter(nodeId ->
+                    !failed.peer().equals(before.get(nodeId))
+                        && !Objects.equals(before.get(nodeId), after.get(nodeId))))
+        .as("nodes that changed relay, of which one may have become the new relay")
+        .hasSizeLessThanOrEqualTo(1);
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays))
+        .isEqualTo(newRelays);
   }
 
   @ParameterizedTest
@@ -45,7 +60,8 @@ final class RelayPlannerTest {
     ClusterState state = createState(nodeCount, zoneCount);
 
     List<List<NodeInfo>> groups =
-        RelayPlanner.assignGroups(state, RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of()));
+        RelayPlanner.assignGroups(
+            state, RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of()), Map.of());
 
     assertThat(groups).hasSize(relayCount);
     assertThat(groups.stream().flatMap(List::stream))
@@ -58,6 +74,14 @@ final class RelayPlannerTest {
             .hasSizeLessThanOrEqualTo(1);
       }
     }
+  }
+
+  private static Map<Long, Peer> mapRelays(List<List<NodeInfo>> groups) {
+    Map<Long, Peer> relaysByNode = new HashMap<>();
+    for (List<NodeInfo> group : groups) {
+      group.forEach(node -> relaysByNode.put(node.getNodeId(), group.getFirst().peer()));
+    }
+    return relaysByNode;
   }
 
   /** Returns a cluster in which every three consecutive nodes store one range. */
