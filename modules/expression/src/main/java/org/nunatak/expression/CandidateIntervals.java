@@ -8,6 +8,8 @@ import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineDoubles;
 import org.nunatak.term.InlineIntegers;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
@@ -62,6 +64,30 @@ public final class CandidateIntervals {
             intervals,
             comparison.acceptsLess ? TermIds.createId(tag, 0) : thresholds[2 * tag],
             comparison.acceptsGreater ? TermIds.createId(tag + 1, 0) : thresholds[2 * tag + 1]);
+      }
+    }
+    return intervals.toLongArray();
+  }
+
+  /** Returns what {@link #find} does, for the condition {@code STR(t) = constant}. */
+  public static long @Nullable [] findByText(long constantId, QueryTerms terms) {
+    if (!QueryTerms.isCanonical(constantId) || TermIds.getKind(constantId) != TermKind.STRING) {
+      return null;
+    }
+    byte[] iri = terms.getTerms(new long[] {constantId}, 1).copyTerm(0);
+    iri[0] = TermBytes.IRI;
+    long iriId = terms.resolveTerms(new TermBatch(iri, new int[] {0, iri.length}))[0];
+    LongArrayList intervals = new LongArrayList();
+    for (int tag = 1; tag <= TermIds.TAG_FLOAT; tag++) {
+      long start = TermIds.createId(tag, 0);
+      if (tag == TermIds.getTag(iriId) || tag == TermIds.getTag(constantId)) {
+        long id = tag == TermIds.getTag(iriId) ? iriId : constantId;
+        addInterval(intervals, id, id + 1);
+      } else if (tag > TermIds.TAG_TEMPLATED_IRI
+          || (TermIds.isMinted(start)
+              && TermIds.isLiteral(start)
+              && TermIds.getKind(start) != TermKind.STRING)) {
+        addInterval(intervals, start, TermIds.createId(tag + 1, 0));
       }
     }
     return intervals.toLongArray();

@@ -6,11 +6,21 @@ import java.util.List;
 import java.util.Map;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
+import org.apache.jena.sparql.expr.E_DateTimeDay;
+import org.apache.jena.sparql.expr.E_DateTimeHours;
+import org.apache.jena.sparql.expr.E_DateTimeMinutes;
+import org.apache.jena.sparql.expr.E_DateTimeMonth;
+import org.apache.jena.sparql.expr.E_DateTimeYear;
 import org.apache.jena.sparql.expr.E_If;
+import org.apache.jena.sparql.expr.E_IsBlank;
+import org.apache.jena.sparql.expr.E_IsIRI;
+import org.apache.jena.sparql.expr.E_IsLiteral;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_LogicalOr;
 import org.apache.jena.sparql.expr.E_NotEquals;
+import org.apache.jena.sparql.expr.E_NotOneOf;
+import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction2;
@@ -19,6 +29,7 @@ import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
 
 /**
  * Evaluates arithmetic, comparisons and logic a column at a time, on numbers that are held in their
@@ -26,6 +37,9 @@ import org.nunatak.term.TermIds;
  * {@link Evaluator} tree.
  */
 final class ColumnKernels {
+  /** Every row is compared with every member of IN, where the tree stops at a match. */
+  private static final int MAX_MEMBER_COUNT = 64;
+
   private static final long ZERO = InlineIntegers.createId(0);
 
   /** A node of a compiled expression. Not thread-safe. */
@@ -56,6 +70,13 @@ final class ColumnKernels {
       }
       operands.add(operand);
     }
+    if (function instanceof E_OneOf || function instanceof E_NotOneOf) {
+      return function.numArgs() < 2 || function.numArgs() > MAX_MEMBER_COUNT
+          ? null
+          : function instanceof E_OneOf
+              ? frame -> testMembership(operands, frame)
+              : frame -> negateIds(testMembership(operands, frame));
+    }
     return switch (operands.size()) {
       case 1 -> compileUnary(function, operands.getFirst());
       case 2 -> compileBinary(function, operands.getFirst(), operands.getLast());
@@ -77,6 +98,17 @@ final class ColumnKernels {
     }
     return switch (function) {
       case E_LogicalNot _ -> frame -> negateIds(operand.computeIds(frame));
+      case E_IsIRI _ -> frame -> testKinds(operand.computeIds(frame), TermKind.IRI, TermKind.IRI);
+      case E_IsBlank _ ->
+          frame -> testKinds(operand.computeIds(frame), TermKind.BLANK, TermKind.BLANK);
+      case E_IsLiteral _ ->
+          frame -> testKinds(operand.computeIds(frame), TermKind.STRING, TermKind.TEMPORAL);
+      case E_DateTimeYear _,
+          E_DateTimeMonth _,
+          E_DateTimeDay _,
+          E_DateTimeHours _,
+          E_DateTimeMinutes _ ->
+          frame -> getTimeFields(function, operand.computeIds(frame));
       case E_Bound _ -> frame -> testBound(operand.computeIds(frame));
       default -> null;
     };
@@ -169,8 +201,9 @@ final class ColumnKernels {
       } else if (Value.isSelfContained(left[row]) && Value.isSelfContained(right[row])) {
         left[row] = comparison.compareValues(first.setId(left[row]), second.setId(right[row]));
       } else if (comparison == Comparison.EQUAL
-          && isCanonicalIri(left[row])
-          && isCanonicalIri(right[row])) {
+          && (TermIds.isIri(left[row]) || TermIds.isIri(right[row]))
+          && QueryTerms.isCanonical(left[row])
+          && QueryTerms.isCanonical(right[row])) {
         left[row] = InlineLiterals.fromBoolean(left[row] == right[row]);
       } else {
         left[row] = TermIds.UNBOUND;
@@ -194,6 +227,43 @@ final class ColumnKernels {
   private static long[] negateIds(long[] ids) {
     for (int row = 0; row < ids.length; row++) {
       ids[row] = TermIds.getTag(ids[row]) == TermIds.TAG_BOOLEAN ? ids[row] ^ 1 : TermIds.UNBOUND;
+    }
+    return ids;
+  }
+
+  /** Returns IN for {@code operands}: the tested value, then at least one member. */
+  private static long[] testMembership(List<Kernel> operands, Frame frame) {
+    long[] values = operands.getFirst().computeIds(frame);
+    long[] results = repeatId(InlineLiterals.FALSE, values.length);
+    for (Kernel member : operands.subList(1, operands.size())) {
+      connectIds(
+          InlineLiterals.TRUE,
+          results,
+          compareIds(Comparison.EQUAL, member.computeIds(frame), values));
+    }
+    return results;
+  }
+
+  private static long[] testKinds(long[] ids, TermKind first, TermKind last) {
+    for (int row = 0; row < ids.length; row++) {
+      if (ids[row] != TermIds.UNBOUND) {
+        TermKind kind = TermIds.getKind(ids[row]);
+        ids[row] =
+            InlineLiterals.fromBoolean(kind.compareTo(first) >= 0 && kind.compareTo(last) <= 0);
+      }
+    }
+    return ids;
+  }
+
+  private static long[] getTimeFields(ExprFunction function, long[] ids) {
+    Value time = new Value();
+    Value result = new Value();
+    for (int row = 0; row < ids.length; row++) {
+      int tag = TermIds.getTag(ids[row]);
+      ids[row] =
+          tag == TermIds.TAG_DATE || tag == TermIds.TAG_DATE_TIME
+              ? getId(TermFunctions.getTimeField(function, time.setId(ids[row]), result))
+              : TermIds.UNBOUND;
     }
     return ids;
   }
@@ -224,10 +294,6 @@ final class ColumnKernels {
 
   private static boolean isNumber(long id) {
     return Value.isSelfContained(id) && TermIds.getTag(id) >= TermIds.TAG_INTEGER;
-  }
-
-  private static boolean isCanonicalIri(long id) {
-    return TermIds.isIri(id) && QueryTerms.isCanonical(id);
   }
 
   private static long getId(@Nullable Value value) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.jena.sparql.ARQConstants;
@@ -32,6 +33,7 @@ import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.apache.jena.sparql.expr.E_Now;
 import org.apache.jena.sparql.expr.E_OneOf;
+import org.apache.jena.sparql.expr.E_Random;
 import org.apache.jena.sparql.expr.E_Regex;
 import org.apache.jena.sparql.expr.E_SameTerm;
 import org.apache.jena.sparql.expr.E_Str;
@@ -147,6 +149,9 @@ final class EvaluatorCompiler {
           E_DateTimeHours _,
           E_DateTimeMinutes _ ->
           compileUnary(operands, (time, r) -> TermFunctions.getTimeField(function, time, r));
+      case E_Random _ ->
+          compileNullary(
+              r -> r.setFloatingPoint(NumberType.DOUBLE, ThreadLocalRandom.current().nextDouble()));
       case E_Now _ -> compileNullary(this::getNow);
       case E_Function call -> compileExtensionCall(call, operands);
       case ExprFunction _ when Expression.isBlankNodeCall(function) -> compileBlankNode(operands);

@@ -56,7 +56,12 @@ final class RegexEvaluator implements Evaluator {
       return null;
     }
     if (!patternText.equalsText(compiledPattern) || !flagsText.equalsText(compiledFlags)) {
-      compiled = RegularExpression.compilePattern(patternText.toString(), flagsText.toString());
+      String source = patternText.toString();
+      String options = flagsText.toString();
+      compiled =
+          RegularExpression.compilePattern(
+              replacement == null ? RegularExpression.simplifySearch(source, options) : source,
+              options);
       copyText(patternText, compiledPattern);
       copyText(flagsText, compiledFlags);
     }

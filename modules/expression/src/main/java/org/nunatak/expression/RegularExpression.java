@@ -33,6 +33,9 @@ final class RegularExpression {
   /** The text to search for, if the pattern has no operator but a leading anchor. */
   private final @Nullable Text plainText;
 
+  /** Text that every match contains, in lower case if case is ignored. */
+  private final Text requiredText = new Text();
+
   private final Text lowerCaseText = new Text();
 
   private RegularExpression(String pattern, String flags) {
@@ -52,6 +55,24 @@ final class RegularExpression {
     } else {
       plainText = null;
     }
+    if (!quoted && !flags.contains("x")) {
+      String required = RequiredText.findText(pattern);
+      byte[] bytes =
+          (ignoresCase ? required.toLowerCase(Locale.ROOT) : required)
+              .getBytes(StandardCharsets.UTF_8);
+      requiredText.setRange(bytes, 0, bytes.length);
+    }
+  }
+
+  /** Removes a leading {@code .*}, which makes a search quadratic without changing its outcome. */
+  static String simplifySearch(String pattern, String flags) {
+    return pattern.length() > 2
+            && pattern.startsWith(".*")
+            && "?*+{".indexOf(pattern.charAt(2)) < 0
+            && !flags.contains("q")
+            && !flags.contains("x")
+        ? pattern.substring(2)
+        : pattern;
   }
 
   /** Returns the compiled pattern, or null if {@code pattern} or {@code flags} is invalid. */
@@ -64,11 +85,17 @@ final class RegularExpression {
   }
 
   boolean findMatch(Text text, Deadline deadline) {
-    if (plainText != null && (!ignoresCase || lowerCaseText.setConvertedCase(text, false))) {
+    if ((plainText != null || requiredText.getLength() > 0)
+        && (!ignoresCase || lowerCaseText.setConvertedCase(text, false))) {
       Text searched = ignoresCase ? lowerCaseText : text;
-      return anchored
-          ? searched.matchesAt(searched.start, plainText)
-          : searched.findText(plainText, deadline) >= 0;
+      if (plainText != null) {
+        return anchored
+            ? searched.matchesAt(searched.start, plainText)
+            : searched.findText(plainText, deadline) >= 0;
+      }
+      if (searched.findText(requiredText, deadline) < 0) {
+        return false;
+      }
     }
     input.setText(text.toString(), deadline);
     return runMatcher(matcher::find);

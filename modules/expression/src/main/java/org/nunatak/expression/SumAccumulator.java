@@ -51,6 +51,14 @@ final class SumAccumulator implements Accumulator {
       states[offset + COUNT]++;
       if (InlineIntegers.isInteger(values[row])) {
         addExact(group, INTEGER_SUM, InlineIntegers.getValue(values[row]));
+      } else if (TermIds.getTag(values[row]) == TermIds.TAG_DECIMAL) {
+        addExact(group, DECIMAL_SUM, InlineDecimals.getUnscaledValue(values[row]));
+        states[offset + FLAGS] |= HAS_DECIMAL;
+      } else if (TermIds.isComputedNumber(values[row])
+          && !ComputedNumbers.isQuotient(values[row])) {
+        addDouble(group, ComputedNumbers.getDouble(values[row]));
+        states[offset + FLAGS] |=
+            ComputedNumbers.getType(values[row]) == NumberType.FLOAT ? HAS_FLOAT : HAS_DOUBLE;
       } else {
         frame.moveTo(row);
         Value value = argument.evaluate();

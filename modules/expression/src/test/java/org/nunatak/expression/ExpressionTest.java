@@ -49,6 +49,9 @@ class ExpressionTest {
         "?a * ?b",
         "IF(?b = 0, 0, ?a / ?b)",
         "-?a",
+        "?a IN (7, ?b, 1.0)",
+        "?a NOT IN (?b, 0)",
+        "isLiteral(?a) || isBlank(?b)",
         "IF(?a + 1 > ?b || !BOUND(?b), ?a * 2, -?b)",
         "IF(isIRI(?a), 0, !(?a - 1 != ?b) && ?b > 0)",
         "ABS(?a) * 2 > ?b",
@@ -71,6 +74,8 @@ class ExpressionTest {
         "SUBSTR(?a, 2)",
         "REGEX(?a, '^a', 'i')",
         "REGEX(?a, 'B', 'i')",
+        "REGEX(STR(?a), '.*ITEM[0-9]+$', 'i')",
+        "REGEX(STR(?a), '.*(b|c)\\\\.?')",
         "REGEX(STR(?a), '(?i)(A|[)m])+.$')",
         "REGEX(STR(?a), STR(?b))",
         "REPLACE(?a, '(a)(b?)', '$2$1')",
@@ -171,7 +176,7 @@ class ExpressionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "REGEX('aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa', '(.*a){40}b')",
+        "REGEX('aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa', '(.*a){40}[b]')",
         "REGEX('', '((){2000000000}){2000000000}')"
       })
   void runawayRegexObeysDeadline(String text) {

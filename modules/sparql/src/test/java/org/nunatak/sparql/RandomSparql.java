@@ -154,7 +154,15 @@ final class RandomSparql {
       case 2 ->
           "SELECT %s %s %s GROUP BY %s %s"
               .formatted(
-                  key, generateAggregates(), where, key, choose("", "", "HAVING (COUNT(*) > 1)"));
+                  key,
+                  generateAggregates(),
+                  where,
+                  key,
+                  choose(
+                      "",
+                      "",
+                      "HAVING (COUNT(*) > 1)",
+                      "HAVING (!BOUND(%s) || %<s != %s)".formatted(key, generateConstant())));
       case 3 -> "SELECT " + generateAggregates() + " " + where;
       // Only IRIs are sorted, because the order of equal values would decide which row is kept.
       case 4 ->
@@ -232,7 +240,8 @@ final class RandomSparql {
   /** Returns a pattern that only an equality of expressions connects to the others. */
   private String generateEqualityJoin() {
     String value = "?j" + freshCount++;
-    String function = choose("STR(%s)", "LCASE(STR(%s))", "%s + 0", "%s * 1.5", "COALESCE(%s)");
+    String function =
+        choose("STR(%s)", "LCASE(STR(%s))", "%s + 0", "%s * 1.5", "COALESCE(%s)", "%s", "%s");
     return choose("%s", "OPTIONAL { %s }")
         .formatted(
             "%ss %s %1$s FILTER(%s = %s) "
@@ -350,7 +359,16 @@ final class RandomSparql {
       case 5 ->
           choose(
                   "CONTAINS(STR(%s), 'a')",
-                  "REGEX(%s, '^b', 'i')", "LANG(%s) = 'en'", "STR(%s) > 'b'")
+                  "REGEX(%s, '^b', 'i')",
+                  "LANG(%s) = 'en'",
+                  "STR(%s) > 'b'",
+                  "STR(%s) = "
+                      + choose(
+                          "'a'",
+                          "'2'",
+                          "'x'",
+                          "'http://example.org/n1'",
+                          "'http://example.org/beta'"))
               .formatted(variable);
       case 6 -> "sameTerm(" + variable + ", " + choose(choose(VARIABLES), generateConstant()) + ")";
       case 7, 8 -> generateExists(depth - 1);

@@ -56,7 +56,10 @@ public record ValueRanges(int position, long[] bounds) {
     LongArrayList pairs = new LongArrayList();
     for (Restriction.Bound bound : restriction.alternatives()) {
       long constant = Operands.getValue(bound.operand(), constants);
-      long[] candidates = CandidateIntervals.find(bound.comparison(), constant, terms);
+      long[] candidates =
+          bound.isOnText()
+              ? CandidateIntervals.findByText(constant, terms)
+              : CandidateIntervals.find(bound.comparison(), constant, terms);
       if (candidates == null) {
         return null;
       }

@@ -18,10 +18,12 @@ import org.nunatak.query.table.SlotSet;
  *
  * @param slot receives the key
  * @param hasKey tests that {@code slot} is bound
+ * @param comparesVariables whether both sides are variables, which the planner may join otherwise
  */
-public record EqualityJoin(int slot, Formula firstKey, Formula secondKey, Condition hasKey) {
+public record EqualityJoin(
+    int slot, Formula firstKey, Formula secondKey, Condition hasKey, boolean comparesVariables) {
   /** Returns the filtered join of {@code items} with its two sides connected, or null. */
-  @Nullable Pattern connectItems(List<Pattern> items, List<Condition> conditions) {
+  public @Nullable Pattern connectItems(List<Pattern> items, List<Condition> conditions) {
     List<Pattern> otherItems = new ArrayList<>(items);
     List<Condition> otherConditions = new ArrayList<>(conditions);
     Pattern first = extractSide(firstKey, otherItems, otherConditions);

@@ -21,6 +21,7 @@ import org.apache.jena.sparql.expr.E_LogicalOr;
 import org.apache.jena.sparql.expr.E_NotExists;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.E_SameTerm;
+import org.apache.jena.sparql.expr.E_Str;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction1;
@@ -190,11 +191,9 @@ final class ExpressionTranslator {
     }
   }
 
-  /** The planner joins an equality of two variables through the indexes instead. */
   private @Nullable EqualityJoin findEqualityJoin(Formula formula) {
     if (!(formula.source() instanceof ExprFunction2 equality)
         || !(equality instanceof E_Equals || equality instanceof E_SameTerm)
-        || (equality.getArg1().isVariable() && equality.getArg2().isVariable())
         || formula.slots().toArray().length < 2
         || !formula.tests().isEmpty()
         || !formula.expression().isDeterministic()) {
@@ -211,7 +210,12 @@ final class ExpressionTranslator {
     Var variable = Var.alloc(".key" + names.symbols().getSlotCount());
     Condition hasKey =
         new Condition.Computed(translateFormula(new E_Bound(new ExprVar(variable))), null, null);
-    return new EqualityJoin(names.getSlot(variable), keys.getFirst(), keys.getLast(), hasKey);
+    return new EqualityJoin(
+        names.getSlot(variable),
+        keys.getFirst(),
+        keys.getLast(),
+        hasKey,
+        equality.getArgs().stream().allMatch(Expr::isVariable));
   }
 
   private PatternTest translateTest(ExprFunctionOp test) {
@@ -268,19 +272,22 @@ final class ExpressionTranslator {
         : createRestriction(function.getArg2(), comparison.swapOperands(), function.getArg1());
   }
 
-  private @Nullable Restriction createRestriction(Expr left, Comparison comparison, Expr right) {
+  private @Nullable Restriction createRestriction(Expr operand, Comparison comparison, Expr right) {
     Symbols symbols = names.symbols();
+    boolean isOnText = operand instanceof E_Str && comparison == Comparison.EQUAL;
+    Expr left = isOnText ? operand.getFunction().getArg(1) : operand;
     if (!left.isVariable() || symbols.isConstant(left.asVar())) {
       return null;
     }
     if (!right.isConstant() && !(right.isVariable() && symbols.isConstant(right.asVar()))) {
       return null;
     }
-    int operand =
+    int constant =
         symbols.getConstantOperand(
             right.isConstant() ? right.getConstant().asNode() : right.asVar());
     return new Restriction(
-        names.getSlot(left.asVar()), List.of(new Restriction.Bound(comparison, operand)));
+        names.getSlot(left.asVar()),
+        List.of(new Restriction.Bound(comparison, constant, isOnText)));
   }
 
   private static @Nullable Restriction uniteRestrictions(List<@Nullable Restriction> restrictions) {

@@ -74,6 +74,12 @@ final class FilterPushdown {
       case Union union when !hasTests(condition) ->
           Patterns.createUnion(
               union.branches().stream().map(branch -> pushCondition(branch, condition)).toList());
+      case Pattern.Group group when readsOnlyKeys(condition, group) ->
+          Patterns.createGroup(
+              pushCondition(group.input(), condition), group.keySlots(), group.calls());
+      case Pattern.Distinct distinct when readsOnlyKeys(condition, distinct) ->
+          Patterns.createDistinct(
+              pushCondition(distinct.input(), condition), SlotSet.of(distinct.slots()));
       case Join join -> addCondition(join.items(), join.conditions(), condition);
       default -> addCondition(List.of(pattern), List.of(), condition);
     };
@@ -86,7 +92,10 @@ final class FilterPushdown {
         IntStream.range(0, items.size())
             .filter(i -> items.get(i).scope().possible().intersects(condition.getSlots()))
             .toArray();
-    if (items.size() > 1 && binders.length == 1 && isComposite(items.get(binders[0]))) {
+    if (items.size() > 1
+        && binders.length == 1
+        && (isComposite(items.get(binders[0]))
+            || readsOnlyKeys(condition, items.get(binders[0])))) {
       newItems.set(binders[0], pushCondition(items.get(binders[0]), condition));
       return Patterns.createJoin(newItems, conditions);
     }
@@ -98,7 +107,10 @@ final class FilterPushdown {
     List<Condition> newConditions = new ArrayList<>(conditions);
     newConditions.add(condition);
     EqualityJoin join = findJoin(condition);
-    Pattern connected = join == null ? null : join.connectItems(newItems, newConditions);
+    Pattern connected =
+        join == null || join.comparesVariables()
+            ? null
+            : join.connectItems(newItems, newConditions);
     return connected != null ? connected : Patterns.createJoin(newItems, newConditions);
   }
 
@@ -115,6 +127,17 @@ final class FilterPushdown {
   /** Returns whether a join of {@code input} with bindings of {@code otherSlots} keeps slots. */
   private static boolean isFinal(SlotSet slots, Pattern input, SlotSet otherSlots) {
     return input.scope().certain().containsAll(slots.intersect(otherSlots));
+  }
+
+  /** Returns whether {@code condition} keeps or drops whole groups of a grouping or a DISTINCT. */
+  private static boolean readsOnlyKeys(Condition condition, Pattern pattern) {
+    SlotSet keys =
+        switch (pattern) {
+          case Pattern.Group group -> SlotSet.of(group.keySlots());
+          case Pattern.Distinct distinct -> SlotSet.of(distinct.slots());
+          default -> SlotSet.EMPTY;
+        };
+    return !keys.isEmpty() && keys.containsAll(condition.getSlots());
   }
 
   private static boolean isComposite(Pattern pattern) {

@@ -74,6 +74,11 @@ public final class Lane {
         .createChain(pipeline, terminal);
   }
 
+  /** Returns an operator that passes batches to {@code next}, in this lane or in idle ones. */
+  public Operator createLink(Operator next, double rowCost) {
+    return new Link(next, rowCost);
+  }
+
   /** Returns the values that the lanes of the run share, or null in a nested pipeline. */
   public @Nullable SharedValues findRunValues() {
     return run == null ? null : run.getSharedValues();

@@ -48,7 +48,8 @@ public final class EqualityStep extends Step {
     };
   }
 
-  private static boolean equalsOnlyItself(long id) {
+  /** Returns whether {@code =} is true for the bound {@code id} and no other term. */
+  public static boolean equalsOnlyItself(long id) {
     TermKind kind = TermIds.getKind(id);
     return kind != TermKind.NUMERIC && kind != TermKind.TEMPORAL && kind != TermKind.OTHER;
   }

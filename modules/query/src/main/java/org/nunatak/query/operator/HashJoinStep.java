@@ -86,15 +86,23 @@ public final class HashJoinStep extends Step {
       @Override
       public boolean pushBatch(Batch batch) {
         if (probe == null) {
-          JoinTable table =
-              lane.getExecution()
-                  .getSharedValues()
-                  .getValue(HashJoinStep.this, JoinTable.class, () -> buildTable(lane));
-          probe = new JoinProbe(lane, table, writer, overlapSlots, ignoresDuplicates);
+          probe = new JoinProbe(lane, getTable(lane), writer, overlapSlots, ignoresDuplicates);
         }
         return probe.pushBatch(batch);
       }
     };
+  }
+
+  /** Returns the table of this execution, which the first caller builds. */
+  JoinTable getTable(Lane lane) {
+    return lane.getExecution()
+        .getSharedValues()
+        .getValue(this, JoinTable.class, () -> buildTable(lane));
+  }
+
+  /** Returns the variables on which every output row agrees with a row of the table. */
+  SlotSet getKeySlots() {
+    return overlapSlots == null ? sharedSlots : SlotSet.EMPTY;
   }
 
   /** The table is built once, whatever the input. */

@@ -1,14 +1,17 @@
 package org.nunatak.query.operator;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowStore;
+import org.nunatak.term.TermIds;
 
 /**
  * The rows of the build side of a hash join. The first columns are the variables that the sides
@@ -53,6 +56,26 @@ final class JoinTable {
 
   int getSharedCount() {
     return sharedCount;
+  }
+
+  int getRowCount() {
+    return rows.getRowCount();
+  }
+
+  /** Returns the sorted, distinct values of a shared slot, or null if a row does not bind it. */
+  long @Nullable [] findKeys(int slot) {
+    int column = Ints.indexOf(slots, slot);
+    long[][] columns = new long[slots.length][];
+    rows.readColumn(column, 0, rows.getRowCount(), columns);
+    long[] keys = columns[column];
+    Arrays.sort(keys);
+    int count = 0;
+    for (long key : keys) {
+      if (count == 0 || key != keys[count - 1]) {
+        keys[count++] = key;
+      }
+    }
+    return count > 0 && keys[0] == TermIds.UNBOUND ? null : Arrays.copyOf(keys, count);
   }
 
   boolean addRows(Batch batch) {

@@ -1,5 +1,7 @@
 package org.nunatak.query.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -56,6 +58,7 @@ public final class LookupStep extends Step {
   private final boolean isLargeScan;
   private boolean filtersDuplicates;
   private @Nullable SortCutoff cutoff;
+  private @Nullable KeyedScan keyedScan;
   private IndexOrder starOrder = IndexOrder.SPO;
   private @Nullable Star star;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
@@ -127,6 +130,10 @@ public final class LookupStep extends Step {
     star = operands;
   }
 
+  void setKeyedScan(KeyedScan newKeyedScan) {
+    keyedScan = newKeyedScan;
+  }
+
   void setCutoff(SortCutoff newCutoff) {
     cutoff = newCutoff;
   }
@@ -185,6 +192,9 @@ public final class LookupStep extends Step {
     private final Operator next;
     private final int entryIndex;
 
+    /** Takes the keys of a {@link KeyedScan}, and divides them among threads. */
+    private final @Nullable Operator keyInput;
+
     /** Whether this node stores the keys of the input, but not the rest of the pattern. */
     private final boolean isOnOwner;
 
@@ -199,6 +209,7 @@ public final class LookupStep extends Step {
       this.next = next;
       this.writer = new BatchWriter(lane, getLiveSlots(), next);
       this.entryIndex = lane.addEntryPoint(this);
+      this.keyInput = keyedScan == null ? null : lane.createLink(this, KeyedScan.SEEK_COST);
       this.isOnOwner = lane.getExecution().getRole().ownerLookups().contains(LookupStep.this);
     }
 
@@ -233,6 +244,13 @@ public final class LookupStep extends Step {
       if (assignedKeys != null) {
         deferMorsels(0, assignedKeys, batch.copyRows());
         return true;
+      }
+      long[] keys =
+          keyedScan != null && boundMask == 0 && batch.getRowCount() == 1
+              ? keyedScan.findKeys(lane)
+              : null;
+      if (keyedScan != null && keys != null) {
+        return keyedScan.pushKeys(batch, keys, requireNonNull(keyInput));
       }
       boolean isDense =
           batch.getRowCount() >= DENSE_ROW_COUNT && lane.getBindings().source().isLocal();

@@ -16,6 +16,17 @@ public final class ResultEmitter {
     this.results = lane.getExecution().createBatch();
   }
 
+  /** Appends {@code count} rows to a larger batch. Returns false if no further rows are needed. */
+  public boolean appendRows(int[] slots, long[][] columns, int count) {
+    results.setColumns(slots, columns);
+    return writer.appendRows(seed, Batch.FIRST_ROW, results, Batch.ALL_ROWS, count);
+  }
+
+  /** Pushes the appended rows. Returns false if no further rows are needed. */
+  public boolean flushRows() {
+    return writer.flushRows();
+  }
+
   /** Pushes {@code count} rows. Returns false if no further rows are needed. */
   public boolean emitRows(int[] slots, long[][] columns, int count) {
     results.setColumns(slots, columns);

@@ -6,11 +6,14 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
+import org.nunatak.query.access.Keys;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.table.SlotSet;
@@ -28,6 +31,7 @@ final class CostModel {
   /** The statements of consecutive subjects with one predicate are in different blocks. */
   private static final double LOCAL_SUBJECT_SEEK_COST = 120;
 
+  private static final int KIND_SAMPLE_SIZE = 16;
   private static final double AGGREGATE_ROW_COST = 2;
   private static final double CACHED_GROUP_COUNT = 2048;
 
@@ -151,6 +155,26 @@ final class CostModel {
         List.of(
             LookupStep.createHashJoin(
                 quad, boundSlots, rowCount, rowCount >= LARGE_SCAN_ROW_COUNT)));
+  }
+
+  /**
+   * Returns whether {@code quad} binds one of {@code slots}, to terms that equal only themselves.
+   */
+  boolean bindsOnlyIdentities(Pattern.Quad quad, SlotSet slots) {
+    if (!slots.contains(quad.operands()[Pattern.Quad.OBJECT])) {
+      return quad.scope().certain().intersects(slots);
+    }
+    TriplePattern pattern = getEstimate(quad).sampledPattern();
+    IndexOrder order = pattern.getPath().order();
+    int column =
+        IntStream.range(0, IndexOrder.COLUMN_COUNT)
+            .filter(i -> order.getQuadColumn(i) == Pattern.Quad.OBJECT)
+            .sum();
+    return measurements.getValue((_, source) ->
+        source.sampleKeys(order, pattern.getIntervals(), KIND_SAMPLE_SIZE).stream()
+            .filter(key -> !EqualityStep.equalsOnlyItself(Keys.getValue(key, column)))
+            .count())
+        == 0;
   }
 
   /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */

@@ -30,7 +30,9 @@ import org.nunatak.query.table.SlotSet;
  * all of them. Expensive conditions are items too, so that they can follow selective joins.
  */
 final class JoinEnumerator {
-  private static final double GOOD_ENOUGH_COST = 1000;
+  /** The estimated work of the greedy plan that justifies trying one more extension of a plan. */
+  private static final double COST_PER_TRANSITION = 4;
+
   private static final double MIN_BUSHY_COST = 200_000;
   private static final int TRANSITION_BUDGET = 8000;
   private static final int MAX_BEAM_WIDTH = 128;
@@ -74,11 +76,30 @@ final class JoinEnumerator {
 
   PartialPlan findPlan(PartialPlan input) {
     Candidate start = addCheapConditions(new Candidate(input, SlotSet.EMPTY, 0));
+    int emptyIndex =
+        IntStream.range(0, patterns.size())
+            .filter(i ->
+                patterns.get(i) instanceof Pattern.Quad quad
+                    && planner.getCosts().getEstimate(quad).rowCount() == 0)
+            .findFirst()
+            .orElse(-1);
+    if (emptyIndex >= 0) {
+      // No other step runs after a pattern without matches.
+      start =
+          new Candidate(
+              planner.joinPattern(start.plan, patterns.get(emptyIndex)),
+              start.done.add(emptyIndex),
+              1);
+    }
     Candidate best = requireNonNull(searchPlans(start, 1, Double.POSITIVE_INFINITY, false));
     double cost = best.plan.cost();
     int beamWidth =
-        Math.min(MAX_BEAM_WIDTH, TRANSITION_BUDGET / Math.max(1, itemCount * itemCount));
-    if (itemCount > 1 && beamWidth > 1 && cost > GOOD_ENOUGH_COST) {
+        (int)
+            Math.min(
+                MAX_BEAM_WIDTH,
+                Math.min(TRANSITION_BUDGET, cost / COST_PER_TRANSITION)
+                    / Math.max(1, itemCount * itemCount));
+    if (itemCount > 1 && beamWidth > 1 && emptyIndex < 0) {
       boolean isBushy =
           input.isUnit()
               && cost > MIN_BUSHY_COST
@@ -214,7 +235,12 @@ final class JoinEnumerator {
   private @Nullable Candidate findIntersection(Candidate candidate, int index) {
     PartialPlan input = candidate.plan;
     int slot = findLinkedSlot(input, patterns.get(index));
-    if (slot < 0) {
+    int linkCount = 0;
+    for (int i = 0; slot >= 0 && i < patterns.size(); i++) {
+      SlotSet slots = patterns.get(i).scope().certain();
+      linkCount += slots.contains(slot) && slots.intersects(input.certain()) ? 1 : 0;
+    }
+    if (linkCount < 2) {
       return null;
     }
     int[] indexes =

@@ -9,6 +9,7 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Scope;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.KeyedScan;
 import org.nunatak.query.table.SlotSet;
 
 /**
@@ -45,6 +46,7 @@ record PartialPlan(
   Pipeline buildPipeline() {
     List<Step> steps = new ArrayList<>();
     stepAdder.accept(steps);
+    KeyedScan.attachTo(steps);
     return new Pipeline(List.copyOf(steps));
   }
 

@@ -79,7 +79,8 @@ public final class PlanCache {
     LongArrayList key = new LongArrayList(estimates.length + 3);
     key.add(bindings.source().isLocal() ? 1 : 0);
     for (int i = 0; i < estimates.length; i++) {
-      key.add((Long.SIZE - Long.numberOfLeadingZeros(estimates[i].rowCount() >> 1) + 1) / 2);
+      long rowCount = estimates[i].rowCount();
+      key.add(rowCount == 0 ? -1 : (Long.SIZE - Long.numberOfLeadingZeros(rowCount >> 1) + 1) / 2);
       TriplePattern sampled = estimates[i].sampledPattern();
       if ((sampled.getConstantMask() & parameterMasks[i]) != 0) {
         key.add(sampled.hashCode() | Long.MIN_VALUE);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.EqualityJoin;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.Operands;
@@ -203,7 +204,8 @@ final class Planner {
     double rowCount = input.rowCount();
     return switch (pattern) {
       case Pattern.Quad quad -> costs.addLookup(quad, input);
-      case Pattern.Join join -> new JoinEnumerator(this, join).findPlan(input);
+      case Pattern.Join join ->
+          new JoinEnumerator(this, connectValueEqualities(join)).findPlan(input);
       case Pattern.LeftJoin join -> addOptional(joinPattern(input, join.left()), join);
       case Pattern.Union union -> addUnion(input, union);
       case Pattern.Extend extend -> addExtend(joinPattern(input, extend.input()), extend);
@@ -225,6 +227,23 @@ final class Planner {
           aggregations.improvePlan(input, group, addModifier(input, group));
       case Pattern.Modifier modifier -> addModifier(input, modifier);
     };
+  }
+
+  /** Joins on a computed key where {@code ?a = ?b} compares values that have several terms. */
+  private Pattern.Join connectValueEqualities(Pattern.Join join) {
+    for (Condition condition : join.conditions()) {
+      if (condition instanceof Condition.Computed(Formula formula, _, EqualityJoin equality)
+          && equality != null
+          && equality.connectItems(join.items(), join.conditions())
+              instanceof Pattern.Join connected
+          && join.items().stream()
+              .noneMatch(item ->
+                  item instanceof Pattern.Quad quad
+                      && costs.bindsOnlyIdentities(quad, formula.slots()))) {
+        return connectValueEqualities(connected);
+      }
+    }
+    return join;
   }
 
   private PartialPlan addOptional(PartialPlan input, Pattern.LeftJoin join) {

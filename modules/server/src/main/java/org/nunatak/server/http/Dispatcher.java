@@ -197,7 +197,6 @@ public final class Dispatcher {
       HttpServerRequest request, Routes.Route route, Exchange exchange, Throwable failure) {
     HttpServerResponse response = request.response();
     ResponseBody responseBody = exchange.getResponseBody();
-    responseBody.abandon();
     if (response.ended()) {
       return response.getStatusCode();
     }

@@ -5,15 +5,12 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
@@ -31,7 +28,7 @@ final class ResponseBody extends OutputStream {
   private final boolean gzipAccepted;
   private final boolean headersOnly;
   private Buffer buffer = Buffer.buffer(0);
-  private @Nullable Compressor compressor;
+  private @Nullable ParallelGzip compressor;
   private @Nullable CompletableFuture<Void> previousWrite;
 
   ResponseBody(HttpServerRequest request, boolean gzipAccepted) {
@@ -86,17 +83,10 @@ final class ResponseBody extends OutputStream {
     response.end(takeBuffer(true));
   }
 
-  /** Releases the native memory of a response that will not be finished. */
-  void abandon() {
-    if (compressor != null) {
-      compressor.releaseDeflater();
-    }
-  }
-
   private void startCompression() throws IOException {
     if (gzipAccepted) {
       response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
-      compressor = new Compressor(new ByteArrayOutputStream());
+      compressor = new ParallelGzip();
     }
   }
 
@@ -105,7 +95,9 @@ final class ResponseBody extends OutputStream {
     if (!last) {
       buffer = Buffer.buffer(chunk.length());
     }
-    return compressor == null ? chunk : compressor.compress(chunk, last);
+    return compressor == null
+        ? chunk
+        : Buffer.buffer(compressor.compressChunk(chunk.getBytes(), last));
   }
 
   private void awaitPreviousWrite() {
@@ -120,33 +112,6 @@ final class ResponseBody extends OutputStream {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StoreException(StoreException.Code.CANCELLED, "the response was interrupted");
-    }
-  }
-
-  /** Compresses on the request's thread, where it delays no other connection. */
-  private static final class Compressor extends GZIPOutputStream {
-    private final ByteArrayOutputStream output;
-
-    Compressor(ByteArrayOutputStream output) throws IOException {
-      super(output, 8 << 10, true);
-      this.output = output;
-      def.setLevel(Deflater.BEST_SPEED);
-    }
-
-    void releaseDeflater() {
-      def.end();
-    }
-
-    Buffer compress(Buffer chunk, boolean last) throws IOException {
-      write(chunk.getBytes());
-      if (last) {
-        close();
-      } else {
-        flush();
-      }
-      Buffer compressed = Buffer.buffer(output.toByteArray());
-      output.reset();
-      return compressed;
     }
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.operator.ResultEmitter;
 import org.nunatak.query.table.Batch;
@@ -93,7 +94,7 @@ final class Aggregation implements AutoCloseable {
     }
   }
 
-  boolean emitGroups(ResultEmitter emitter, IntPredicate needsStoreIds) {
+  boolean emitGroups(Worker worker, ResultEmitter emitter, IntPredicate needsStoreIds) {
     GroupStates commonStates = aggregators.getFirst().getStates();
     // The partial result of no rows would be unbound, which stands for an error.
     if (phase == GroupPhase.PARTIAL && aggregators.stream().noneMatch(ThreadAggregator::hasRows)) {
@@ -103,36 +104,69 @@ final class Aggregation implements AutoCloseable {
     for (ThreadAggregator aggregator : aggregators.subList(1, aggregators.size())) {
       commonStates.mergeStates(aggregator.getStates(), commonCount);
     }
+    int[] resultSlots = getResultSlots();
     boolean needsMoreRows =
-        emitTable(commonGroups, commonStates, commonCount, emitter, needsStoreIds);
+        emitTable(
+            commonGroups,
+            commonCount,
+            resultSlots,
+            computeResults(commonStates, commonCount, resultSlots, needsStoreIds),
+            emitter);
     Partitions current = partitions;
-    for (int i = 0; current != null && i < current.tables().length && needsMoreRows; i++) {
-      RowTable table = current.tables()[i];
-      needsMoreRows =
-          emitTable(table, current.states()[i], table.getRowCount(), emitter, needsStoreIds);
-      table.close();
-      current.states()[i].close();
+    // Counts need no computation, and deferred values return to the heap one partition at a time.
+    int waveSize =
+        current == null
+                || calls.stream().allMatch(call -> call.function() == null)
+                || Arrays.stream(current.states()).anyMatch(GroupStates::isDeferring)
+            ? 1
+            : HashPartitioner.PARTITION_COUNT;
+    for (int next = 0;
+        current != null && next < current.tables().length && needsMoreRows;
+        next += waveSize) {
+      int first = next;
+      long[][][] results = new long[waveSize][][];
+      PipelineRun.runTasks(
+          worker,
+          waveSize,
+          (index, helper) -> {
+            int groupCount = current.tables()[first + index].getRowCount();
+            results[index] =
+                computeResults(
+                    current.states()[first + index], groupCount, resultSlots, needsStoreIds);
+            current.states()[first + index].close();
+            helper.addWork(groupCount);
+          });
+      for (int index = 0; index < waveSize && needsMoreRows; index++) {
+        RowTable table = current.tables()[first + index];
+        needsMoreRows = emitTable(table, table.getRowCount(), resultSlots, results[index], emitter);
+        table.close();
+      }
     }
-    return needsMoreRows;
+    return needsMoreRows && emitter.flushRows();
   }
 
-  private boolean emitTable(
-      RowTable table,
-      GroupStates states,
-      int groupCount,
-      ResultEmitter emitter,
-      IntPredicate needsStoreIds) {
+  private int[] getResultSlots() {
     boolean hidesRowCount =
         phase == GroupPhase.MERGE
             && !calls.isEmpty()
             && calls.getLast().resultSlot() == Batch.WEIGHT_SLOT;
     int[] resultSlots = new int[calls.size() - (hidesRowCount ? 1 : 0)];
-    long[][] results = new long[resultSlots.length][];
-    for (int i = 0; i < results.length; i++) {
-      resultSlots[i] = calls.get(i).resultSlot();
-      results[i] = states.computeResults(i, groupCount, phase, needsStoreIds.test(resultSlots[i]));
-    }
+    Arrays.setAll(resultSlots, call -> calls.get(call).resultSlot());
+    return resultSlots;
+  }
 
+  private long[][] computeResults(
+      GroupStates states, int groupCount, int[] resultSlots, IntPredicate needsStoreIds) {
+    long[][] results = new long[resultSlots.length][];
+    Arrays.setAll(
+        results,
+        call ->
+            states.computeResults(call, groupCount, phase, needsStoreIds.test(resultSlots[call])));
+    return results;
+  }
+
+  private boolean emitTable(
+      RowTable table, int groupCount, int[] resultSlots, long[][] results, ResultEmitter emitter) {
     int[] slots = Ints.concat(keySlots, resultSlots);
     long[][] columns = new long[slots.length][];
     for (int start = 0; start < groupCount; start += Batch.MAX_ROW_COUNT) {
@@ -144,7 +178,7 @@ final class Aggregation implements AutoCloseable {
                 ? results[i]
                 : Arrays.copyOfRange(results[i], start, start + count);
       }
-      if (!emitter.emitRows(slots, columns, count)) {
+      if (!emitter.appendRows(slots, columns, count)) {
         return false;
       }
     }

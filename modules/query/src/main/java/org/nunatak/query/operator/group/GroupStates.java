@@ -66,6 +66,10 @@ final class GroupStates implements AutoCloseable {
     }
   }
 
+  boolean isDeferring() {
+    return isDeferring;
+  }
+
   /** Adds the groups of {@code other}, which are numbered alike and cannot defer. */
   void mergeStates(GroupStates other, int groupCount) {
     for (int call = 0; call < counts.length; call++) {

@@ -132,7 +132,8 @@ public final class GroupStep extends Step {
       try (Aggregation aggregation = new Aggregation(lane.getExecution(), keySlots, calls, phase)) {
         PipelineRun.runPipeline(
             pipeline, seed, lane.getWorker(), Long.MAX_VALUE, aggregation::createAggregator);
-        return aggregation.emitGroups(new ResultEmitter(lane, writer, seed), needsStoreIds);
+        return aggregation.emitGroups(
+            lane.getWorker(), new ResultEmitter(lane, writer, seed), needsStoreIds);
       }
     };
   }

@@ -1,0 +1,73 @@
+package org.nunatak.query.operator;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Lane;
+import org.nunatak.query.execution.NodeRole;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+
+/**
+ * Replaces a scan whose rows probe a hash table by lookups of the table's keys, if the table turns
+ * out to be much smaller than the planner expected.
+ */
+public final class KeyedScan {
+  /** The work of one lookup, in scanned and probed rows. */
+  static final double SEEK_COST = 40;
+
+  private final LookupStep scan;
+  private final HashJoinStep join;
+  private final int slot;
+
+  private KeyedScan(LookupStep scan, HashJoinStep join, int slot) {
+    this.scan = scan;
+    this.join = join;
+    this.slot = slot;
+  }
+
+  /** Enables the replacement if {@code steps} start with a scan, any filters and a hash join. */
+  public static void attachTo(List<Step> steps) {
+    int index = 1;
+    while (index < steps.size() && steps.get(index) instanceof FilterStep) {
+      index++;
+    }
+    if (index < steps.size()
+        && steps.getFirst() instanceof LookupStep scan
+        && scan.getBoundSlots().isEmpty()
+        && steps.get(index) instanceof HashJoinStep join) {
+      for (int position : new int[] {Pattern.Quad.OBJECT, Pattern.Quad.SUBJECT}) {
+        int operand = scan.getQuad().operands()[position];
+        if (join.getKeySlots().contains(operand)) {
+          scan.setKeyedScan(new KeyedScan(scan, join, operand));
+        }
+      }
+    }
+  }
+
+  /** Builds the table, and returns its keys or null if the scan costs less. */
+  long @Nullable [] findKeys(Lane lane) {
+    if (!lane.getExecution().getRole().equals(NodeRole.WHOLE_PLAN)) {
+      return null;
+    }
+    JoinTable table = join.getTable(lane);
+    return table.getRowCount() * SEEK_COST < scan.getEstimatedRowCount()
+        ? table.findKeys(slot)
+        : null;
+  }
+
+  /** Pushes the one row of {@code input} with each of {@code keys}. */
+  boolean pushKeys(Batch input, long[] keys, Operator lookup) {
+    for (int start = 0; start < keys.length; start += Batch.MAX_ROW_COUNT) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, keys.length - start);
+      Batch batch = input.selectRows(Batch.FIRST_ROW, count);
+      batch.setColumn(slot, Arrays.copyOfRange(keys, start, start + count));
+      if (!lookup.pushBatch(batch)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
