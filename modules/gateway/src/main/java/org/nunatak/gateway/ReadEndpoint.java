@@ -14,6 +14,8 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
 
 /** Both ends of one kind of read between two nodes, including the coverage check. */
@@ -36,8 +38,8 @@ final class ReadEndpoint<Q, R> {
     this.method = method;
     this.executor = executor;
     this.handler = handler;
-    wireMethod =
-        new RpcMethod<>(method.name(), ReadEnvelope.CODEC, ReadEnvelope.CODEC, method.isBulk());
+    Codec<ReadEnvelope> codec = Codecs.of(ReadEnvelope.class);
+    wireMethod = new RpcMethod<>(method.name(), codec, codec, method.isBulk());
   }
 
   void registerHandler() {

@@ -59,8 +59,7 @@ final class FrameWriter {
 
   /** Queues {@code frame}, or drops it if the writer is closed. */
   void addFrame(Frame frame) {
-    addQueuedBytes(frame.getSize());
-    frames.add(frame);
+    queueFrame(frame);
     startWriting();
   }
 
@@ -94,7 +93,13 @@ final class FrameWriter {
     startWriting();
   }
 
-  private void startWriting() {
+  /** Queues {@code frame} for the next {@link #startWriting}. */
+  void queueFrame(Frame frame) {
+    addQueuedBytes(frame.getSize());
+    frames.add(frame);
+  }
+
+  void startWriting() {
     if ((channel != null || isClosed) && isOwned.compareAndSet(false, true)) {
       writeFrames();
     }

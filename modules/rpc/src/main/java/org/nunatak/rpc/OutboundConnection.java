@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A connection that this node opened. It queues requests until it is established. */
 final class OutboundConnection extends Connection {
@@ -27,17 +28,21 @@ final class OutboundConnection extends Connection {
       new Frame(Frame.Kind.CALL, NO_CALL_ID, new RequestHeader(0, Peer.ANY_NODE, 0), new byte[0]);
 
   private final PendingCalls pendingCalls;
+  private final boolean combinesCalls;
+  private volatile @Nullable RequestWindow window;
+  private int responseCount;
   private volatile boolean isAwaitingAnswer;
   private int silentIntervalCount;
   private long lastFullChunkCount;
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
 
-  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget) {
+  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget, Lane lane) {
     super(
         budget,
         frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
     this.pendingCalls = pendingCalls;
+    combinesCalls = lane == Lane.INTERACTIVE;
   }
 
   boolean isReplaceable() {
@@ -53,7 +58,13 @@ final class OutboundConnection extends Connection {
       return;
     }
     isAwaitingAnswer = true;
-    writer.addFrame(frame);
+    RequestWindow currentWindow = window;
+    if (currentWindow == null || frame.kind() != Frame.Kind.CALL) {
+      writer.addFrame(frame);
+    } else {
+      writer.queueFrame(frame);
+      currentWindow.addCall();
+    }
     if (writer.isClosed()) {
       pendingCalls.abortCall(frame.callId(), failureReason);
     }
@@ -70,6 +81,13 @@ final class OutboundConnection extends Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     super.channelActive(context);
+    if (combinesCalls) {
+      window =
+          new RequestWindow(
+              writer::startWriting,
+              (task, delay) ->
+                  context.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS));
+    }
     Future<?> probes =
         context
             .executor()
@@ -85,10 +103,16 @@ final class OutboundConnection extends Connection {
   public void channelReadComplete(ChannelHandlerContext context) {
     isAwaitingAnswer = false;
     silentIntervalCount = 0;
+    RequestWindow currentWindow = window;
+    if (currentWindow != null && responseCount > 0) {
+      currentWindow.handleResponses(responseCount);
+    }
+    responseCount = 0;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    responseCount++;
     pendingCalls.completeCall(frame);
   }
 
