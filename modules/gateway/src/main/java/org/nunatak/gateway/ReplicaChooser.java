@@ -21,7 +21,8 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * Assigns spans to replicas: the local one, else a node that the read already uses, else the least
- * busy one. Unanswered requests count as load, so a stalled node is soon avoided. Thread-safe.
+ * busy and not unusually slow one, preferably in the same zone. Unanswered requests count as load,
+ * so a stalled node is soon avoided. Thread-safe.
  */
 final class ReplicaChooser {
   /** How many more unanswered requests a node may have before a further message is worthwhile. */
@@ -31,20 +32,32 @@ final class ReplicaChooser {
   private static final int SUSPICION_PENALTY = 10_000;
   private static final Duration FAILURE_MEMORY = Duration.ofMillis(500);
 
-  private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(15);
-  private static final Duration MAXIMUM_HEDGE_DELAY = Duration.ofMillis(100);
-  private static final int HEDGE_DELAY_PER_MEAN_LATENCY = 5;
-  private static final int LATENCY_AVERAGE_LENGTH = 64;
+  /** Keeps reads on a third of the connections, where they share packets, and within the zone. */
+  private static final int ZONE_BONUS = 2;
 
-  /** The recent behaviour of one node. */
+  /** A node that is this many times slower than the mean gets a penalty for each further time. */
+  private static final double SLOW_LATENCY_RATIO = 2;
+
+  private static final int SLOWNESS_PENALTY = 2;
+
+  /** The penalty of a node that is not used fades at this rate, so that it is tried again. */
+  private static final Duration SLOWNESS_HALF_LIFE = Duration.ofMillis(250);
+
+  private static final int NODE_AVERAGE_LENGTH = 4;
+  private static final int CLUSTER_AVERAGE_LENGTH = 64;
+
+  /** The recent behaviour of one node. A lost update of a latency does no harm. */
   static final class NodeLoad {
     final AtomicInteger unansweredCount = new AtomicInteger();
     final AtomicLong answerCount = new AtomicLong();
     volatile @Nullable Long lastFailureNanos;
+    private volatile long meanLatencyNanos;
+    private volatile long lastLatencyTimeNanos;
   }
 
   private final GatewayContext context;
   private final Map<Long, NodeLoad> loadsByNode = new ConcurrentHashMap<>();
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
   private final AtomicLong choiceCount = new AtomicLong();
 
   /** A moving average over short remote reads. A lost update does no harm. */
@@ -54,21 +67,20 @@ final class ReplicaChooser {
     this.context = context;
   }
 
-  void recordLatency(long latencyNanos) {
+  /** Records the answer to a short read that was sent at {@code sendNanos}. */
+  void recordLatency(NodeLoad load, long sendNanos) {
+    long nowNanos = context.loop().getNanoTime();
+    long latencyNanos = Math.min(nowNanos - sendNanos, HedgeDelay.MAXIMUM.toNanos());
+    hedgeDelay.recordLatency(nowNanos - sendNanos);
     long mean = meanLatencyNanos;
-    meanLatencyNanos =
-        mean
-            + (Math.min(latencyNanos, MAXIMUM_HEDGE_DELAY.toNanos()) - mean)
-                / LATENCY_AVERAGE_LENGTH;
+    meanLatencyNanos = mean + (latencyNanos - mean) / CLUSTER_AVERAGE_LENGTH;
+    long nodeMean = load.meanLatencyNanos;
+    load.meanLatencyNanos = nodeMean + (latencyNanos - nodeMean) / NODE_AVERAGE_LENGTH;
+    load.lastLatencyTimeNanos = nowNanos;
   }
 
-  /** Returns the time after which a short read is unusually late on this network. */
   Duration getHedgeDelay() {
-    return Duration.ofNanos(
-        Math.clamp(
-            HEDGE_DELAY_PER_MEAN_LATENCY * meanLatencyNanos,
-            MINIMUM_HEDGE_DELAY.toNanos(),
-            MAXIMUM_HEDGE_DELAY.toNanos()));
+    return hedgeDelay.getDelay();
   }
 
   NodeLoad getLoad(long nodeId) {
@@ -105,12 +117,18 @@ final class ReplicaChooser {
       Range range, ClusterState state, Set<Long> excludedNodeIds, Set<Peer> usedPeers, long seed) {
     Peer best = null;
     double bestCost = Double.MAX_VALUE;
+    NodeInfo self = state.findNode(context.self().nodeId());
+    // Read replicas must share the load of a hot range evenly, whatever their zones.
+    String preferredZone = self != null && range.nonVoters().isEmpty() ? self.zone() : null;
     for (long nodeId : range.getFilledReplicas()) {
       NodeInfo node = state.findNode(nodeId);
       if (node != null && !excludedNodeIds.contains(nodeId)) {
         double tieBreaker = (HashCommon.murmurHash3(seed ^ nodeId) >>> 11) * 0x1p-53;
         double cost =
-            getCost(nodeId) + tieBreaker - (usedPeers.contains(node.peer()) ? REUSE_BONUS : 0);
+            getCost(nodeId)
+                + tieBreaker
+                - (usedPeers.contains(node.peer()) ? REUSE_BONUS : 0)
+                - (node.zone().equals(preferredZone) ? ZONE_BONUS : 0);
         if (cost < bestCost) {
           best = node.peer();
           bestCost = cost;
@@ -126,7 +144,18 @@ final class ReplicaChooser {
     return best;
   }
 
-  private int getCost(long nodeId) {
+  private double getSlownessPenalty(NodeLoad load) {
+    double excess =
+        (double) load.meanLatencyNanos / Math.max(1, meanLatencyNanos) - SLOW_LATENCY_RATIO;
+    if (excess <= 0) {
+      return 0;
+    }
+    long halfLifeCount =
+        (context.loop().getNanoTime() - load.lastLatencyTimeNanos) / SLOWNESS_HALF_LIFE.toNanos();
+    return Math.scalb(SLOWNESS_PENALTY * excess, (int) -Math.min(halfLifeCount, Long.SIZE));
+  }
+
+  private double getCost(long nodeId) {
     NodeLoad load = getLoad(nodeId);
     Long failureNanos = load.lastFailureNanos;
     // The local replica is considered here only if it cannot serve the read at once.
@@ -135,6 +164,7 @@ final class ReplicaChooser {
             || (failureNanos != null
                 && context.loop().getNanoTime() - failureNanos < FAILURE_MEMORY.toNanos());
     return load.unansweredCount.get()
+        + getSlownessPenalty(load)
         + (isDoubtful ? FAILURE_PENALTY : 0)
         + (context.leaderTracker().isSuspected(nodeId) ? SUSPICION_PENALTY : 0);
   }

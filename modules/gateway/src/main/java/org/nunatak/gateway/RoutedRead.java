@@ -36,6 +36,8 @@ final class RoutedRead<Q, R> {
 
   private static final Duration REPEAT_DELAY = Duration.ofMillis(50);
 
+  private static final Duration BULK_CHECK_INTERVAL = Duration.ofMillis(20);
+
   /** A long request does not show whether its node is alive, so a silent node is pinged first. */
   private static final int PING_SILENT_INTERVAL_COUNT = 3;
 
@@ -171,7 +173,7 @@ final class RoutedRead<Q, R> {
       if (error == null) {
         load.answerCount.incrementAndGet();
         if (currentTimer != null && !endpoint.isBulk()) {
-          chooser.recordLatency(context.loop().getNanoTime() - sendNanos);
+          chooser.recordLatency(load, sendNanos);
         }
         result.complete(List.of(new RangeReader.Part<>(spans, response)));
         return;
@@ -206,13 +208,13 @@ final class RoutedRead<Q, R> {
           context
               .loop()
               .schedule(
-                  chooser.getHedgeDelay(),
+                  endpoint.isBulk() ? BULK_CHECK_INTERVAL : chooser.getHedgeDelay(),
                   () ->
                       checkProgress(
                           load.answerCount.get() == answerCount ? silentIntervalCount + 1 : 0));
     }
 
-    /** A busy node that still answers is not hedged, because that would add to an overload. */
+    /** In an overload, a node that still answers is hedged later, because hedges add to it. */
     private void checkProgress(int silentIntervalCount) {
       if (result.isDone() || !isAwaitingResponse) {
         return;
@@ -227,7 +229,9 @@ final class RoutedRead<Q, R> {
       boolean isSilent =
           silentIntervalCount >= (endpoint.isBulk() ? BULK_SILENT_INTERVAL_COUNT : 1);
       boolean isLate =
-          !endpoint.isBulk() && getElapsedSince(sendNanos).compareTo(SHORT_STRAGGLER_TIMEOUT) > 0;
+          !endpoint.isBulk()
+              && (chooser.getHedgeDelay().compareTo(HedgeDelay.MAXIMUM) < 0
+                  || getElapsedSince(sendNanos).compareTo(SHORT_STRAGGLER_TIMEOUT) > 0);
       if (isSuspected || isStraggler || isSilent || isLate) {
         startBackup();
       } else if (silentIntervalCount == PING_SILENT_INTERVAL_COUNT) {

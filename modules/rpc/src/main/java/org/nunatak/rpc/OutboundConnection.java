@@ -28,7 +28,10 @@ final class OutboundConnection extends Connection {
       new Frame(Frame.Kind.CALL, NO_CALL_ID, new RequestHeader(0, Peer.ANY_NODE, 0), new byte[0]);
 
   private final PendingCalls pendingCalls;
-  private final boolean combinesCalls;
+  
+/** Null unless the connection belongs to the interactive lane. */
+private final @Nullable PollPacer pacer;
+
   private volatile @Nullable RequestWindow window;
   private int responseCount;
   private volatile boolean isAwaitingAnswer;
@@ -37,12 +40,12 @@ final class OutboundConnection extends Connection {
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
 
-  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget, Lane lane) {
+  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget, @Nullable PollPacer pacer) {
     super(
         budget,
         frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
     this.pendingCalls = pendingCalls;
-    combinesCalls = lane == Lane.INTERACTIVE;
+    this.pacer = pacer;
   }
 
   boolean isReplaceable() {
@@ -81,10 +84,10 @@ final class OutboundConnection extends Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     super.channelActive(context);
-    if (combinesCalls) {
+    if (pacer != null) {
       window =
           new RequestWindow(
-              writer::startWriting,
+              () -> { if (pacer.isPacing() && !context.executor().inEventLoop()) { context.executor().execute(writer::startWriting); } else { writer.startWriting(); } },
               (task, delay) ->
                   context.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS));
     }
@@ -113,7 +116,7 @@ final class OutboundConnection extends Connection {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     responseCount++;
-    pendingCalls.completeCall(frame);
+    pendingCalls.completeCall(frame, pacer);
   }
 
   private void checkLiveness(ChannelHandlerContext context) {

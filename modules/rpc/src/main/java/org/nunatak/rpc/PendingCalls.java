@@ -25,7 +25,8 @@ final class PendingCalls {
     final Peer peer;
     final CompletableFuture<R> result;
     final @Nullable Connection connection;
-    final long deadlineNanos;
+    final long startNanos;
+final long deadlineNanos;
     volatile boolean isTransmitted;
 
     Call(
@@ -33,7 +34,7 @@ final class PendingCalls {
         Peer peer,
         CompletableFuture<R> result,
         @Nullable Connection connection,
-        long deadlineNanos) {
+        long startNanos, long deadlineNanos) { this.startNanos = startNanos;
       this.method = method;
       this.peer = peer;
       this.result = result;
@@ -79,9 +80,9 @@ final class PendingCalls {
       @Nullable Connection connection,
       Duration timeout) {
     long callId = lastCallId.incrementAndGet();
-    long deadlineNanos =
-        getElapsedNanos() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
-    calls.put(callId, new Call<>(method, peer, result, connection, deadlineNanos));
+    long startNanos = getElapsedNanos();
+long deadlineNanos = startNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
+    calls.put(callId, new Call<>(method, peer, result, connection, startNanos, deadlineNanos));
     requestSweep(deadlineNanos);
     return callId;
   }
@@ -101,12 +102,7 @@ final class PendingCalls {
     return calls.containsKey(callId);
   }
 
-  void completeCall(Frame frame) {
-    Call<?> call = calls.remove(frame.callId());
-    if (call != null) {
-      call.complete(frame);
-    }
-  }
+  void completeCall(Frame frame, @Nullable PollPacer pacer) { Call<?> call = calls.remove(frame.callId()); if (call != null) { if (pacer != null) { pacer.recordCall(getElapsedNanos() - call.startNanos); } call.complete(frame); } }
 
   /** Fails a call, with {@code WRONG_NODE} if no byte of its request has been written. */
   void abortCall(long callId, String reason) {

@@ -45,7 +45,9 @@ class NettyTransportTest {
   }
 
   @Test
-  void matchesConcurrentResponsesOfAllSizesToTheirCalls() {
+  void matchesConcurrentResponsesOfAllSizesToTheirCalls() { assertConcurrentEchoes(client, serverPeer); }
+
+private static void assertConcurrentEchoes(Transport client, Peer serverPeer) {
     IntStream.range(0, 2000)
         .parallel()
         .forEach(seed -> {
@@ -217,7 +219,7 @@ class NettyTransportTest {
         startTransport(4, options.withTls(authority.issueCertificate(authority)));
     NettyTransport untrusted =
         startTransport(5, options.withTls(new TestAuthority("other").issueCertificate(authority)));
-    assertThat(trusted.call(tlsPeer, ECHO, new byte[200_000], TIMEOUT).join()).hasSize(200_000);
+    assertConcurrentEchoes(trusted, tlsPeer);
     assertThat(awaitFailure(untrusted.call(tlsPeer, ECHO, new byte[1], TIMEOUT)).getCode())
         .isIn(Code.WRONG_NODE, Code.TIMEOUT);
     assertFailure(client.call(tlsPeer, ECHO, new byte[1], TIMEOUT), Code.TIMEOUT);
