@@ -49,8 +49,8 @@ final class MintedTermReader {
             .maximumWeight(cacheBytes / 16)
             .<ByteBuffer, Long>weigher((term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES)
             .build();
-    receivedTerms = new TermCache(cacheBytes / 8);
-    storedRowTerms = new TermCache(cacheBytes - cacheBytes / 16 - cacheBytes / 8);
+    receivedTerms = new TermCache(cacheBytes / 16);
+    storedRowTerms = new TermCache(cacheBytes - cacheBytes / 8);
     idRead =
         new ShardedRead<>(
             context,

@@ -1,5 +1,6 @@
 package org.nunatak.gateway;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -85,22 +86,28 @@ final class ReadEndpoint<Q, R> {
 
   private <T> CompletableFuture<T> serve(
       long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
+    if (snapshot <= context.replica().getAppliedPosition()) {
+      return submitRead(snapshot, spans, readData);
+    }
     return Futures.waitAtMost(
             context.loop(), context.replica().waitForApplied(snapshot), CATCH_UP_TIMEOUT)
-        .thenCompose(_ -> {
-          try {
-            return CompletableFuture.supplyAsync(
-                () -> readCovered(snapshot, spans, readData), executor);
-          } catch (RejectedExecutionException _) {
-            throw new StoreException(StoreException.Code.UNAVAILABLE, "the node is overloaded");
-          }
-        });
+        .thenCompose(_ -> submitRead(snapshot, spans, readData));
+  }
+
+  private <T> CompletableFuture<T> submitRead(
+      long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
+    try {
+      return CompletableFuture.supplyAsync(() -> readCovered(snapshot, spans, readData), executor);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Code.UNAVAILABLE, "the node is overloaded"));
+    }
   }
 
   private <T> T readCovered(long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
     Replica replica = context.replica();
     // The lexicon is never collected, so any position from the snapshot on can answer for it.
-    boolean isLexicon = !spans.isEmpty() && spans.stream().allMatch(Span::isLexicon);
+    boolean isLexicon = !spans.isEmpty() && Iterables.all(spans, Span::isLexicon);
     try (LocalRead read =
         isLexicon || snapshot == RangeReader.ANY_SNAPSHOT
             ? replica.openLatestRead()

@@ -63,8 +63,9 @@ final class TermCache {
   }
 
   /**
-   * A ring buffer of entries (ID, length, term) and a set-associative index. An index slot holds an
-   * entry's position in the sequence of all appended bytes, and a tag from the hash of its ID.
+   * A ring buffer of entries (ID, length, term) and an index with bounded linear probing. An index
+   * slot holds an entry's position in the sequence of all appended bytes, and a tag from the hash
+   * of its ID.
    */
   private static final class Stripe {
     private static final VarHandle LONGS =
@@ -73,11 +74,11 @@ final class TermCache {
         MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int HEADER_BYTES = Long.BYTES + Character.BYTES;
     private static final int BYTES_PER_SLOT = 48;
-    private static final int BUCKET_SLOT_COUNT = 8;
+    private static final int PROBED_SLOT_COUNT = 32;
     private static final int TAG_BITS = 12;
     private static final long TAG_MASK = (1 << TAG_BITS) - 1;
 
-    private final int bucketCount;
+    private final int slotCount;
     private final int ringBytes;
     private long[] slots = new long[0];
     private byte[] ring = new byte[0];
@@ -88,14 +89,13 @@ final class TermCache {
     private long entryCount;
 
     Stripe(int capacityBytes) {
-      bucketCount = capacityBytes / BYTES_PER_SLOT / BUCKET_SLOT_COUNT;
-      ringBytes = capacityBytes - bucketCount * BUCKET_SLOT_COUNT * Long.BYTES;
+      slotCount = capacityBytes / BYTES_PER_SLOT;
+      ringBytes = capacityBytes - slotCount * Long.BYTES;
       endPosition = 2L * ringBytes;
     }
 
     synchronized boolean isFull() {
-      return endPosition - 2L * ringBytes > ringBytes * 0.8
-          || entryCount > bucketCount * BUCKET_SLOT_COUNT * 0.8;
+      return endPosition - 2L * ringBytes > ringBytes * 0.85 || entryCount > slotCount * 0.6;
     }
 
     synchronized int copyTerm(long id, long hash, @Nullable TermBatchBuilder target) {
@@ -112,7 +112,7 @@ final class TermCache {
 
     synchronized void addTerm(long id, long hash, byte[] source, int start, int length) {
       if (ring.length == 0) {
-        slots = new long[bucketCount * BUCKET_SLOT_COUNT];
+        slots = new long[slotCount];
         ring = new byte[ringBytes];
       }
       if (useEntry(id, hash) >= 0) {
@@ -120,7 +120,10 @@ final class TermCache {
       }
       int firstSlot = getFirstSlot(hash);
       int oldestSlot = firstSlot;
-      for (int slot = firstSlot + 1; slot < firstSlot + BUCKET_SLOT_COUNT; slot++) {
+      for (int slot = firstSlot + 1;
+          slot < firstSlot + PROBED_SLOT_COUNT
+              && endPosition - (slots[oldestSlot] >>> TAG_BITS) <= ringBytes;
+          slot++) {
         oldestSlot = slots[slot] < slots[oldestSlot] ? slot : oldestSlot;
       }
       appendEntry(oldestSlot, id, hash, source, start, length);
@@ -133,7 +136,7 @@ final class TermCache {
         return -1;
       }
       int firstSlot = getFirstSlot(hash);
-      for (int slot = firstSlot; slot < firstSlot + BUCKET_SLOT_COUNT; slot++) {
+      for (int slot = firstSlot; slot < firstSlot + PROBED_SLOT_COUNT && slots[slot] != 0; slot++) {
         long position = slots[slot] >>> TAG_BITS;
         long age = endPosition - position;
         if (((slots[slot] ^ hash) & TAG_MASK) == 0 && age <= ringBytes) {
@@ -169,8 +172,8 @@ final class TermCache {
     }
 
     private int getFirstSlot(long hash) {
-      return (int) ((((hash >>> TAG_BITS) & 0xFFFF_FFFFL) * bucketCount) >>> 32)
-          * BUCKET_SLOT_COUNT;
+      return (int)
+          ((((hash >>> TAG_BITS) & 0xFFFF_FFFFL) * (slotCount - PROBED_SLOT_COUNT)) >>> 32);
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -43,6 +44,18 @@ class TermCacheTest {
       assertEquals(createTerm(1).length, cache.copyTerm(1, null), "id=" + id);
     }
     assertEquals(-1, cache.copyTerm(3, null));
+  }
+
+  @Test
+  void losesHardlyAnyTermBeforeItIsFull() {
+    TermCache cache = new TermCache(CAPACITY_BYTES);
+    long termCount = 0;
+    while (!cache.isFull()) {
+      addTerm(cache, ++termCount, new byte[10]);
+    }
+    long lostCount =
+        LongStream.rangeClosed(1, termCount).filter(id -> cache.copyTerm(id, null) < 0).count();
+    assertTrue(lostCount < termCount / 500, lostCount + " of " + termCount);
   }
 
   @Test

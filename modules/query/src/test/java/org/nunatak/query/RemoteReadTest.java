@@ -97,7 +97,8 @@ class RemoteReadTest {
     // No query reads this label, so only reading ahead can load it.
     long[] labelIds =
         cluster
-            .getNodes().getGateway(0)
+            .getNodes()
+            .getGateway(0)
             .getDictionary()
             .findIds(TermBatch.fromNodes(List.of(createLabel(2), createLabel(NODE_COUNT - 2))), 0);
     while (IntStream.range(0, 6)
@@ -116,7 +117,8 @@ class RemoteReadTest {
 
   private static RowTerms.Attachment createAttachment(int nodeIndex, long[] ids) {
     return cluster
-        .getNodes().getGateway(nodeIndex)
+        .getNodes()
+        .getGateway(nodeIndex)
         .getTermResolver()
         .getRowTerms()
         .createAttachment(LongArrayList.wrap(ids), new LongArrayList());

@@ -1,6 +1,5 @@
 package org.nunatak.rpc;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -38,30 +37,16 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   public void channelActive(ChannelHandlerContext context) {
     SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
     if (tlsHandler == null) {
-      writer.attachChannel(context.channel(), null);
+      writer.attachChannel(context.channel(), true);
       return;
     }
     tlsHandler
         .handshakeFuture()
         .addListener(handshake -> {
           if (handshake.isSuccess()) {
-            context.executor().execute(() -> attachAfterHandshake(context.channel(), tlsHandler));
+            writer.attachChannel(context.channel(), false);
           }
         });
-  }
-
-  /** An empty write completes once the last records of the handshake have reached the socket. */
-  private void attachAfterHandshake(Channel channel, SslHandler tlsHandler) {
-    ChannelHandlerContext tlsContext = channel.pipeline().context(tlsHandler);
-    if (tlsContext != null) {
-      tlsContext
-          .writeAndFlush(Unpooled.EMPTY_BUFFER)
-          .addListener(write -> {
-            if (write.isSuccess()) {
-              writer.attachChannel(channel, new TlsEncoder(tlsContext));
-            }
-          });
-    }
   }
 
   @Override

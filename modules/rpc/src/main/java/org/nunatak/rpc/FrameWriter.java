@@ -30,7 +30,7 @@ final class FrameWriter {
   private final QueueBudget budget;
   private final Predicate<Frame> transmissionFilter;
   private volatile @Nullable Channel channel;
-  private volatile @Nullable TlsEncoder tlsEncoder;
+  private volatile boolean isPlaintext;
   private volatile boolean isClosed;
   private final AtomicLong fullChunkCount = new AtomicLong();
 
@@ -80,11 +80,9 @@ final class FrameWriter {
     }
   }
 
-  /**
-   * Starts writing to {@code readyChannel}, past its pipeline. A plaintext channel has no encoder.
-   */
-  void attachChannel(Channel readyChannel, @Nullable TlsEncoder encoder) {
-    tlsEncoder = encoder;
+  /** Starts writing to {@code readyChannel}, past its pipeline if {@code isPlaintext}. */
+  void attachChannel(Channel readyChannel, boolean isPlaintext) {
+    this.isPlaintext = isPlaintext;
     channel = readyChannel;
     startWriting();
   }
@@ -144,15 +142,9 @@ final class FrameWriter {
     if (chunk.readableBytes() == CHUNK_BYTES) {
       fullChunkCount.incrementAndGet();
     }
-    TlsEncoder encoder = tlsEncoder;
-    if (encoder != null && chunk.isReadable()) {
-      chunk = encoder.encryptBytes(chunk);
-      if (chunk == null) {
-        isClosed = true;
-        return true;
-      }
+    if (isPlaintext) {
+      ((DirectSocketChannel) target).writeDirectly(chunk);
     }
-    ((DirectSocketChannel) target).writeDirectly(chunk);
     if (!target.isOpen() || target.eventLoop().isShuttingDown()) {
       isClosed = true;
     }
@@ -160,7 +152,7 @@ final class FrameWriter {
       chunk.release();
       return true;
     }
-    (encoder == null ? target : encoder.getOutput())
+    target
         .writeAndFlush(chunk)
         .addListener(write -> {
           if (!write.isSuccess()) {

@@ -159,7 +159,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (current != null && !current.isReplaceable()) {
       return current;
     }
-    OutboundConnection created = new OutboundConnection(pendingCalls, queueBudget, method.lane() == Lane.INTERACTIVE ? threads.getInteractivePacer() : null);
+    OutboundConnection created = new OutboundConnection(pendingCalls, queueBudget, method.lane());
     OutboundConnection selected =
         connections.merge(
             route,

@@ -7,7 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import java.nio.channels.spi.SelectorProvider;import java.util.EnumMap;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -18,25 +18,21 @@ final class NetworkThreads implements AutoCloseable {
 
   private final Map<Lane, EventLoopGroup> groups = new EnumMap<>(Lane.class);
 
-  private final PollPacer interactivePacer;
-
-NetworkThreads() {
+  NetworkThreads() {
     int interactiveCount = Math.clamp((Runtime.getRuntime().availableProcessors() + 2) / 4, 1, 4);
-    interactivePacer = new PollPacer(interactiveCount);
-for (Lane lane : Lane.values()) {
+    for (Lane lane : Lane.values()) {
       DefaultThreadFactory factory =
           new DefaultThreadFactory(lane.name().toLowerCase(Locale.ROOT), true);
       groups.put(
           lane,
-          lane == Lane.INTERACTIVE ? new MultiThreadIoEventLoopGroup(interactiveCount, factory, NioIoHandler.newFactory(SelectorProvider.provider(), interactivePacer::createStrategy)) : new MultiThreadIoEventLoopGroup(1, factory, NioIoHandler.newFactory()));
+          new MultiThreadIoEventLoopGroup(
+              lane == Lane.INTERACTIVE ? interactiveCount : 1, factory, NioIoHandler.newFactory()));
       // Started now, the threads cannot inherit the class of a background sender.
       getGroup(lane).forEach(thread -> thread.execute(() -> {}));
     }
   }
 
-  PollPacer getInteractivePacer() { return interactivePacer; }
-
-EventLoopGroup getGroup(Lane lane) {
+  EventLoopGroup getGroup(Lane lane) {
     return requireNonNull(groups.get(lane));
   }
 

@@ -28,10 +28,7 @@ final class OutboundConnection extends Connection {
       new Frame(Frame.Kind.CALL, NO_CALL_ID, new RequestHeader(0, Peer.ANY_NODE, 0), new byte[0]);
 
   private final PendingCalls pendingCalls;
-  
-/** Null unless the connection belongs to the interactive lane. */
-private final @Nullable PollPacer pacer;
-
+  private final boolean combinesCalls;
   private volatile @Nullable RequestWindow window;
   private int responseCount;
   private volatile boolean isAwaitingAnswer;
@@ -40,12 +37,12 @@ private final @Nullable PollPacer pacer;
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
 
-  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget, @Nullable PollPacer pacer) {
+  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget, Lane lane) {
     super(
         budget,
         frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
     this.pendingCalls = pendingCalls;
-    this.pacer = pacer;
+    combinesCalls = lane == Lane.INTERACTIVE;
   }
 
   boolean isReplaceable() {
@@ -84,10 +81,10 @@ private final @Nullable PollPacer pacer;
   @Override
   public void channelActive(ChannelHandlerContext context) {
     super.channelActive(context);
-    if (pacer != null) {
+    if (combinesCalls) {
       window =
           new RequestWindow(
-              () -> { if (pacer.isPacing() && !context.executor().inEventLoop()) { context.executor().execute(writer::startWriting); } else { writer.startWriting(); } },
+              writer::startWriting,
               (task, delay) ->
                   context.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS));
     }
@@ -116,7 +113,7 @@ private final @Nullable PollPacer pacer;
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     responseCount++;
-    pendingCalls.completeCall(frame, pacer);
+    pendingCalls.completeCall(frame);
   }
 
   private void checkLiveness(ChannelHandlerContext context) {

@@ -25,8 +25,7 @@ final class PendingCalls {
     final Peer peer;
     final CompletableFuture<R> result;
     final @Nullable Connection connection;
-    final long startNanos;
-final long deadlineNanos;
+    final long deadlineNanos;
     volatile boolean isTransmitted;
 
     Call(
@@ -34,7 +33,7 @@ final long deadlineNanos;
         Peer peer,
         CompletableFuture<R> result,
         @Nullable Connection connection,
-        long startNanos, long deadlineNanos) { this.startNanos = startNanos;
+        long deadlineNanos) {
       this.method = method;
       this.peer = peer;
       this.result = result;
@@ -80,9 +79,9 @@ final long deadlineNanos;
       @Nullable Connection connection,
       Duration timeout) {
     long callId = lastCallId.incrementAndGet();
-    long startNanos = getElapsedNanos();
-long deadlineNanos = startNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
-    calls.put(callId, new Call<>(method, peer, result, connection, startNanos, deadlineNanos));
+    long deadlineNanos =
+        getElapsedNanos() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
+    calls.put(callId, new Call<>(method, peer, result, connection, deadlineNanos));
     requestSweep(deadlineNanos);
     return callId;
   }
@@ -102,7 +101,12 @@ long deadlineNanos = startNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout)
     return calls.containsKey(callId);
   }
 
-  void completeCall(Frame frame, @Nullable PollPacer pacer) { Call<?> call = calls.remove(frame.callId()); if (call != null) { if (pacer != null) { pacer.recordCall(getElapsedNanos() - call.startNanos); } call.complete(frame); } }
+  void completeCall(Frame frame) {
+    Call<?> call = calls.remove(frame.callId());
+    if (call != null) {
+      call.complete(frame);
+    }
+  }
 
   /** Fails a call, with {@code WRONG_NODE} if no byte of its request has been written. */
   void abortCall(long callId, String reason) {

@@ -45,9 +45,11 @@ class NettyTransportTest {
   }
 
   @Test
-  void matchesConcurrentResponsesOfAllSizesToTheirCalls() { assertConcurrentEchoes(client, serverPeer); }
+  void matchesConcurrentResponsesOfAllSizesToTheirCalls() {
+    assertConcurrentEchoes(client, serverPeer);
+  }
 
-private static void assertConcurrentEchoes(Transport client, Peer serverPeer) {
+  private static void assertConcurrentEchoes(Transport client, Peer serverPeer) {
     IntStream.range(0, 2000)
         .parallel()
         .forEach(seed -> {

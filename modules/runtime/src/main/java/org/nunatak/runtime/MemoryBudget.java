@@ -20,7 +20,7 @@ public final class MemoryBudget {
     /** Statements, terms and log entries that are not yet in segments. */
     MEMTABLES(0.16),
     /** Term and plan caches. */
-    CACHES(0.10),
+    CACHES(0.16),
     /** Intermediate results of all running queries. */
     QUERIES(0.20),
     /** Sort buffers of all running bulk loads. */
