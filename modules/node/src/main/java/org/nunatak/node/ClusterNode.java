@@ -2,6 +2,7 @@ package org.nunatak.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
@@ -119,6 +120,11 @@ final class ClusterNode implements Node {
   @Override
   public StoreMaintenance getStoreMaintenance() {
     return replica.getStoreMaintenance();
+  }
+
+  @Override
+  public void setPressureSignal(BooleanSupplier signal) {
+    replica.setPressureSignal(signal);
   }
 
   @Override

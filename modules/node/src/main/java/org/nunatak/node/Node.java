@@ -1,6 +1,7 @@
 package org.nunatak.node;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.gateway.Gateway;
@@ -11,6 +12,9 @@ public interface Node extends AutoCloseable {
   Gateway getGateway();
 
   StoreMaintenance getStoreMaintenance();
+
+  /** Slows background work while {@code signal} holds. */
+  void setPressureSignal(BooleanSupplier signal);
 
   /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
   boolean isReady();

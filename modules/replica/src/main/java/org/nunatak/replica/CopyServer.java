@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Gap;
@@ -26,9 +27,10 @@ final class CopyServer {
   /** Shared by all receivers, each of which is told how long to wait before its next request. */
   private final CopyThrottle throttle;
 
-  CopyServer(ReplicaContext context, CopyLimits limits) {
+  CopyServer(ReplicaContext context, CopyLimits limits, BooleanSupplier isUnderPressure) {
     this.context = context;
-    throttle = new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond());
+    throttle =
+        new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond(), isUnderPressure);
   }
 
   void registerHandlers() {
@@ -110,13 +112,10 @@ final class CopyServer {
         chargeBytes(copy.limit(), byteCount));
   }
 
-  /** Returns how long the receiver must wait before its next throttled request, in nanoseconds. */
+  /** Returns how long the receiver must wait before its next request, in nanoseconds. */
   private long chargeBytes(ReplicaMethods.ChunkLimit limit, int byteCount) {
-    if (!limit.isThrottled()) {
-      return 0;
-    }
-    throttle.chargeBytes(byteCount);
-    return throttle.getDelayNanos();
+    throttle.chargeBytes(byteCount, limit.priority());
+    return throttle.getDelayNanos(limit.priority());
   }
 
   private static void checkSource(AppliedState state, Span span, long position) {

@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Limits the bytes per second of the copies that a node receives, or sends. Thread-safe. */
@@ -8,31 +9,46 @@ final class CopyThrottle {
   /** The idle time that later transfers may make up for. It exceeds the callers' poll interval. */
   private static final long BURST_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** Under pressure, moves get the rate divided by this (journal/balancing.md). */
+  private static final int PRESSURE_SLOWDOWN = 4;
+
   private final LongSupplier clock;
+  private final BooleanSupplier isUnderPressure;
   private final double nanosPerByte;
   private long readyNanos;
 
   /** Creates a throttle of {@code bytesPerSecond}, where 0 means no limit. */
-  CopyThrottle(LongSupplier clock, long bytesPerSecond) {
+  CopyThrottle(LongSupplier clock, long bytesPerSecond, BooleanSupplier isUnderPressure) {
     this.clock = clock;
+    this.isUnderPressure = isUnderPressure;
     nanosPerByte = bytesPerSecond == 0 ? 0 : 1e9 / (double) bytesPerSecond;
     readyNanos = clock.getAsLong();
   }
 
-  /** Returns how long the next transfer must wait. */
-  synchronized long getDelayNanos() {
-    return Math.max(0, readyNanos - clock.getAsLong());
+  /** Returns how long the next transfer of {@code priority} must wait. */
+  synchronized long getDelayNanos(CopyPriority priority) {
+    return priority == CopyPriority.URGENT ? 0 : Math.max(0, readyNanos - clock.getAsLong());
   }
 
-  /** Accounts for a transfer of {@code byteCount} bytes. */
-  synchronized void chargeBytes(long byteCount) {
-    postponeTransfers(-BURST_NANOS);
-    refundBytes(-byteCount);
+  /** Accounts for a transfer of {@code byteCount} bytes, and returns the time charged for it. */
+  long chargeBytes(long byteCount, CopyPriority priority) {
+    int factor =
+        switch (priority) {
+          case URGENT -> 0;
+          case REPAIR -> 1;
+          case MOVE -> isUnderPressure.getAsBoolean() ? PRESSURE_SLOWDOWN : 1;
+        };
+    long nanos = (long) ((double) byteCount * nanosPerByte * factor);
+    synchronized (this) {
+      postponeTransfers(-BURST_NANOS);
+      readyNanos += nanos;
+    }
+    return nanos;
   }
 
-  /** Takes back bytes that were charged in advance and not transferred. */
-  synchronized void refundBytes(long byteCount) {
-    readyNanos -= (long) ((double) byteCount * nanosPerByte);
+  /** Takes back time that was charged in advance for bytes that were not transferred. */
+  synchronized void refundNanos(long nanos) {
+    readyNanos -= nanos;
   }
 
   /** Makes the next transfer wait at least until {@code delayNanos} from now. */

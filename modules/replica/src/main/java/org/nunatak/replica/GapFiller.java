@@ -1,9 +1,12 @@
 package org.nunatak.replica;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.NodeInfo;
@@ -27,13 +30,13 @@ final class GapFiller {
   /** After a failure no copy starts until the next tick. */
   private boolean hasRecentFailure;
 
-  GapFiller(ReplicaContext context, CopyLimits limits) {
+  GapFiller(ReplicaContext context, CopyLimits limits, BooleanSupplier isUnderPressure) {
     this.context = context;
     shared =
         new RangeCopy.Shared(
             context,
             limits,
-            new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond()),
+            new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond(), isUnderPressure),
             this::advanceCopies);
   }
 
@@ -53,14 +56,18 @@ final class GapFiller {
     if (!hasRecentFailure) {
       startCopies();
     }
-    // An urgent gap may be waiting for one of the running copies to end.
-    boolean isUrgent = context.getState().coverage().gaps().stream().anyMatch(this::isUrgent);
+    // The most pressing gap may be waiting for any of the running copies to end.
+    CopyPriority nodePriority =
+        context.getState().coverage().gaps().stream()
+            .map(this::findPriority)
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
     for (RangeCopy copy : List.copyOf(copies)) {
-      boolean isThrottled = !isUrgent && !copy.isCatchingUp();
-      if (copy.canFetchChunk() && (!isThrottled || shared.throttle().getDelayNanos() == 0)) {
+      CopyPriority priority = copy.isCatchingUp() ? CopyPriority.URGENT : nodePriority;
+      if (copy.canFetchChunk() && shared.throttle().getDelayNanos(priority) == 0) {
         copies.remove(copy);
         copies.add(copy);
-        copy.fetchChunk(isThrottled);
+        copy.fetchChunk(priority);
       }
     }
   }
@@ -79,7 +86,7 @@ final class GapFiller {
     Collections.shuffle(parts, context.environment().getRandom());
     // Only one lexicon copy runs at a time, so those start early.
     parts.sort(
-        Comparator.comparing((Gap part) -> !isUrgent(part))
+        Comparator.<Gap, CopyPriority>comparing(this::findPriority)
             .thenComparing(part -> !part.span().isLexicon()));
     for (Gap part : parts) {
       Peer source = canStartCopy(part.span()) ? chooseSource(findRanges(part).getFirst()) : null;
@@ -99,15 +106,19 @@ final class GapFiller {
             .noneMatch(other -> other.overlaps(span) || (other.isLexicon() && span.isLexicon()));
   }
 
-  /**
-   * Returns whether commits to {@code gap} may be waiting for the copy: its voters lack a reachable
-   * majority, or this node is one of them and cannot tell whether the others have gaps too.
-   */
-  private boolean isUrgent(Gap gap) {
-    return findRanges(gap).stream()
-        .anyMatch(range ->
-            range.voters().contains(context.self().nodeId())
-                || !range.hasMajority(nodeId -> !context.leaderTracker().isSuspected(nodeId)));
+  private CopyPriority findPriority(Gap gap) {
+    return Collections.min(Lists.transform(findRanges(gap), this::findRangePriority));
+  }
+
+  private CopyPriority findRangePriority(Range range) {
+    LongPredicate isReachable = nodeId -> !context.leaderTracker().isSuspected(nodeId);
+    // A voter with a gap cannot tell whether the other voters have gaps too.
+    if (range.voters().contains(context.self().nodeId()) || !range.hasMajority(isReachable)) {
+      return CopyPriority.URGENT;
+    }
+    return range.voters().stream().filter(isReachable::test).count() < range.targetVoters().size()
+        ? CopyPriority.REPAIR
+        : CopyPriority.MOVE;
   }
 
   private List<Range> findRanges(Gap gap) {

@@ -36,9 +36,9 @@ final class LexiconCopy extends RangeCopy {
   }
 
   @Override
-  void fetchChunk(boolean isThrottled) {
+  void fetchChunk(CopyPriority priority) {
     ReplicaMethods.ChunkLimit limit =
-        new ReplicaMethods.ChunkLimit(shared.limits().termChunkBytes(), isThrottled);
+        new ReplicaMethods.ChunkLimit(shared.limits().termChunkBytes(), priority);
     applier.startTermRecording();
     callSource(
         ReplicaMethods.COPY_TERMS,

@@ -52,7 +52,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     return hasFailed;
   }
 
-  abstract void fetchChunk(boolean isThrottled);
+  abstract void fetchChunk(CopyPriority priority);
 
   /** Returns whether the copy would never end at a limited rate. */
   abstract boolean isCatchingUp();
@@ -76,19 +76,17 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
       Consumer<R> chunkHandler) {
     CopyThrottle throttle = shared.throttle();
     // Charging in advance keeps the other copies from fetching at the same moment.
-    int chargedBytes = limit.isThrottled() ? limit.byteCount() : 0;
-    throttle.chargeBytes(chargedBytes);
+    long chargedNanos = throttle.chargeBytes(limit.byteCount(), limit.priority());
     isFetching = true;
     Futures.onCompletion(
         context.transport().call(source, method, request, CALL_TIMEOUT),
         context.loop(),
         chunk -> {
           isFetching = false;
-          if (limit.isThrottled()) {
-            throttle.refundBytes(chargedBytes - chunk.getByteCount());
-            if (chunk.delayNanos() > 0) {
-              throttle.postponeTransfers(chunk.delayNanos());
-            }
+          double unusedFraction = 1 - (double) chunk.getByteCount() / limit.byteCount();
+          throttle.refundNanos((long) ((double) chargedNanos * unusedFraction));
+          if (chunk.delayNanos() > 0) {
+            throttle.postponeTransfers(chunk.delayNanos());
           }
           if (isOpen()) {
             chunkHandler.accept(chunk);
@@ -99,7 +97,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
           // The next tick replaces this copy.
           isFetching = false;
           hasFailed = true;
-          throttle.refundBytes(chargedBytes);
+          throttle.refundNanos(chargedNanos);
           handleFailure(StoreException.from(failure));
         });
   }

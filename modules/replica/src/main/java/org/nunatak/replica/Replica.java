@@ -2,6 +2,7 @@ package org.nunatak.replica;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
@@ -39,6 +40,7 @@ public final class Replica {
   private final long bootId;
   private final LongSupplier logSyncedPosition;
   private @Nullable ProgressReport lastReport;
+  private volatile BooleanSupplier pressureSignal = () -> false;
   private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
 
   /**
@@ -62,7 +64,7 @@ public final class Replica {
     context =
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     CopyLimits copyLimits = CopyLimits.fromSettings(settings);
-    filler = new GapFiller(context, copyLimits);
+    filler = new GapFiller(context, copyLimits, this::isUnderPressure);
     follower = new LogFollower(context, this::repeatProgress);
     subscription =
         new LogSubscription(
@@ -75,7 +77,7 @@ public final class Replica {
             follower);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::reportNewProgress);
-    new CopyServer(context, copyLimits).registerHandlers();
+    new CopyServer(context, copyLimits, this::isUnderPressure).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
     loop.execute(this::tick);
@@ -108,6 +110,12 @@ public final class Replica {
 
   public StoreMaintenance getStoreMaintenance() {
     return context.storage().store;
+  }
+
+  /** Slows compaction and the copies of moves while {@code signal} holds. */
+  public void setPressureSignal(BooleanSupplier signal) {
+    pressureSignal = signal;
+    context.storage().store.setPressureSignal(signal);
   }
 
   public Lexicon getLexicon() {
@@ -162,6 +170,10 @@ public final class Replica {
     // Placement cannot improve a cluster whose nodes all store everything, so it is not sampled.
     boolean isSampled = state.cluster().getNodes().size() > state.cluster().getReplicationFactor();
     return new ViewRead(timestamp, served, opened.view(), getLexicon(), isSampled ? sampler : null);
+  }
+
+  private boolean isUnderPressure() {
+    return pressureSignal.getAsBoolean();
   }
 
   private void tick() {

@@ -31,8 +31,8 @@ public final class ReplicaMethods {
   /** {@code knownStarts} holds what the sender's own lookup has ruled out. */
   public record TermStaging(StagedTerms staged, SearchStarts knownStarts) {}
 
-  /** The size at which a copied chunk ends, and whether it counts toward the copy rate. */
-  record ChunkLimit(int byteCount, boolean isThrottled) {}
+  /** The size at which a copied chunk ends, and how it counts toward the copy rate. */
+  record ChunkLimit(int byteCount, CopyPriority priority) {}
 
   /** The response to a request for a chunk of a copy. */
   interface CopiedChunk {

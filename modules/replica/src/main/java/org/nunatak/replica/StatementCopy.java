@@ -26,10 +26,10 @@ final class StatementCopy extends RangeCopy {
   }
 
   @Override
-  void fetchChunk(boolean isThrottled) {
+  void fetchChunk(CopyPriority priority) {
     Span remainder = Span.of(part.span().keyspace(), nextKey, part.span().getEnd());
     ReplicaMethods.ChunkLimit limit =
-        new ReplicaMethods.ChunkLimit(shared.limits().versionChunkBytes(), isThrottled);
+        new ReplicaMethods.ChunkLimit(shared.limits().versionChunkBytes(), priority);
     callSource(
         ReplicaMethods.COPY_VERSIONS,
         new ReplicaMethods.VersionCopy(part.withSpan(remainder), limit),

@@ -42,7 +42,7 @@ final class DataServices implements AutoCloseable {
             budget.getPool(MemoryBudget.Share.LOADS));
     closer.register(bulkWriters::close);
     bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
-    node.getStoreMaintenance().setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
+    node.setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);
     loadService = new LoadService(bulkWriters, settings.loadTimeout, node::isReady);
     closer.register(loadService::close);

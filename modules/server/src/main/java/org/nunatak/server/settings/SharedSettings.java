@@ -282,7 +282,7 @@ public final class SharedSettings {
       defaultValue = "32m",
       converter = Units.SizeConverter.class,
       description =
-          "Bytes per second that a node receives, and sends, to move or repair ranges; 0 is no limit. Copies for a range without a majority are exempt.")
+          "Bytes per second that a node receives, and sends, to move or repair ranges; 0 is no limit. Moves get a quarter of it while queries miss query-latency-target. Copies for a range without a majority are exempt.")
   public long maximumCopyBytesPerSecond;
 
   @Option(
