@@ -112,6 +112,17 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count) {
+    return KeySample.mergeSamples(readSamples(order, intervals, count), count);
+  }
+
+  /** Returns up to {@code count} evenly spaced keys of each range of {@code order}, sorted. */
+  public List<Key> sampleRanges(IndexOrder order, int count) {
+    return readSamples(order, List.of(KeyInterval.ALL), count).stream()
+        .flatMap(sample -> sample.keys().stream())
+        .toList();
+  }
+
+  private List<KeySample> readSamples(IndexOrder order, List<KeyInterval> intervals, int count) {
     List<SpanResult<KeySample>> results =
         readSpans(
             operations.sample,
@@ -119,7 +130,7 @@ public final class ClusterSource implements StatementSource {
             cutIntervals(Keyspace.of(order), intervals),
             _ -> new Request(List.of(), 0, count, Star.NONE),
             Samples::samples);
-    return KeySample.mergeSamples(Lists.transform(results, SpanResult::value), count);
+    return Lists.transform(results, SpanResult::value);
   }
 
   private long[] estimateRemoteRowCounts(IndexOrder order, Prefixes prefixes) {

@@ -27,7 +27,6 @@ import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.execution.Step;
-import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.Stage;
 import org.nunatak.storage.IndexOrder;
@@ -156,11 +155,17 @@ final class FragmentAttempt {
   private List<List<ScanKeys>> divideScans(Stage stage) {
     List<List<ScanKeys>> keysByNode =
         Stream.<List<ScanKeys>>generate(ArrayList::new).limit(participants.getNodeCount()).toList();
-    for (LookupStep scan : stage.scans()) {
-      ScanKeys found = scan.findScanKeys(execution.getBindings(), execution.createUnitBatch());
+    for (Stage.Scan scan : stage.scans()) {
+      ScanKeys found =
+          scan.step().findScanKeys(execution.getBindings(), execution.createUnitBatch());
       ScanKeys keys =
-          found != null ? found : new ScanKeys(new AccessPath(IndexOrder.SPO, 0), List.of());
-      List<List<KeyInterval>> parts = placer.divideScan(keys, scan.getEstimatedRowCount());
+          found != null && !scan.isBySubject()
+              ? found
+              : new ScanKeys(new AccessPath(IndexOrder.SPO, 0), List.of());
+      List<List<KeyInterval>> parts =
+          found != null && scan.isBySubject()
+              ? placer.divideSubjects()
+              : placer.divideScan(keys, scan.step().getEstimatedRowCount());
       for (int node = 0; node < parts.size(); node++) {
         keysByNode.get(node).add(new ScanKeys(keys.path(), parts.get(node)));
       }

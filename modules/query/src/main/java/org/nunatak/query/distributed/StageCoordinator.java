@@ -109,6 +109,7 @@ public final class StageCoordinator {
     ClusterShape shape =
         new ClusterShape(
             nodes.size(),
+            samples.getStatementCount(planned.bindings().source()),
             isForced
                 ? ClusterShape.Basis.FORCED
                 : isOverrun ? ClusterShape.Basis.OVERRUN : ClusterShape.Basis.ESTIMATES);

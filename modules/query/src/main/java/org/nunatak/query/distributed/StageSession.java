@@ -158,7 +158,7 @@ final class StageSession {
   private void assignInput(Execution execution, Stage stage, TaskRequest request) {
     IdentityHashMap<Step, ScanKeys> scanKeys = new IdentityHashMap<>();
     for (int i = 0; i < stage.scans().size(); i++) {
-      scanKeys.put(stage.scans().get(i), request.scanKeys().get(i));
+      scanKeys.put(stage.scans().get(i).step(), request.scanKeys().get(i));
     }
     execution.setRole(new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups()));
     execution.enableParallelism();

@@ -17,5 +17,5 @@ public record StagedPlan(
     byte[] description) {
   static final StagedPlan NONE =
       new StagedPlan(
-          List.of(), 0, 0, new ClusterShape(0, ClusterShape.Basis.ESTIMATES), new byte[0]);
+          List.of(), 0, 0, new ClusterShape(0, 0, ClusterShape.Basis.ESTIMATES), new byte[0]);
 }

@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,11 +8,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
@@ -44,6 +48,7 @@ final class TaskPlacer {
   private final ScanSamples samples;
   private final boolean isForced;
   private final Routing hashRouting;
+  private @Nullable Routing subjectRouting;
 
   /** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
   TaskPlacer(
@@ -71,8 +76,47 @@ final class TaskPlacer {
     return switch (exchange) {
       case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
       case Exchange.ByHash _ -> hashRouting;
-      case Exchange.ByOwner byOwner -> createOwnerRouting(byOwner);
+      case Exchange.ByOwner byOwner ->
+          byOwner.isBySubject() ? getSubjectRouting() : createOwnerRouting(byOwner);
     };
+  }
+
+  /** Returns, for each node, the SPO keys of the subjects that {@link #getRouting} sends to it. */
+  List<List<KeyInterval>> divideSubjects() {
+    return IntStream.range(0, indexesByNodeId.size())
+        .mapToObj(getSubjectRouting()::listIntervals)
+        .toList();
+  }
+
+  private Routing getSubjectRouting() {
+    if (subjectRouting == null) {
+      subjectRouting = createSubjectRouting();
+    }
+    return subjectRouting;
+  }
+
+  /** Cuts each range into pieces between subjects, and deals these out to its replicas. */
+  private Routing createSubjectRouting() {
+    Keyspace keyspace = Keyspace.of(IndexOrder.SPO);
+    NavigableMap<Long, Range> rangesByStart = new TreeMap<>();
+    samples
+        .getSubjectKeys(bindings.source(), rangeMap)
+        .forEach(key -> rangesByStart.put(key.first(), rangeMap.findRange(keyspace, key)));
+    rangeMap
+        .getRanges(keyspace)
+        .forEach(range -> rangesByStart.put(range.span().getStart().first(), range));
+    int[] pieceCounts = new int[indexesByNodeId.size()];
+    List<int[]> destinations = new ArrayList<>();
+    for (Range range : rangesByStart.values()) {
+      int node =
+          Arrays.stream(findReplicas(range))
+              .reduce((first, second) -> pieceCounts[first] <= pieceCounts[second] ? first : second)
+              .orElseThrow();
+      pieceCounts[node]++;
+      destinations.add(new int[] {node});
+    }
+    return new Routing(
+        Longs.toArray(rangesByStart.keySet()), destinations.toArray(int[][]::new), CHUNK_BITS);
   }
 
   private Routing createOwnerRouting(Exchange.ByOwner exchange) {

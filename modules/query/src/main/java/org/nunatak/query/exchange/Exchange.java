@@ -24,5 +24,13 @@ public sealed interface Exchange {
    * A row goes to a replica of the keys of {@code order} that have the constants {@code
    * prefixOperands} and then the value of {@code slot}.
    */
-  record ByOwner(int slot, IndexOrder order, List<Integer> prefixOperands) implements Exchange {}
+  record ByOwner(int slot, IndexOrder order, List<Integer> prefixOperands) implements Exchange {
+    public static ByOwner ofSubject(int slot) {
+      return new ByOwner(slot, IndexOrder.SPO, List.of());
+    }
+
+    public boolean isBySubject() {
+      return equals(ofSubject(slot));
+    }
+  }
 }

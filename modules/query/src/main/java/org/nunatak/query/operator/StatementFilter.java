@@ -74,9 +74,13 @@ final class StatementFilter {
       return count;
     }
     selectedRows = Buffers.ensureLength(selectedRows, count);
+    int candidateCount = selectConstants(columns, count);
+    boolean checksRows = graphColumn != NO_COLUMN || repeatedColumns != 0;
     int selectedCount = 0;
-    for (int row = 0; row < count; row++) {
-      if (matchesPattern(columns, row) && !repeatsTriple(columns, prefixIndexes[row], row)) {
+    for (int index = 0; index < candidateCount; index++) {
+      int row = selectedRows[index];
+      if (!checksRows
+          || (matchesPattern(columns, row) && !repeatsTriple(columns, prefixIndexes[row], row))) {
         prefixIndexes[selectedCount] = prefixIndexes[row];
         selectedRows[selectedCount++] = row;
       }
@@ -100,6 +104,29 @@ final class StatementFilter {
         || quad.graphs.containsGraph(input.getColumn(quad.operands[Quad.GRAPH])[inputRow]);
   }
 
+  /** Stores the rows that have all constants in {@link #selectedRows}, and returns their number. */
+  private int selectConstants(long[][] columns, int count) {
+    int[] rows = Batch.ALL_ROWS;
+    int selectedCount = count;
+    for (int bits = constantColumns; bits != 0; bits &= bits - 1) {
+      int column = Integer.numberOfTrailingZeros(bits);
+      long expected = quad.values[path.order().getQuadColumn(column)];
+      long[] values = columns[column];
+      int keptCount = 0;
+      for (int i = 0; i < selectedCount; i++) {
+        int row = rows[i];
+        selectedRows[keptCount] = row;
+        keptCount += (int) (((values[row] ^ expected) - 1) >>> 63);
+      }
+      rows = selectedRows;
+      selectedCount = keptCount;
+    }
+    if (constantColumns == 0) {
+      System.arraycopy(rows, 0, selectedRows, 0, count);
+    }
+    return selectedCount;
+  }
+
   private boolean hasAllConstants(long[][] columns, int count) {
     long difference = 0;
     for (int bits = constantColumns; bits != 0; bits &= bits - 1) {
@@ -114,13 +141,9 @@ final class StatementFilter {
   }
 
   private boolean matchesPattern(long[][] columns, int row) {
-    for (int bits = constantColumns | repeatedColumns; bits != 0; bits &= bits - 1) {
+    for (int bits = repeatedColumns; bits != 0; bits &= bits - 1) {
       int column = Integer.numberOfTrailingZeros(bits);
-      long expected =
-          (constantColumns >> column & 1) != 0
-              ? quad.values[path.order().getQuadColumn(column)]
-              : columns[findFirstOccurrence(column)][row];
-      if (columns[column][row] != expected) {
+      if (columns[column][row] != columns[findFirstOccurrence(column)][row]) {
         return false;
       }
     }

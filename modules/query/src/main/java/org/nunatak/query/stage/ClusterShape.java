@@ -1,7 +1,7 @@
 package org.nunatak.query.stage;
 
 /** What the division of a plan into stages knows about the cluster and the estimates. */
-public record ClusterShape(int nodeCount, Basis basis) {
+public record ClusterShape(int nodeCount, long statementCount, Basis basis) {
   /** What the methods of the joins are chosen by. */
   public enum Basis {
     ESTIMATES,

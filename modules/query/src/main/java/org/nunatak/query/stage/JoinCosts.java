@@ -1,87 +1,104 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.exchange.Exchange;
+
 /**
- * Estimates the time of one join by each method, in nanoseconds on one core per node. See
- * journal/distributed-joins.md for the measurements.
+ * Estimates times in nanoseconds on one core per node. See journal/distributed-joins.md for the
+ * measurements.
  *
- * @param inputRowCount the rows that probe
- * @param tableRowCount the rows of the other side
- * @param outputRowCount the matches
- * @param startsWithScan whether the input comes from a scan, which runs beside that of the table,
- *     so that moving it adds no round trip
- * @param currentNodeCount the nodes over which the input is spread
- * @param hashNodeCount the nodes over which a hash exchange spreads it
+ * @param hashNodeCount the nodes over which a hash exchange spreads rows
  */
-record JoinCosts(
-    double inputRowCount,
-    double tableRowCount,
-    double outputRowCount,
-    boolean startsWithScan,
-    double currentNodeCount,
-    double hashNodeCount) {
+record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** Two round trips, during which four cores are idle. */
-  private static final double STAGE_COST = 15e6;
+  static final double STAGE_COST = 15e6;
 
-  private static final double EXCHANGE_COST = 25;
+  /** What one value costs its sender, and again its receiver. */
+  private static final double TRANSFER_COST = 18;
+
+  /** Per statement of any predicate, in a scan by subject. */
+  private static final double SUBJECT_SCAN_COST = 5;
+
   private static final double BUILD_COST = 35;
-
   private static final double PROBE_COST = 10;
 
   /** Includes a share for the later steps, which also gain from more nodes. */
   private static final double OUTPUT_COST = 20;
 
-  /** What one more receiver of a broadcast costs its few senders. */
-  private static final double COPY_COST = 2;
-
-  private static final double SEEK_COST = 250;
+  private static final double SEEK_COST = 200;
   private static final double REMOTE_SEEK_COST = 600;
 
-  /** The keys of one kind of entity are on about this share of the nodes. */
-  private static final double OWNER_SHARE = 0.5;
+  /** The subjects of one kind are on about this share of the nodes. */
+  private static final double SUBJECT_OWNER_SHARE = 0.5;
 
-  /** Each node seeks in its own copy of the data, or builds the whole table from it. */
-  double estimateLocalJoin() {
-    return Math.min(
-            inputRowCount * SEEK_COST / currentNodeCount,
-            tableRowCount * BUILD_COST + inputRowCount * PROBE_COST / currentNodeCount)
-        + outputRowCount * OUTPUT_COST / currentNodeCount;
+  /** The statements of one predicate are on at least this many nodes. */
+  private static final double MIN_REPLICA_COUNT = 3;
+
+  /** The rows on the two sides of a join, and its matches. */
+  record Sizes(double inputRowCount, double tableRowCount, double outputRowCount) {}
+
+  /** Returns the nodes over which the rows of {@code builder} are spread. */
+  double countNodes(StageBuilder builder) {
+    Exchange partitioning = builder.findPartitioning();
+    if (builder.isUndivided()) {
+      return 1;
+    }
+    return partitioning == null
+        ? countReplicas(builder.getScannedRowCount())
+        : countNodes(partitioning, builder.getRowCount());
+  }
+
+  /**
+   * Returns the nodes over which {@code exchange} spreads the keys of {@code rowCount} statements.
+   */
+  double countNodes(Exchange exchange, double rowCount) {
+    if (exchange instanceof Exchange.ByOwner owner) {
+      return owner.prefixOperands().isEmpty()
+          ? Math.max(countReplicas(0), shape.nodeCount() * SUBJECT_OWNER_SHARE)
+          : countReplicas(rowCount);
+    }
+    return hashNodeCount;
+  }
+
+  double estimateExchange(StageBuilder builder, double rowCount, double receiverCount) {
+    return rowCount
+        * builder.getOutputSlots().length
+        * TRANSFER_COST
+        * (1 / countNodes(builder) + 1 / receiverCount);
+  }
+
+  double estimateBroadcast(StageBuilder table, double receiverCount) {
+    return table.getRowCount()
+        * table.getOutputSlots().length
+        * TRANSFER_COST
+        * (receiverCount / countNodes(table) + 1);
+  }
+
+  /** Every node reads its whole share of the SPO order. */
+  double estimateSubjectScan() {
+    return SUBJECT_SCAN_COST * shape.statementCount() / shape.nodeCount();
+  }
+
+  /** {@code tableShare} is the share of the table that each node builds. */
+  static double estimateHashJoin(Sizes sizes, double nodeCount, double tableShare) {
+    return sizes.tableRowCount * tableShare * BUILD_COST
+        + (sizes.inputRowCount * PROBE_COST + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+  }
+
+  static double estimateLocalLookup(Sizes sizes, double nodeCount) {
+    return (sizes.inputRowCount * SEEK_COST + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
   }
 
   /** Each node sends its keys to their replicas and receives the matches. */
-  double estimateRemoteLookup() {
+  static double estimateRemoteLookup(Sizes sizes, double nodeCount) {
     return STAGE_COST / 2
-        + (inputRowCount * REMOTE_SEEK_COST + outputRowCount * (EXCHANGE_COST + OUTPUT_COST))
-            / Math.min(currentNodeCount, getOwnerCount());
+        + (sizes.inputRowCount * REMOTE_SEEK_COST
+                + sizes.outputRowCount * (2 * TRANSFER_COST + OUTPUT_COST))
+            / nodeCount;
   }
 
-  double estimateOwnerLookup(boolean movesInput) {
-    return (movesInput ? STAGE_COST + estimateMove() : 0)
-        + (inputRowCount * SEEK_COST + outputRowCount * OUTPUT_COST) / getOwnerCount();
-  }
-
-  /** The table's stage runs at the same time as earlier ones, so it rarely adds round trips. */
-  double estimateBroadcastJoin() {
-    return STAGE_COST / 3
-        + tableRowCount * (BUILD_COST + COPY_COST * currentNodeCount)
-        + estimateProbes() / currentNodeCount;
-  }
-
-  double estimatePartitionedJoin(boolean movesInput) {
-    double nodeCount = movesInput ? hashNodeCount : currentNodeCount;
-    return STAGE_COST / 3
-        + (movesInput ? (startsWithScan ? 0 : STAGE_COST) + estimateMove() : 0)
-        + (tableRowCount * (EXCHANGE_COST + BUILD_COST) + estimateProbes()) / nodeCount;
-  }
-
-  private double estimateProbes() {
-    return inputRowCount * PROBE_COST + outputRowCount * OUTPUT_COST;
-  }
-
-  private double estimateMove() {
-    return inputRowCount * EXCHANGE_COST / 2 * (1 / currentNodeCount + 1 / hashNodeCount);
-  }
-
-  private double getOwnerCount() {
-    return Math.max(1, hashNodeCount * OWNER_SHARE);
+  private double countReplicas(double rowCount) {
+    double groupCount =
+        Math.max(1, shape.nodeCount() * rowCount / Math.max(1, shape.statementCount()));
+    return Math.min(shape.nodeCount(), MIN_REPLICA_COUNT * groupCount);
   }
 }

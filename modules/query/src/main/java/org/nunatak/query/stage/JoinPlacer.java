@@ -1,13 +1,12 @@
 package org.nunatak.query.stage;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
@@ -27,9 +26,6 @@ final class JoinPlacer {
   private static final double MAX_PRIVATE_TABLE_WORK = 1000;
 
   private static final double MAX_FILTERED_ROW_FACTOR = 2;
-
-  /** The nodes that hold the statements of one predicate, unless it is very large. */
-  private static final int SCANNING_REPLICA_COUNT = 4;
 
   /** After an overrun, the input rows that each join is assumed to have at least. */
   private static final double OVERRUN_ROW_COUNT = 300_000;
@@ -57,7 +53,7 @@ final class JoinPlacer {
   private final QueryTraits traits;
   private final ClusterShape shape;
   private final boolean isLocal;
-  private final int hashNodeCount;
+  private final JoinCosts costs;
   private final Function<Pipeline, StageBuilder> tablePlanner;
 
   /**
@@ -75,7 +71,7 @@ final class JoinPlacer {
     this.traits = traits;
     this.shape = shape;
     this.isLocal = isLocal;
-    this.hashNodeCount = hashNodeCount;
+    this.costs = new JoinCosts(shape, hashNodeCount);
     this.tablePlanner = tablePlanner;
   }
 
@@ -164,9 +160,7 @@ final class JoinPlacer {
                         + Arrays.hashCode(site.step().getLiveSlots()),
                     methods.size()))
             : Collections.min(methods, Comparator.comparingDouble(Method::cost));
-    if (movesInput(builder, method.inputExchange())) {
-      builder.addExchange(requireNonNull(method.inputExchange()), Long.MAX_VALUE);
-    }
+    moveRows(builder, method.inputExchange());
     if (method.tableExchange() != null) {
       int[] outputSlots = (filter != null ? filter : join).getLiveSlots();
       if (filter != null) {
@@ -177,8 +171,8 @@ final class JoinPlacer {
         tableFilter.setEstimatedRowCount(table.getRowCount());
         table.addStep(tableFilter);
       }
-      builder.addHashJoin(
-          site.step(), source -> join.copyStep(source, outputSlots), table, method.tableExchange());
+      moveRows(table, method.tableExchange());
+      builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
     } else if (method.inputExchange() instanceof Exchange.ByOwner) {
       builder.addOwnerLookup((LookupStep) site.step());
     }
@@ -187,7 +181,7 @@ final class JoinPlacer {
 
   private boolean buildsPrivately(Site site) {
     double tableWork = Steps.estimateWork(site.step()) - site.step().getEstimatedRowCount();
-    double limit = isLocal ? site.inputRowCount() / hashNodeCount : MAX_PRIVATE_TABLE_WORK;
+    double limit = isLocal ? site.inputRowCount() / costs.hashNodeCount() : MAX_PRIVATE_TABLE_WORK;
     return !shape.isForced()
         && tableWork <= Math.max(limit, MAX_PRIVATE_TABLE_WORK)
         && Steps.isRepeatable(site.step());
@@ -195,47 +189,115 @@ final class JoinPlacer {
 
   private List<Method> listMethods(
       StageBuilder builder, Site site, HashJoinStep join, StageBuilder table) {
-    Exchange current = builder.findSourceExchange();
-    double inputRowCount =
-        shape.basis() == ClusterShape.Basis.OVERRUN
-            ? Math.max(OVERRUN_ROW_COUNT, site.inputRowCount())
-            : site.inputRowCount();
-    int nodeCount =
-        builder.isUndivided()
-            ? 1
-            : current == null ? Math.min(SCANNING_REPLICA_COUNT, hashNodeCount) : hashNodeCount;
-    JoinCosts costs =
-        new JoinCosts(
+    double inputRowCount = getInputRowCount(site.inputRowCount());
+    JoinCosts.Sizes sizes =
+        new JoinCosts.Sizes(
             inputRowCount,
             table.getRowCount(),
-            site.step().getEstimatedRowCount() * inputRowCount / Math.max(1, site.inputRowCount()),
-            current == null,
-            nodeCount,
-            hashNodeCount);
+            site.step().getEstimatedRowCount() * inputRowCount / Math.max(1, site.inputRowCount()));
+    double nodeCount = costs.countNodes(builder);
+    double wholeTableCost = JoinCosts.estimateHashJoin(sizes, nodeCount, 1);
     List<Method> methods = new ArrayList<>();
+    methods.add(
+        new Method(
+            JoinCosts.STAGE_COST / 2 + costs.estimateBroadcast(table, nodeCount) + wholeTableCost,
+            null,
+            new Exchange.Broadcast()));
     if (site.step() instanceof LookupStep lookup) {
       methods.add(
           new Method(
-              isLocal ? costs.estimateLocalJoin() : costs.estimateRemoteLookup(), null, null));
+              isLocal
+                  ? Math.min(wholeTableCost, JoinCosts.estimateLocalLookup(sizes, nodeCount))
+                  : JoinCosts.estimateRemoteLookup(sizes, nodeCount),
+              null,
+              null));
       Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
       if (owner != null && site.seesSlot(owner.slot()) && builder.canRouteBy(owner.slot())) {
-        methods.add(new Method(costs.estimateOwnerLookup(movesInput(builder, owner)), owner, null));
-      }
-    }
-    methods.add(new Method(costs.estimateBroadcastJoin(), null, new Exchange.Broadcast()));
-    for (int slot : join.getSharedSlots().toArray()) {
-      if (site.seesSlot(slot) && builder.canRouteBy(slot) && table.canRouteBy(slot)) {
-        Exchange exchange =
-            current != null && current.slot() == slot ? current : new Exchange.ByHash(slot);
         methods.add(
             new Method(
-                costs.estimatePartitionedJoin(movesInput(builder, exchange)), exchange, exchange));
+                estimateMove(builder, owner)
+                    + JoinCosts.estimateLocalLookup(
+                        sizes, costs.countNodes(owner, sizes.tableRowCount())),
+                owner,
+                null));
+      }
+    }
+    for (int slot : join.getSharedSlots().toArray()) {
+      if (site.seesSlot(slot) && builder.canRouteBy(slot) && table.canRouteBy(slot)) {
+        for (Exchange exchange : listPartitionings(builder, table, slot)) {
+          double newNodeCount = costs.countNodes(exchange, sizes.tableRowCount());
+          methods.add(
+              new Method(
+                  estimateMove(builder, exchange)
+                      + estimateMove(table, exchange)
+                      + JoinCosts.estimateHashJoin(sizes, newNodeCount, 1 / newNodeCount),
+                  exchange,
+                  exchange));
+        }
       }
     }
     return methods;
   }
 
+  /** Rows go to the owners of subjects only if one side is there already, or can start there. */
+  private static List<Exchange> listPartitionings(
+      StageBuilder builder, StageBuilder table, int slot) {
+    Exchange bySubject = Exchange.ByOwner.ofSubject(slot);
+    Stream<Exchange> existing =
+        Stream.of(builder, table)
+            .flatMap(side ->
+                Stream.ofNullable(
+                    side.canScanBySubject(bySubject) ? bySubject : side.findPartitioning()));
+    return Stream.concat(Stream.of(new Exchange.ByHash(slot)), existing)
+        .filter(exchange -> exchange.slot() == slot)
+        .distinct()
+        .toList();
+  }
+
+  private double getInputRowCount(double estimate) {
+    return shape.basis() == ClusterShape.Basis.OVERRUN
+        ? Math.max(OVERRUN_ROW_COUNT, estimate)
+        : estimate;
+  }
+
+  private double estimateMove(StageBuilder side, Exchange exchange) {
+    if (!movesInput(side, exchange)) {
+      return 0;
+    }
+    return prefersSubjectScan(side, exchange)
+        ? costs.estimateSubjectScan()
+        : estimateExchange(side, exchange);
+  }
+
+  /** The scans of a query run at the same time, so they share their round trips. */
+  private double estimateExchange(StageBuilder side, Exchange exchange) {
+    double rowCount =
+        side.isUndivided() || side.findPartitioning() != null
+            ? getInputRowCount(side.getRowCount())
+            : side.getRowCount();
+    return JoinCosts.STAGE_COST / (side.findPartitioning() == null ? 3 : 1)
+        + costs.estimateExchange(side, rowCount, costs.countNodes(exchange, rowCount));
+  }
+
+  private boolean prefersSubjectScan(StageBuilder side, Exchange exchange) {
+    return side.canScanBySubject(exchange)
+        && (shape.isForced()
+            ? (long) side.getRowCount() % 4 != 0
+            : costs.estimateSubjectScan() < estimateExchange(side, exchange));
+  }
+
+  private void moveRows(StageBuilder side, @Nullable Exchange exchange) {
+    if (exchange == null || !movesInput(side, exchange)) {
+      return;
+    }
+    if (prefersSubjectScan(side, exchange)) {
+      side.scanBySubject(exchange);
+    } else {
+      side.addExchange(exchange, Long.MAX_VALUE);
+    }
+  }
+
   private static boolean movesInput(StageBuilder builder, @Nullable Exchange exchange) {
-    return exchange != null && !exchange.equals(builder.findSourceExchange());
+    return exchange != null && !exchange.equals(builder.findPartitioning());
   }
 }

@@ -14,8 +14,7 @@ import org.nunatak.query.operator.LookupStep;
  * A pipeline that runs on several nodes at once, each on its own part of the input.
  *
  * @param source the exchange that the pipeline starts with, if any
- * @param scans without a source, the scans that are divided; with neither the stage runs on one
- *     node
+ * @param scans the divided scans; without these and a source, the stage runs on one node
  * @param tableInputs the exchanges that fill its hash tables
  * @param replacements for some joins of the plan, the hash join that runs instead
  * @param ownerLookups the lookups whose keys the rows have been routed to
@@ -24,12 +23,20 @@ import org.nunatak.query.operator.LookupStep;
  */
 public record Stage(
     @Nullable ExchangeStep source,
-    List<LookupStep> scans,
+    List<Scan> scans,
     List<ExchangeStep> tableInputs,
     Map<Step, Step> replacements,
     Set<Step> ownerLookups,
     ExchangeStep output,
     long rowLimit) {
+
+  /**
+   * A scan of which each node runs a part.
+   *
+   * @param isBySubject whether it reads the SPO order, so that its rows start at the owners of
+   *     their subjects
+   */
+  public record Scan(LookupStep step, boolean isBySubject) {}
 
   /** Returns the source, if there is one, and then the table inputs. */
   public List<ExchangeStep> listInputs() {

@@ -1,7 +1,5 @@
 package org.nunatak.query.stage;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.exchange.RowFormat;
@@ -30,12 +29,13 @@ import org.nunatak.query.table.SlotSet;
 final class StageBuilder {
   private final QueryTraits traits;
   private final List<Stage> stages;
-  private final List<LookupStep> scans;
+  private final List<Stage.Scan> scans = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private final List<ExchangeStep> tableInputs = new ArrayList<>();
   private final Map<Step, Step> replacements = new HashMap<>();
   private final Set<Step> ownerLookups = new HashSet<>();
   private @Nullable ExchangeStep source;
+  private @Nullable Exchange partitioning;
   private SlotSet storedSlots = SlotSet.EMPTY;
   private SlotSet copiedSlots = SlotSet.EMPTY;
   private int[] outputSlots = Buffers.NO_INTS;
@@ -43,10 +43,10 @@ final class StageBuilder {
   private boolean isOrdered;
 
   /** Finished stages are appended to {@code stages}, which the spines of a fragment share. */
-  StageBuilder(QueryTraits traits, List<Stage> stages, List<LookupStep> scans) {
+  StageBuilder(QueryTraits traits, List<Stage> stages, List<LookupStep> firstScans) {
     this.traits = traits;
     this.stages = stages;
-    this.scans = scans;
+    firstScans.forEach(scan -> scans.add(new Stage.Scan(scan, false)));
   }
 
   /** Returns the estimated output rows of the last step, on all nodes together. */
@@ -58,9 +58,30 @@ final class StageBuilder {
     return outputSlots;
   }
 
-  /** Returns the exchange before the current stage, or null in the first stage. */
-  @Nullable Exchange findSourceExchange() {
-    return source == null ? null : source.getExchange();
+  /** Returns how the rows are divided among the nodes, or null if by the keys of a scan. */
+  @Nullable Exchange findPartitioning() {
+    return partitioning;
+  }
+
+  double getScannedRowCount() {
+    return scans.stream().mapToDouble(scan -> scan.step().getEstimatedRowCount()).sum();
+  }
+
+  /**
+   * Returns whether reading the first scan from the SPO order divides the rows as {@code exchange}
+   * would.
+   */
+  boolean canScanBySubject(Exchange exchange) {
+    return partitioning == null
+        && !steps.isEmpty()
+        && steps.getFirst() instanceof LookupStep scan
+        && exchange.equals(
+            Exchange.ByOwner.ofSubject(scan.getQuad().operands()[Pattern.Quad.SUBJECT]));
+  }
+
+  void scanBySubject(Exchange exchange) {
+    scans.set(0, new Stage.Scan(scans.getFirst().step(), true));
+    partitioning = exchange;
   }
 
   /** Returns whether the current stage runs on one node. */
@@ -82,7 +103,7 @@ final class StageBuilder {
 
   /** Returns whether all rows that agree in {@code slots} are on one node. */
   boolean isPartitionedBy(int[] slots) {
-    Exchange exchange = findSourceExchange();
+    Exchange exchange = partitioning;
     return isUndivided()
         || (exchange != null
             && Ints.contains(slots, exchange.slot())
@@ -128,16 +149,11 @@ final class StageBuilder {
     ownerLookups.add(lookup);
   }
 
-  /**
-   * Replaces {@code planned} by a hash join whose table {@code exchange} fills from {@code table}.
-   */
-  void addHashJoin(
-      Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table, Exchange exchange) {
-    if (!exchange.equals(table.findSourceExchange())) {
-      table.addExchange(exchange, Long.MAX_VALUE);
-    }
+  /** Replaces {@code planned} by a hash join with the rows of {@code table}. */
+  void addHashJoin(Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table) {
     // The rows of the table are on the right nodes now, so its last steps run in this stage.
-    tableInputs.add(requireNonNull(table.source));
+    Stream.ofNullable(table.source).forEach(tableInputs::add);
+    scans.addAll(table.scans);
     tableInputs.addAll(table.tableInputs);
     replacements.putAll(table.replacements);
     ownerLookups.addAll(table.ownerLookups);
@@ -158,13 +174,15 @@ final class StageBuilder {
     stages.add(
         new Stage(
             source,
-            source == null ? scans : List.of(),
+            List.copyOf(scans),
             List.copyOf(tableInputs),
             Map.copyOf(replacements),
             Set.copyOf(ownerLookups),
             output,
             rowLimit));
     source = output;
+    partitioning = exchange;
+    scans.clear();
     tableInputs.clear();
     replacements.clear();
     ownerLookups.clear();
