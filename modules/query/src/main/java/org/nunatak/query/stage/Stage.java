@@ -1,5 +1,7 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.operator.FilterStep;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,7 +60,6 @@ public record Stage(
   /** Returns whether the threads of the stage are expected to wait for other nodes. */
   public boolean readsRemotely() {
     return listSteps().stream()
-        .anyMatch(step ->
-            step instanceof LookupStep lookup && lookup.hasKeys() && !ownerLookups.contains(step));
+        .anyMatch(step -> step instanceof LookupStep lookup ? lookup.hasKeys() && !ownerLookups.contains(step) : step instanceof FilterStep filter && filter.decodesTerms());
   }
 }
