@@ -1,5 +1,9 @@
 package org.nunatak.query;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.nunatak.query.stage.Stage;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +30,9 @@ final class PlanFormatter {
   private final Map<Step, StageReport> reports;
   private final Map<Step, Pipeline> substitutes = new HashMap<>();
   private final Map<Step, Step> replacements = new HashMap<>();
-  private final StringBuilder text = new StringBuilder();
+  private final Set<Step> subjectScans = new HashSet<>();
+private final Set<Step> ownerLookups = new HashSet<>();
+private final StringBuilder text = new StringBuilder();
 
   PlanFormatter(
       Symbols symbols,
@@ -42,7 +48,8 @@ final class PlanFormatter {
   String formatPlan(Plan plan, List<Fragment> fragments) {
     for (Fragment fragment : fragments) {
       substitutes.put(fragment.replacedStep(), fragment.remainder());
-      fragment.stages().forEach(stage -> replacements.putAll(stage.replacements()));
+      for (Stage stage : fragment.stages()) { replacements.putAll(stage.replacements()); ownerLookups.addAll(stage.ownerLookups());
+stage.scans().stream().filter(Stage.Scan::isBySubject).forEach(scan -> subjectScans.add(scan.step())); }
     }
     appendPipeline(plan.pipeline(), "", "");
     if (plan.offset() > 0) {
@@ -75,7 +82,7 @@ final class PlanFormatter {
         appendPipeline(exchange.getProducer(), lineIndent, indent);
         lineIndent = indent;
       }
-      text.append(lineIndent).append(step.describeStep(this::formatOperand));
+      text.append(lineIndent).append(step.describeStep(this::formatOperand)); text.append(subjectScans.contains(step) ? " [by subject]" : "");
       text.append(
           String.format(Locale.ROOT, "  (estimated rows %.0f", step.getEstimatedRowCount()));
       if (profile != null) {
@@ -98,7 +105,8 @@ final class PlanFormatter {
                 report.byteCount()));
       }
       text.append(")\n");
-      step.getChildren().forEach(child -> appendPipeline(child, indent + "  - ", indent + "    "));
+      // A lookup on the owner of its keys never switches to its hash join.
+if (!ownerLookups.contains(step)) { step.getChildren().forEach(child -> appendPipeline(child, indent + "  - ", indent + "    ")); }
       lineIndent = indent;
     }
   }

@@ -1,6 +1,10 @@
 package org.nunatak.server;
 
+import org.nunatak.query.distributed.StageCoordinator;
+
 import com.google.common.io.Closer;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import org.nunatak.admin.AdminService;
@@ -31,7 +35,7 @@ final class DataServices implements AutoCloseable {
       SharedSettings settings,
       MemoryBudget budget,
       DataDirectory dataDirectory,
-      RunningRequests runningRequests,
+      RunningRequests runningRequests, MeterRegistry registry,
       Routes routes)
       throws IOException {
     Gateway gateway = node.getGateway();
@@ -54,7 +58,10 @@ final class DataServices implements AutoCloseable {
             budget.getPool(MemoryBudget.Share.QUERIES),
             dataDirectory.createScratchDirectory("query"));
     closer.register(queryEngine::close);
-    queryEngine.getCoordinator().setMode(settings.distributedQueries);
+    StageCoordinator coordinator = queryEngine.getCoordinator();
+coordinator.setMode(settings.distributedQueries);
+FunctionCounter.builder("nunatak.query.fragments", coordinator, StageCoordinator::getFinishedFragmentCount).description("Parts of this node's queries that ran in stages").register(registry);
+FunctionCounter.builder("nunatak.query.fragment.failures", coordinator, StageCoordinator::getFailedAttemptCount).description("Attempts at such a part that had to be repeated").register(registry);
     SparqlService sparqlService =
         new SparqlService(
             gateway,

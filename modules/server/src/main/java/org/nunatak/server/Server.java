@@ -189,7 +189,7 @@ public final class Server implements AutoCloseable {
     RunningRequests runningRequests = new RunningRequests();
     DataServices services =
         new DataServices(
-            startedNode, settings.shared, budget, dataDirectory, runningRequests, routes);
+            startedNode, settings.shared, budget, dataDirectory, runningRequests, registry, routes);
     closer.register(services::close);
     StatusService statusService =
         new StatusService(
