@@ -1,13 +1,11 @@
 package org.nunatak.query;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.nunatak.query.stage.Stage;
-
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Operands;
@@ -21,6 +19,7 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.SegmentStep;
+import org.nunatak.query.stage.Stage;
 
 /** Formats a plan as an indented list of steps, with measurements if there is a profile. */
 final class PlanFormatter {
@@ -31,8 +30,8 @@ final class PlanFormatter {
   private final Map<Step, Pipeline> substitutes = new HashMap<>();
   private final Map<Step, Step> replacements = new HashMap<>();
   private final Set<Step> subjectScans = new HashSet<>();
-private final Set<Step> ownerLookups = new HashSet<>();
-private final StringBuilder text = new StringBuilder();
+  private final Set<Step> ownerLookups = new HashSet<>();
+  private final StringBuilder text = new StringBuilder();
 
   PlanFormatter(
       Symbols symbols,
@@ -48,8 +47,13 @@ private final StringBuilder text = new StringBuilder();
   String formatPlan(Plan plan, List<Fragment> fragments) {
     for (Fragment fragment : fragments) {
       substitutes.put(fragment.replacedStep(), fragment.remainder());
-      for (Stage stage : fragment.stages()) { replacements.putAll(stage.replacements()); ownerLookups.addAll(stage.ownerLookups());
-stage.scans().stream().filter(Stage.Scan::isBySubject).forEach(scan -> subjectScans.add(scan.step())); }
+      for (Stage stage : fragment.stages()) {
+        replacements.putAll(stage.replacements());
+        ownerLookups.addAll(stage.ownerLookups());
+        stage.scans().stream()
+            .filter(Stage.Scan::isBySubject)
+            .forEach(scan -> subjectScans.add(scan.step()));
+      }
     }
     appendPipeline(plan.pipeline(), "", "");
     if (plan.offset() > 0) {
@@ -82,7 +86,8 @@ stage.scans().stream().filter(Stage.Scan::isBySubject).forEach(scan -> subjectSc
         appendPipeline(exchange.getProducer(), lineIndent, indent);
         lineIndent = indent;
       }
-      text.append(lineIndent).append(step.describeStep(this::formatOperand)); text.append(subjectScans.contains(step) ? " [by subject]" : "");
+      text.append(lineIndent).append(step.describeStep(this::formatOperand));
+      text.append(subjectScans.contains(step) ? " [by subject]" : "");
       text.append(
           String.format(Locale.ROOT, "  (estimated rows %.0f", step.getEstimatedRowCount()));
       if (profile != null) {
@@ -106,7 +111,10 @@ stage.scans().stream().filter(Stage.Scan::isBySubject).forEach(scan -> subjectSc
       }
       text.append(")\n");
       // A lookup on the owner of its keys never switches to its hash join.
-if (!ownerLookups.contains(step)) { step.getChildren().forEach(child -> appendPipeline(child, indent + "  - ", indent + "    ")); }
+      if (!ownerLookups.contains(step)) {
+        step.getChildren()
+            .forEach(child -> appendPipeline(child, indent + "  - ", indent + "    "));
+      }
       lineIndent = indent;
     }
   }

@@ -1,8 +1,5 @@
 package org.nunatak.query;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +14,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.sparql.core.Quad;
@@ -53,7 +52,8 @@ class DistributedQueryTest {
   }
 
   @AfterEach
-  void resetNodes() { coordinator.setMode(DistributionMode.ALWAYS);
+  void resetNodes() {
+    coordinator.setMode(DistributionMode.ALWAYS);
     setTaskListener((_, _) -> {});
   }
 
@@ -73,19 +73,32 @@ class DistributedQueryTest {
   }
 
   /** Each filter lowers the estimates, but passes every row. */
-@Test void underestimatedQueryStartsAgainInStages() {
-String filters = IntStream.range(0, 10).mapToObj(i -> "FILTER (isIRI(?a) || ?b = %d)".formatted(i)).collect(Collectors.joining(" "));
-String text = "SELECT (COUNT(*) AS ?n) { ?a :knows ?b " + filters + " ?b :knows ?c . ?c :livesIn ?d FILTER (sameTerm(?a, ?c) || ?a != ?d) }";
-PreparedQuery query = cluster.prepareQuery(text);
-coordinator.setMode(DistributionMode.NEVER);
-List<List<Node>> expected = cluster.selectRows(text, QueryDataset.STORED);
-coordinator.setMode(DistributionMode.AUTO);
-assertThat(cluster.<String>runRequest(List.of(), request -> cluster.getEngine().explain(query, request))).doesNotContain("Gather");
-assertThat(cluster.<String>runRequest(List.of(), request -> cluster.getEngine().analyze(query, request))).contains("Gather");
-assertThat(cluster.selectRows(text, QueryDataset.STORED)).isEqualTo(expected);
-}
+  @Test
+  void underestimatedQueryStartsAgainInStages() {
+    String filters =
+        IntStream.range(0, 10)
+            .mapToObj(i -> "FILTER (isIRI(?a) || ?b = %d)".formatted(i))
+            .collect(Collectors.joining(" "));
+    String text =
+        "SELECT (COUNT(*) AS ?n) { ?a :knows ?b "
+            + filters
+            + " ?b :knows ?c . ?c :livesIn ?d FILTER (sameTerm(?a, ?c) || ?a != ?d) }";
+    PreparedQuery query = cluster.prepareQuery(text);
+    coordinator.setMode(DistributionMode.NEVER);
+    List<List<Node>> expected = cluster.selectRows(text, QueryDataset.STORED);
+    coordinator.setMode(DistributionMode.AUTO);
+    assertThat(
+            cluster.<String>runRequest(
+                List.of(), request -> cluster.getEngine().explain(query, request)))
+        .doesNotContain("Gather");
+    assertThat(
+            cluster.<String>runRequest(
+                List.of(), request -> cluster.getEngine().analyze(query, request)))
+        .contains("Gather");
+    assertThat(cluster.selectRows(text, QueryDataset.STORED)).isEqualTo(expected);
+  }
 
-@Test
+  @Test
   void cancellationReachesEveryTask() {
     Deadline deadline = new Deadline(EngineCluster.TIMEOUT);
     CountDownLatch cancelledTasks = new CountDownLatch(1);

@@ -1,7 +1,5 @@
 package org.nunatak.server;
 
-import org.nunatak.query.distributed.StageCoordinator;
-
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +11,7 @@ import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.Node;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
@@ -35,7 +34,8 @@ final class DataServices implements AutoCloseable {
       SharedSettings settings,
       MemoryBudget budget,
       DataDirectory dataDirectory,
-      RunningRequests runningRequests, MeterRegistry registry,
+      RunningRequests runningRequests,
+      MeterRegistry registry,
       Routes routes)
       throws IOException {
     Gateway gateway = node.getGateway();
@@ -59,9 +59,15 @@ final class DataServices implements AutoCloseable {
             dataDirectory.createScratchDirectory("query"));
     closer.register(queryEngine::close);
     StageCoordinator coordinator = queryEngine.getCoordinator();
-coordinator.setMode(settings.distributedQueries);
-FunctionCounter.builder("nunatak.query.fragments", coordinator, StageCoordinator::getFinishedFragmentCount).description("Parts of this node's queries that ran in stages").register(registry);
-FunctionCounter.builder("nunatak.query.fragment.failures", coordinator, StageCoordinator::getFailedAttemptCount).description("Attempts at such a part that had to be repeated").register(registry);
+    coordinator.setMode(settings.distributedQueries);
+    FunctionCounter.builder(
+            "nunatak.query.fragments", coordinator, StageCoordinator::getFinishedFragmentCount)
+        .description("Parts of this node's queries that ran in stages")
+        .register(registry);
+    FunctionCounter.builder(
+            "nunatak.query.fragment.failures", coordinator, StageCoordinator::getFailedAttemptCount)
+        .description("Attempts at such a part that had to be repeated")
+        .register(registry);
     SparqlService sparqlService =
         new SparqlService(
             gateway,

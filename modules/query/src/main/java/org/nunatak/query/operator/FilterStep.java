@@ -17,16 +17,18 @@ import org.nunatak.query.table.SlotSet;
 public final class FilterStep extends Step {
   private static final int MIN_DECODING_ROW_COST = 20;
 
-private final Formula formula;
+  private final Formula formula;
 
   public FilterStep(Formula formula) {
     this.formula = formula;
   }
 
   /** Returns whether the formula needs the text of terms, which may be on other nodes. */
-public boolean decodesTerms() { return formula.rowCost() >= MIN_DECODING_ROW_COST; }
+  public boolean decodesTerms() {
+    return formula.rowCost() >= MIN_DECODING_ROW_COST;
+  }
 
-/** Returns the variables that the formula reads. */
+  /** Returns the variables that the formula reads. */
   public SlotSet getInputSlots() {
     return formula.slots().add(formula.operands());
   }

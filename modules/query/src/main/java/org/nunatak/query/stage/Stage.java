@@ -1,7 +1,5 @@
 package org.nunatak.query.stage;
 
-import org.nunatak.query.operator.FilterStep;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.LookupStep;
 
 /**
@@ -60,6 +59,9 @@ public record Stage(
   /** Returns whether the threads of the stage are expected to wait for other nodes. */
   public boolean readsRemotely() {
     return listSteps().stream()
-        .anyMatch(step -> step instanceof LookupStep lookup ? lookup.hasKeys() && !ownerLookups.contains(step) : step instanceof FilterStep filter && filter.decodesTerms());
+        .anyMatch(step ->
+            step instanceof LookupStep lookup
+                ? lookup.hasKeys() && !ownerLookups.contains(step)
+                : step instanceof FilterStep filter && filter.decodesTerms());
   }
 }
