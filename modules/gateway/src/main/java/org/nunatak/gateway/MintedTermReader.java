@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -39,6 +40,7 @@ final class MintedTermReader {
   private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
   private final ShardedRead<long[], TermBatch> termRead;
+  private final ShardedRead<long[], TermBatch> cacheableTermRead;
 
   MintedTermReader(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
@@ -63,6 +65,12 @@ final class MintedTermReader {
             reader,
             RpcMethod.of("lexicon.getTerms", long[].class, TermBatch.class),
             (read, _, ids) -> readKnownTerms(read.getLexicon(), ids));
+    cacheableTermRead =
+        new ShardedRead<>(
+            context,
+            reader,
+            RpcMethod.of("lexicon.getCacheableTerms", long[].class, TermBatch.class),
+            (read, _, ids) -> readCacheableTerms(read.getLexicon(), ids));
   }
 
   RowTerms createRowTerms() {
@@ -173,8 +181,14 @@ final class MintedTermReader {
         : fetchMissingTerms(ids, known.buildView(), missingIds.toLongArray());
   }
 
+  /** Like {@link #fetchTerms}, but a term that is too long for a {@link TermCache} is empty. */
+  CompletableFuture<Void> fetchCacheableTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
+    return fetchTerms(cacheableTermRead, ids, consumer);
+  }
+
   /** Passes each replica's part of the terms of the distinct {@code ids} to {@code consumer}. */
-  CompletableFuture<Void> fetchTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
+  private static CompletableFuture<Void> fetchTerms(
+      ShardedRead<long[], TermBatch> read, long[] ids, BiConsumer<long[], TermBatch> consumer) {
     if (ids.length == 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -184,7 +198,7 @@ final class MintedTermReader {
       indexes[index] = index;
       shards[index] = TermIds.getShard(ids[index]);
     }
-    return termRead.read(
+    return read.read(
         indexes,
         shards,
         RangeReader.ANY_SNAPSHOT,
@@ -198,6 +212,7 @@ final class MintedTermReader {
     TermBatchBuilder fetched =
         new TermBatchBuilder(missingIds.length, EXPECTED_TERM_BYTES * missingIds.length);
     return fetchTerms(
+            termRead,
             missingIds,
             (fetchedIds, terms) -> {
               for (int index = 0; index < fetchedIds.length; index++) {
@@ -229,6 +244,33 @@ final class MintedTermReader {
       selected[element] = ids[indexes[element]];
     }
     return selected;
+  }
+
+  private static TermBatch readCacheableTerms(Lexicon lexicon, long[] ids) {
+    TermBatchBuilder cacheable = new TermBatchBuilder(ids.length, EXPECTED_TERM_BYTES * ids.length);
+    addCacheableTerms(lexicon, ids, cacheable);
+    return cacheable.build();
+  }
+
+  private static void addCacheableTerms(Lexicon lexicon, long[] ids, TermBatchBuilder target) {
+    TermBatch terms;
+    try {
+      terms = readKnownTerms(lexicon, ids);
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || ids.length == 1) {
+        throw failure;
+      }
+      addCacheableTerms(lexicon, Arrays.copyOf(ids, ids.length / 2), target);
+      addCacheableTerms(lexicon, Arrays.copyOfRange(ids, ids.length / 2, ids.length), target);
+      return;
+    }
+    for (int index = 0; index < ids.length; index++) {
+      if (terms.getEnd(index) - terms.getStart(index) <= TermCache.MAX_TERM_BYTES) {
+        target.addTerm(terms, index);
+      } else {
+        target.finishTerm();
+      }
+    }
   }
 
   /** A replica that lacks an ID is behind the one that revealed it. */

@@ -3,6 +3,8 @@ package org.nunatak.gateway;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
@@ -22,6 +24,8 @@ public final class RowTerms {
 
   private static final int EXPECTED_TERM_BYTES = 64;
   private static final int MAX_ATTACHMENT_BYTES = 256 << 10;
+  private static final int MIN_FETCH_LIMIT = 512;
+  private static final int MAX_FETCH_LIMIT = 32_768;
 
   private final Replica replica;
   private final MintedTermReader reader;
@@ -67,13 +71,32 @@ public final class RowTerms {
   }
 
   /** Fetches the terms of those minted {@code ids} that attachments would lack. */
-  public CompletableFuture<Void> loadTerms(LongCollection ids) {
+  public CompletableFuture<List<Attachment>> fetchTerms(LongCollection ids) {
+    List<Attachment> parts = new ArrayList<>();
     long[] missingIds =
         ids.longStream().filter(id -> storedRowTerms.copyTerm(id, null) < 0).toArray();
-    return reader.fetchTerms(missingIds, storedRowTerms::addTerms);
+    return reader
+        .fetchCacheableTerms(
+            missingIds, (partIds, terms) -> parts.add(new Attachment(partIds, terms)))
+        .thenApply(_ -> parts);
   }
 
-  /** Returns whether {@link #loadTerms} displaces other terms. */
+  /** Keeps a part of the result of {@link #fetchTerms} for later attachments. */
+  public void addFetchedTerms(Attachment part) {
+    storedRowTerms.addTerms(part.ids, part.terms);
+  }
+
+  /**
+   * Returns about how many IDs a fetch may have, so that its replies are smaller than the cache.
+   */
+  public int getFetchLimit() {
+    return Math.clamp(
+        storedRowTerms.getCapacityBytes() / TermCache.MAX_TERM_BYTES / 2,
+        MIN_FETCH_LIMIT,
+        MAX_FETCH_LIMIT);
+  }
+
+  /** Returns whether {@link #addFetchedTerms} displaces other terms. */
   public boolean isFull() {
     return storedRowTerms.isFull();
   }

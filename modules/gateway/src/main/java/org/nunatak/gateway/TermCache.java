@@ -23,10 +23,12 @@ final class TermCache {
   private static final int MIN_STRIPE_BYTES = 64 << 10;
   private static final int MAX_STRIPE_BYTES = 32 << 20;
 
+  private final long capacityBytes;
   private final Stripe[] stripes;
 
   /** Creates a cache that allocates its {@code capacityBytes} when it receives terms. */
   TermCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
     stripes =
         new Stripe[(int) Math.max(MIN_STRIPE_COUNT, Math.ceilDiv(capacityBytes, MAX_STRIPE_BYTES))];
     int stripeBytes = (int) Math.max(MIN_STRIPE_BYTES, capacityBytes / stripes.length);
@@ -39,7 +41,8 @@ final class TermCache {
    */
   int copyTerm(long id, @Nullable TermBatchBuilder target) {
     long hash = HashCommon.murmurHash3(id);
-    return getStripe(hash).copyTerm(id, hash, target);
+    Stripe stripe = getStripe(hash);
+    return stripe.isAllocated ? stripe.copyTerm(id, hash, target) : -1;
   }
 
   /** Adds the term of each of {@code ids}. */
@@ -51,6 +54,10 @@ final class TermCache {
       getStripe(hash)
           .addTerm(ids[index], hash, terms.data(), start, length > MAX_TERM_BYTES ? 0 : length);
     }
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
   }
 
   /** Returns whether further terms will soon displace others. */
@@ -83,6 +90,9 @@ final class TermCache {
     private long[] slots = new long[0];
     private byte[] ring = new byte[0];
 
+    /** Read without the lock, so that lookups do not wait for the allocation. */
+    private volatile boolean isAllocated;
+
     /** Starts after two revolutions, so that an empty slot reads as an overwritten entry. */
     private long endPosition;
 
@@ -111,9 +121,10 @@ final class TermCache {
     }
 
     synchronized void addTerm(long id, long hash, byte[] source, int start, int length) {
-      if (ring.length == 0) {
+      if (!isAllocated) {
         slots = new long[slotCount];
         ring = new byte[ringBytes];
+        isAllocated = true;
       }
       if (useEntry(id, hash) >= 0) {
         return;
@@ -132,9 +143,7 @@ final class TermCache {
 
     /** Returns the offset of the entry of {@code id}, which it renews if it is old, or -1. */
     private int useEntry(long id, long hash) {
-      if (ring.length == 0) {
-        return -1;
-      }
+
       int firstSlot = getFirstSlot(hash);
       for (int slot = firstSlot; slot < firstSlot + PROBED_SLOT_COUNT && slots[slot] != 0; slot++) {
         long position = slots[slot] >>> TAG_BITS;

@@ -30,7 +30,7 @@ import org.nunatak.term.TermBatch;
 
 /** Short queries on a cluster of two replica groups, whose paths cross many ranges. */
 class RemoteReadTest {
-  private static final int NODE_COUNT = 12_000;
+  private static final int ITEM_COUNT = 12_000;
   private static final int CHAIN_LENGTH = 400;
   private static final DatasetGraph EXPECTED = DatasetGraphFactory.createGeneral();
 
@@ -41,15 +41,15 @@ class RemoteReadTest {
   static void startCluster(@TempDir Path directory) {
     List<Quad> quads = new ArrayList<>();
     Random random = new Random(1);
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < ITEM_COUNT; index++) {
       quads.add(createQuad(index, "label", createLabel(index)));
       // A tree with a cycle at its root, in which some nodes have a second parent.
-      quads.add(createQuad(index, "parent", createNode(index == 0 ? 5 : index / 3)));
+      quads.add(createQuad(index, "parent", createItem(index == 0 ? 5 : index / 3)));
       if (index % 4 == 1) {
-        quads.add(createQuad(index, "parent", createNode(random.nextInt(index))));
+        quads.add(createQuad(index, "parent", createItem(random.nextInt(index))));
       }
       if ((index + 1) % CHAIN_LENGTH != 0) {
-        quads.add(createQuad(index, "next", createNode(index + 1)));
+        quads.add(createQuad(index, "next", createItem(index + 1)));
       }
     }
     quads.forEach(EXPECTED::add);
@@ -71,18 +71,18 @@ class RemoteReadTest {
         "SELECT * { ?a :parent* %s . ?a :label ?label }",
         "SELECT * { %s ^:next* ?a . ?a :label ?label }",
         "SELECT * { ?a ^:parent+ %s . ?a :label ?label }",
-        "SELECT * { %1$s :next* ?a . ?a :parent+ :node2 . %1$s :label ?label }",
+        "SELECT * { %1$s :next* ?a . ?a :parent+ :item2 . %1$s :label ?label }",
       })
   void pathsAgreeWithJena(String template) {
-    for (int index = 11; index < NODE_COUNT; index += 1_111) {
-      assertAgreesWithJena(template.formatted(":node" + index));
+    for (int index = 11; index < ITEM_COUNT; index += 1_111) {
+      assertAgreesWithJena(template.formatted(":item" + index));
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT * { :node%d :next* ?a }", "SELECT * { ?a :next* :node%d }"})
+  @ValueSource(strings = {"SELECT * { :item%d :next* ?a }", "SELECT * { ?a :next* :item%d }"})
   void oneMessageFollowsManyEdges(String template) {
-    for (int index = CHAIN_LENGTH / 2; index < NODE_COUNT; index += 5 * CHAIN_LENGTH) {
+    for (int index = CHAIN_LENGTH / 2; index < ITEM_COUNT; index += 5 * CHAIN_LENGTH) {
       String analysis = cluster.analyzeQuery(template.formatted(index));
       Matcher matcher = Pattern.compile("Path.*messages (\\d+)").matcher(analysis);
       assertThat(matcher.find() ? Integer.parseInt(matcher.group(1)) : 0)
@@ -100,7 +100,7 @@ class RemoteReadTest {
             .getNodes()
             .getGateway(0)
             .getDictionary()
-            .findIds(TermBatch.fromNodes(List.of(createLabel(2), createLabel(NODE_COUNT - 2))), 0);
+            .findIds(TermBatch.fromNodes(List.of(createLabel(2), createLabel(ITEM_COUNT - 2))), 0);
     while (IntStream.range(0, 6)
         .allMatch(index -> createAttachment(index, labelIds).ids().length == 0)) {
       readLabels();
@@ -110,8 +110,8 @@ class RemoteReadTest {
   }
 
   private static void readLabels() {
-    for (int index = 7; index < NODE_COUNT; index += 500) {
-      assertAgreesWithJena("SELECT * { :node%d :label ?a ; :next/:label ?b }".formatted(index));
+    for (int index = 7; index < ITEM_COUNT; index += 500) {
+      assertAgreesWithJena("SELECT * { :item%d :label ?a ; :next/:label ?b }".formatted(index));
     }
   }
 
@@ -139,11 +139,11 @@ class RemoteReadTest {
 
   private static Quad createQuad(int index, String predicate, Node object) {
     return Quad.create(
-        Quad.defaultGraphIRI, createNode(index), SocialGraph.createIri(predicate), object);
+        Quad.defaultGraphIRI, createItem(index), SocialGraph.createIri(predicate), object);
   }
 
-  private static Node createNode(int index) {
-    return SocialGraph.createIri("node" + index);
+  private static Node createItem(int index) {
+    return SocialGraph.createIri("item" + index);
   }
 
   /** Some labels are too long for the caches. */

@@ -1,6 +1,8 @@
 package org.nunatak.query.access;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills the cache of the terms that this node attaches to its replies, on a background thread. It
+ * Fills the cache of the terms that this node attaches to its replies, on its own thread. It
  * fetches the terms that replies lacked. While they lack any and the cache has room, it also reads
  * ahead through the node's SPO ranges, which costs far fewer messages per term. Thread-safe.
  */
@@ -32,8 +34,8 @@ final class RowTermLoader implements AutoCloseable {
   /** A fetch reaches every replica group, so missing terms are collected for this long. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  private static final int MAX_FETCHED_ID_COUNT = 32_768;
-  private static final int SCAN_BATCH_ROW_COUNT = 8192;
+  private static final int SCAN_BATCH_ROW_COUNT = 256;
+  private static final int MAX_SCAN_BATCH_COUNT = 4096;
 
   /** The ranges are scanned again once they have grown by this factor. */
   private static final double RESCAN_GROWTH = 1.25;
@@ -52,23 +54,26 @@ final class RowTermLoader implements AutoCloseable {
   RowTermLoader(RowTerms terms) {
     this.terms = terms;
 
+    // A background thread could be preempted for long while it holds a lock of the cache.
     thread =
-        ThreadClass.BACKGROUND
+        ThreadClass.REQUEST
             .createFactory(Thread.ofPlatform().name("row-term-loader").daemon())
             .newThread(this::loadUntilClosed);
     thread.start();
   }
 
-  /** Requests terms for later replies. The request is dropped if too many are pending. */
+  /** Requests terms for later replies. Those beyond the limit of one fetch are dropped. */
   synchronized void requestTerms(LongCollection ids) {
-    if (missingIds.size() < MAX_FETCHED_ID_COUNT) {
-      missingIds.addAll(ids);
+    for (LongIterator iterator = ids.iterator();
+        iterator.hasNext() && missingIds.size() < terms.getFetchLimit(); ) {
+      missingIds.add(iterator.nextLong());
     }
   }
 
   @Override
   public void close() {
     thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
   }
 
   private synchronized LongOpenHashSet takeMissingIds() {
@@ -79,8 +84,9 @@ final class RowTermLoader implements AutoCloseable {
 
   private void loadUntilClosed() {
     try {
-      while (true) {
-        Thread.sleep(INTERVAL);
+      for (long startNanos = System.nanoTime(); ; ) {
+        Thread.sleep(INTERVAL.minusNanos(System.nanoTime() - startNanos));
+        startNanos = System.nanoTime();
         LongOpenHashSet ids = takeMissingIds();
         if (!ids.isEmpty()) {
           loadTerms(ids);
@@ -92,11 +98,12 @@ final class RowTermLoader implements AutoCloseable {
     }
   }
 
-  /** Scans for at most one interval, so that it leaves half of the time to other work. */
+  /** Scans for one interval, half of which it leaves to other work. */
   private void readAhead() throws InterruptedException {
     long endNanos = System.nanoTime() + INTERVAL.toNanos();
     while (!terms.isFull() && System.nanoTime() - endNanos < 0) {
-      LongOpenHashSet ids = new LongOpenHashSet(2 * MAX_FETCHED_ID_COUNT);
+      long startNanos = System.nanoTime();
+      LongOpenHashSet ids = new LongOpenHashSet(terms.getFetchLimit());
       try (LocalRead read = terms.openStoredRows()) {
         Span span = findUnscannedSpan(read);
         if (span == null) {
@@ -111,6 +118,7 @@ final class RowTermLoader implements AutoCloseable {
         return;
       }
       loadTerms(ids);
+      Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos));
     }
   }
 
@@ -128,12 +136,12 @@ final class RowTermLoader implements AutoCloseable {
   }
 
   /** Adds the minted subjects and literals of the first rows of {@code span}; returns their end. */
-  private static Key collectIds(LocalRead read, Span span, LongOpenHashSet ids) {
+  private Key collectIds(LocalRead read, Span span, LongOpenHashSet ids) {
     // The view's own cursor does not count as read load for the balancer.
     StatementCursor cursor = read.getView().openCursor(IndexOrder.SPO, read.getTimestamp());
     Keys.seekInterval(cursor, span.interval());
     long[][] columns = new long[IndexOrder.COLUMN_COUNT][SCAN_BATCH_ROW_COUNT];
-    while (true) {
+    for (int batchCount = 1; ; batchCount++) {
       int rowCount = cursor.read(columns, 0, SCAN_BATCH_ROW_COUNT);
       for (int row = 0; row < rowCount; row++) {
         if (TermIds.isMinted(columns[0][row])) {
@@ -146,7 +154,7 @@ final class RowTermLoader implements AutoCloseable {
       if (rowCount < SCAN_BATCH_ROW_COUNT) {
         return span.getEnd();
       }
-      if (ids.size() >= MAX_FETCHED_ID_COUNT) {
+      if (ids.size() >= terms.getFetchLimit() || batchCount == MAX_SCAN_BATCH_COUNT) {
         return Keys.getSuccessor(Keys.readKey(columns, rowCount - 1));
       }
     }
@@ -155,7 +163,7 @@ final class RowTermLoader implements AutoCloseable {
   /** After a failure the queries read the terms from the lexicon, and request them again. */
   private void loadTerms(LongCollection ids) throws InterruptedException {
     try {
-      terms.loadTerms(ids).get();
+      terms.fetchTerms(ids).get().forEach(terms::addFetchedTerms);
     } catch (ExecutionException | StoreException failure) {
       LOGGER.debug("cannot fetch {} terms of stored rows", ids.size(), failure);
     }

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.KeyInterval;
@@ -29,7 +29,7 @@ final class RowCounts {
   /** The keys in sorted, disjoint {@code intervals}. */
   record KeySet(IndexOrder order, List<KeyInterval> intervals) {}
 
-  private record Entry(long rowCount, long measuredNanos, AtomicBoolean isRefreshing) {}
+  private record Entry(long rowCount, long measuredNanos, AtomicLong lastRequestNanos) {}
 
   private final Cache<KeySet, Entry> entries =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_ENTRY_COUNT).build();
@@ -37,13 +37,17 @@ final class RowCounts {
   /** Returns the count, which is incomplete only if it has to come from another node. */
   CompletableFuture<Long> requestRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
     Entry entry = entries.getIfPresent(keys);
-    long ageNanos = entry == null ? Long.MAX_VALUE : System.nanoTime() - entry.measuredNanos;
-    if (entry == null || ageNanos > (source.isLocal() ? LIFETIME_NANOS : MAX_AGE_NANOS)) {
+    long nowNanos = System.nanoTime();
+    if (entry == null
+        || nowNanos - entry.measuredNanos > (source.isLocal() ? LIFETIME_NANOS : MAX_AGE_NANOS)) {
       return measureRowCount(source, keys, cachesZero);
     }
-    if (ageNanos > (entry.rowCount < LARGE_ROW_COUNT ? LIFETIME_NANOS : LARGE_COUNT_LIFETIME_NANOS)
-        && entry.isRefreshing.compareAndSet(false, true)) {
-      measureRowCount(source, keys, true).whenComplete((_, _) -> entry.isRefreshing.set(false));
+    long lifetimeNanos =
+        entry.rowCount < LARGE_ROW_COUNT ? LIFETIME_NANOS : LARGE_COUNT_LIFETIME_NANOS;
+    long requestNanos = entry.lastRequestNanos.get();
+    if (nowNanos - requestNanos > lifetimeNanos
+        && entry.lastRequestNanos.compareAndSet(requestNanos, nowNanos)) {
+      measureRowCount(source, keys, cachesZero);
     }
     return CompletableFuture.completedFuture(entry.rowCount);
   }
@@ -54,7 +58,10 @@ final class RowCounts {
         .requestRowCount(keys.order, keys.intervals)
         .thenApply(rowCount -> {
           if (rowCount > 0 || cachesZero) {
-            entries.put(keys, new Entry(rowCount, System.nanoTime(), new AtomicBoolean()));
+            long nowNanos = System.nanoTime();
+            entries.put(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos)));
+          } else {
+            entries.invalidate(keys);
           }
           return rowCount;
         });
