@@ -41,8 +41,8 @@ The `log` module has its own Raft core.
 - Timeouts count 50 ms ticks, not elapsed time, so a starved follower first reads its queue.
 - Learners are not recorded in the log. The leader replicates to the target voters, and promotes one
   when it has caught up.
-- The leader keeps one round of appends in flight, for at most 1 ms. A single client never waits, and
-  under load the next append announces the previous commit.
+- Concurrent writers share rounds of appends ([commit throughput](commit-throughput.md)). A single
+  client never waits, and under load the next append announces the previous commit.
 
 ## The rollback rule
 

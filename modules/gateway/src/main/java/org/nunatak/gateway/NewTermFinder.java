@@ -50,6 +50,9 @@ final class NewTermFinder {
 
   /** Looks up the distinct minted {@code terms} at {@code position} or later. */
   CompletableFuture<Result> findNewTerms(TermBatch terms, long position) {
+    if (terms.getCount() == 0) {
+      return CompletableFuture.completedFuture(new Result(new long[0], null));
+    }
     int[] shards = TermShards.listShards(terms).toArray();
     Lookup local = lookUpLocally(terms, shards, position);
     return local != null

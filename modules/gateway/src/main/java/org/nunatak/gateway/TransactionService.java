@@ -1,6 +1,7 @@
 package org.nunatak.gateway;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,6 @@ import org.nunatak.term.TermBatch;
  * their new terms and needs no snapshot (journal/one-trip-commits.md).
  */
 final class TransactionService {
-  /** After this many refused predictions, new terms are interned before the commit is submitted. */
-  private static final int PREDICTION_ATTEMPT_LIMIT = 3;
 
   private final GatewayContext context;
   private final SnapshotService snapshots;
@@ -54,7 +53,7 @@ final class TransactionService {
         .encodeKnownTerms(transaction.terms())
         .thenCompose(encoding ->
             new RunningCommit(transaction, encoding, startNanos, timeout)
-                .lookUpAndSubmit(RangeReader.ANY_SNAPSHOT, PREDICTION_ATTEMPT_LIMIT));
+                .lookUpAndSubmit(RangeReader.ANY_SNAPSHOT));
   }
 
   /** The attempts of one transaction. */
@@ -84,18 +83,13 @@ final class TransactionService {
       this.timeout = timeout;
     }
 
-    CompletableFuture<Long> lookUpAndSubmit(long position, int attemptsLeft) {
-      if (unknownTerms.getCount() == 0 || attemptsLeft == 0) {
-        return internTerms().thenCompose(record -> submitRecord(record, null, 0));
-      }
-      return newTermFinder
-          .findNewTerms(unknownTerms, position)
-          .thenCompose(
-              found -> submitRecord(createRecord(found.ids()), found.newTerms(), attemptsLeft - 1));
+    CompletableFuture<Long> lookUpAndSubmit(long position) {
+      return lookUpTerms(position)
+          .thenCompose(found -> submitRecord(createRecord(found.ids()), found.newTerms()));
     }
 
     private CompletableFuture<Long> submitRecord(
-        LogRecord.Commit record, Submission.@Nullable NewTerms newTerms, int attemptsLeft) {
+        LogRecord.Commit record, Submission.@Nullable NewTerms newTerms) {
       // Retractions that are unchanged since any committed position are so since later ones too.
       long validatedPosition =
           baseSnapshot == Transaction.CURRENT_SNAPSHOT
@@ -108,15 +102,16 @@ final class TransactionService {
           .submit(record, validatedPosition, newTerms, getRemainingTime())
           .thenCompose(result ->
               switch (result) {
-                case Submission.LookupRequired(long position) ->
-                    context
-                        .waitBrieflyForApplied(position)
-                        .thenCompose(_ -> lookUpAndSubmit(position, attemptsLeft));
+                case Submission.LookupRequired(long position) -> lookUpAndSubmit(position);
                 case Submission.ValidationRequired(long position) ->
-                    context
-                        .waitBrieflyForApplied(position)
-                        .thenCompose(_ -> internTerms())
-                        .thenCompose(resolved -> validateRecord(resolved, position));
+                    lookUpTerms(position)
+                        .thenCompose(found -> {
+                          checkState(
+                              found.newTerms() == null,
+                              "a term that was minted by position %s has no ID",
+                              position);
+                          return validateRecord(createRecord(found.ids()), position);
+                        });
                 default -> CompletableFuture.completedFuture(committer.getTimestamp(result));
               });
     }
@@ -144,8 +139,10 @@ final class TransactionService {
           getRemainingTime());
     }
 
-    private CompletableFuture<LogRecord.Commit> internTerms() {
-      return encoder.internTerms(unknownTerms).thenApply(this::createRecord);
+    private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
+      return context
+          .waitBrieflyForApplied(position)
+          .thenCompose(_ -> newTermFinder.findNewTerms(unknownTerms, position));
     }
 
     private LogRecord.Commit createRecord(long[] ids) {

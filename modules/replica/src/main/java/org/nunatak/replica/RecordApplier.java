@@ -2,10 +2,7 @@ package org.nunatak.replica;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Gap;
@@ -15,7 +12,6 @@ import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
-import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.storage.IndexOrder;
@@ -35,10 +31,7 @@ final class RecordApplier {
   private final long nodeId;
   private final StatementStore store;
   private final Lexicon lexicon;
-  private final Map<TransactionId, ReplicaMethods.StagedTerms> stagedTermsById =
-      new LinkedHashMap<>();
-
-  private final Map<TransactionId, SearchStarts> searchStartsById = new HashMap<>();
+  private final StagedBatches stagedBatches = new StagedBatches();
 
   private final SearchStarts predictedStarts = new SearchStarts(new long[TermIds.SHARD_COUNT]);
 
@@ -46,7 +39,6 @@ final class RecordApplier {
   private final VersionBatch versions = new VersionBatch();
 
   private volatile AppliedState state;
-  private long stagedTermBytes;
 
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
@@ -59,7 +51,7 @@ final class RecordApplier {
     Coverage coverage =
         Coverage.of(cluster.getRangeMap().getStoredSpans(nodeId), checkpoint.gaps());
     state = new AppliedState(checkpoint.position(), checkpoint.hash(), cluster, coverage);
-    checkpoint.stagedTerms().forEach(staged -> stageTerms(staged, SearchStarts.NONE));
+    checkpoint.stagedTerms().forEach(staged -> stagedBatches.addBatch(staged, SearchStarts.NONE));
     updateWatermark();
   }
 
@@ -73,7 +65,7 @@ final class RecordApplier {
         state.hash(),
         state.cluster().getMetadata(),
         state.coverage().gaps(),
-        List.copyOf(stagedTermsById.values()),
+        stagedBatches.listStagedTerms(),
         walFileNumber);
   }
 
@@ -95,24 +87,8 @@ final class RecordApplier {
     state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
   }
 
-  void stageTerms(ReplicaMethods.StagedTerms staged, SearchStarts starts) {
-    searchStartsById.put(staged.id(), starts);
-    if (stagedTermsById.putIfAbsent(staged.id(), staged) == null) {
-      stagedTermBytes += staged.terms().data().length;
-    }
-  }
-
-  ReplicaMethods.@Nullable StagedTerms removeStagedTerms(TransactionId id) {
-    searchStartsById.remove(id);
-    ReplicaMethods.StagedTerms staged = stagedTermsById.remove(id);
-    if (staged != null) {
-      stagedTermBytes -= staged.terms().data().length;
-    }
-    return staged;
-  }
-
-  long getStagedTermBytes() {
-    return stagedTermBytes;
+  StagedBatches getStagedBatches() {
+    return stagedBatches;
   }
 
   /** Deletes the staged segments of the loads that have ended by {@code position}. */
@@ -224,12 +200,11 @@ final class RecordApplier {
   }
 
   private void internStagedTerms(LogRecord.InternStaged intern, long position) {
-    SearchStarts starts = searchStartsById.getOrDefault(intern.id(), SearchStarts.NONE);
-    ReplicaMethods.StagedTerms staged = removeStagedTerms(intern.id());
+    StagedBatches.Batch batch = stagedBatches.removeBatch(intern.id());
     SpanSet missing = SpanSet.of(intern.spans());
-    if (staged != null) {
-      missing = missing.subtract(SpanSet.of(staged.spans()));
-      internTerms(new LogRecord.Intern(staged.terms()), starts);
+    if (batch != null) {
+      missing = missing.subtract(SpanSet.of(batch.staged().spans()));
+      internTerms(new LogRecord.Intern(batch.staged().terms()), batch.starts());
     }
     // The node has lost the batch, or was assigned a range after the batch was staged.
     List<Span> missingSpans = missing.intersect(state.coverage().stored());
@@ -289,10 +264,7 @@ final class RecordApplier {
     if (!state.coverage().hasStatementGap()) {
       store.setWatermark(watermark);
     }
-    stagedTermsById.values().removeIf(staged -> staged.basePosition() < watermark);
-    searchStartsById.keySet().retainAll(stagedTermsById.keySet());
-    stagedTermBytes =
-        stagedTermsById.values().stream().mapToLong(staged -> staged.terms().data().length).sum();
+    stagedBatches.removeExpiredBatches(watermark);
   }
 
   private SpanSet getAssignedSpans() {

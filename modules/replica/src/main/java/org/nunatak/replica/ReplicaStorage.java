@@ -69,7 +69,7 @@ public final class ReplicaStorage implements AutoCloseable {
   private static void replayRecord(RecordApplier applier, WalRecord record) {
     switch (record) {
       case WalRecord.Staging(ReplicaMethods.StagedTerms terms) ->
-          applier.stageTerms(terms, SearchStarts.NONE);
+          applier.getStagedBatches().addBatch(terms, SearchStarts.NONE);
       case WalRecord.Delivery(long afterPosition, LogFetch.Advance advance) -> {
         long position = applier.getState().position();
         if (afterPosition > position) {

@@ -123,7 +123,7 @@ final class ReplicaWriter {
   }
 
   CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms, SearchStarts starts) {
-    applier.stageTerms(terms, starts);
+    applier.getStagedBatches().addBatch(terms, starts);
     CompletableFuture<Void> synced = storage.wal.append(new WalRecord.Staging(terms));
     storage.wal.flush();
     return synced;

@@ -31,7 +31,7 @@ final class StagingServer {
         ReplicaMethods.DISCARD_TERMS,
         context.loop(),
         id -> {
-          context.storage().applier.removeStagedTerms(id);
+          context.storage().applier.getStagedBatches().removeBatch(id);
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
   }
@@ -71,7 +71,7 @@ final class StagingServer {
 
   private CompletableFuture<Empty> stageTerms(
       ReplicaMethods.StagedTerms staged, SearchStarts starts) {
-    if (context.storage().applier.getStagedTermBytes() > stagedTermByteLimit) {
+    if (context.storage().applier.getStagedBatches().getByteCount() > stagedTermByteLimit) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
           "more than %d bytes of terms are staged".formatted(stagedTermByteLimit));

@@ -82,6 +82,10 @@ final class NodeTracker implements ClusterObservation {
     return hearsFromMajority;
   }
 
+  boolean hasSilentNodes() {
+    return !silentNodeIds.isEmpty();
+  }
+
   /** Returns whether {@code range} is not known to lack a majority. */
   boolean isAvailable(Range range) {
     return silentNodeIds.isEmpty() || range.hasMajority(nodeId -> !silentNodeIds.contains(nodeId));

@@ -136,8 +136,11 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
     register(LeaderMethods.FIND_OUTCOME, (leader, id) -> leader.getAdmission().findOutcome(id));
-    register(LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().intern(terms));
-    register(LeaderMethods.INTERN_BULK, (leader, terms) -> leader.getAdmission().internBulk(terms));
+    register(
+        LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().getTerms().intern(terms));
+    register(
+        LeaderMethods.INTERN_BULK,
+        (leader, terms) -> leader.getAdmission().getTerms().internBulk(terms));
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));

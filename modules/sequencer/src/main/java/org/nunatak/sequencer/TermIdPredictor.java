@@ -1,7 +1,6 @@
 package org.nunatak.sequencer;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TermShards;
@@ -31,9 +30,14 @@ final class TermIdPredictor {
     Arrays.fill(unknownPositionByShard, lastPosition);
   }
 
-  /** Records a batch at {@code position} that may mint any terms in {@code shards}. */
-  void addUnknownBatch(IntStream shards, long position) {
-    shards.forEach(shard -> unknownPositionByShard[shard] = position);
+  /** Records a batch at {@code position} that may mint any terms in {@code shard}. */
+  void addUnknownBatch(int shard, long position) {
+    unknownPositionByShard[shard] = position;
+  }
+
+  /** Returns the position before which a lookup is too old for any prediction. */
+  long getHorizon() {
+    return predictedTerms.getHorizon();
   }
 
   /**
@@ -42,7 +46,7 @@ final class TermIdPredictor {
    */
   long findRequiredPosition(Submission.NewTerms newTerms) {
     TermBatch terms = newTerms.terms();
-    long position = predictedTerms.getHorizon();
+    long position = getHorizon();
     for (int index = 0; index < terms.getCount(); index++) {
       long hash = computeHash(terms, index);
       position =

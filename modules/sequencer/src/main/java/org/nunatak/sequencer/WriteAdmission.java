@@ -8,17 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
-import org.nunatak.cluster.FutureSequence;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Range;
-import org.nunatak.cluster.Span;
 import org.nunatak.cluster.Submission;
-import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.term.TermBatch;
 
-/** Decides which commits, term batches and loads enter the log. */
+/** Decides which commits, references to staged terms and loads enter the log. */
 final class WriteAdmission {
   private static final Duration PAUSE_LIMIT = Duration.ofSeconds(10);
 
@@ -29,29 +25,19 @@ final class WriteAdmission {
   private final AcknowledgementTracker acknowledgements;
   private final ConflictWindow conflicts = new ConflictWindow();
   private final Map<TransactionId, Pause> pausesById = new LinkedHashMap<>();
-  private final FutureSequence bulkInterns = new FutureSequence();
-  private final TermIdPredictor predictor;
-  private @Nullable StoreException closeFailure;
-
-  /** The last batch of terms that was submitted without a commit. */
-  private long lastSeparateBatchPosition;
+  private final WriteGuard guard;
+  private final TermAdmission terms;
 
   WriteAdmission(LeaderContext context, AcknowledgementTracker acknowledgements) {
     this.context = context;
     this.acknowledgements = acknowledgements;
     conflicts.addUnknownChanges(context.appender().getLastPosition());
-    predictor = new TermIdPredictor(context.appender().getLastPosition());
+    guard = new WriteGuard(context, acknowledgements);
+    terms = new TermAdmission(context.appender(), guard);
   }
 
-  CompletableFuture<Long> intern(TermBatch terms) {
-    lastSeparateBatchPosition = appendUnpredictedTerms(terms);
-    return context.appender().waitForCommit(lastSeparateBatchPosition);
-  }
-
-  /** Orders one large batch at a time, so that a commit waits behind at most one. */
-  CompletableFuture<Long> internBulk(TermBatch terms) {
-    return bulkInterns.submit(
-        () -> closeFailure == null ? intern(terms) : CompletableFuture.failedFuture(closeFailure));
+  TermAdmission getTerms() {
+    return terms;
   }
 
   CompletableFuture<Submission.Result> findOutcome(TransactionId id) {
@@ -63,7 +49,7 @@ final class WriteAdmission {
   }
 
   void close(StoreException failure) {
-    closeFailure = failure;
+    terms.close(failure);
     pausesById.values().forEach(pause -> pause.end().completeExceptionally(failure));
     pausesById.clear();
   }
@@ -82,7 +68,7 @@ final class WriteAdmission {
         && LogRecord.CODEC.decode(context.log().read(position, 0).getFirst().payload())
             instanceof LogRecord.Outcome first
         && first.id().equals(id)) {
-      return awaitOutcome(first, position, findTouchedRanges(first));
+      return awaitOutcome(first, position);
     }
     return ifAbsent.get();
   }
@@ -91,13 +77,21 @@ final class WriteAdmission {
     LogRecord.Outcome record = submission.record();
     if (submission.firstAttemptPosition()
         < context.committedLog().getOutcomes().getHorizon(record.id())) {
-      throw refuse("the submission is older than the retained transaction outcomes");
+      throw WriteGuard.createRefusal(
+          "the submission is older than the retained transaction outcomes");
     }
     if (submission.condition() instanceof Submission.NewTerms newTerms) {
-      return admitWithNewTerms(submission, newTerms);
+      return terms.admitNewTerms(
+          newTerms,
+          ids ->
+              admit(
+                  new Submission(
+                      ((LogRecord.Commit) record).resolvePlaceholders(ids),
+                      submission.firstAttemptPosition(),
+                      submission.validatedPosition(),
+                      null)));
     }
-    List<Range> ranges = findTouchedRanges(record);
-    checkWritable(ranges);
+    guard.checkWritable(record);
     if (record instanceof LogRecord.Commit commit) {
       for (Pause pause : pausesById.values()) {
         if (pause.scope().containsAny(commit.adds())
@@ -122,50 +116,10 @@ final class WriteAdmission {
     } else if (record instanceof LogRecord.Publish) {
       conflicts.addUnknownChanges(position);
     } else if (record instanceof LogRecord.InternStaged staged) {
-      predictor.addUnknownBatch(staged.spans().stream().flatMapToInt(Span::getShards), position);
-      lastSeparateBatchPosition = position;
+      terms.addStagedBatch(staged, position);
     }
     endPause(record.id(), pausesById.get(record.id()));
-    return awaitOutcome(record, position, ranges);
-  }
-
-  private CompletableFuture<Submission.Result> admitWithNewTerms(
-      Submission submission, Submission.NewTerms newTerms) {
-    long requiredPosition = predictor.findRequiredPosition(newTerms);
-    if (requiredPosition <= newTerms.lookupPosition()) {
-      long[] ids = appendPredictedTerms(newTerms);
-      return admit(
-          new Submission(
-              ((LogRecord.Commit) submission.record()).resolvePlaceholders(ids),
-              submission.firstAttemptPosition(),
-              submission.validatedPosition(),
-              null));
-    }
-    // A load can spoil every lookup, so the terms then go ahead of their commit. At other times
-    // they must not: each such batch spoils further lookups, and at high rates that never ends.
-    if (lastSeparateBatchPosition > newTerms.lookupPosition()) {
-      requiredPosition = appendUnpredictedTerms(newTerms.terms());
-    }
-    return context
-        .appender()
-        .waitForCommit(requiredPosition)
-        .thenApply(Submission.LookupRequired::new);
-  }
-
-  private long appendUnpredictedTerms(TermBatch terms) {
-    LogRecord record = new LogRecord.Intern(terms);
-    checkWritable(findTouchedRanges(record));
-    long position = context.appender().append(record);
-    predictor.addUnknownBatch(TermShards.listShards(terms), position);
-    return position;
-  }
-
-  private long[] appendPredictedTerms(Submission.NewTerms newTerms) {
-    checkWritable(findTouchedRanges(new LogRecord.Intern(newTerms.terms())));
-    long[] ids = predictor.predictIds(newTerms);
-    LogRecord.Intern record = new LogRecord.Intern(newTerms.terms(), ids);
-    predictor.addPredictedBatch(record, context.appender().append(record));
-    return ids;
+    return awaitOutcome(record, position);
   }
 
   /** Returns whether nothing after the validated position affects the record's condition. */
@@ -198,7 +152,7 @@ final class WriteAdmission {
     for (LogRecord.StagedSpan staged : publish.spans()) {
       for (Range range : context.getState().getRangeMap().findRanges(staged.span())) {
         if (!range.hasMajority(staged.nodeIds()::contains)) {
-          throw refuse(
+          throw WriteGuard.createRefusal(
               "load %d is not staged on a majority of the replicas of a %s range; load it again"
                   .formatted(publish.loadId(), range.span().keyspace()));
         }
@@ -207,7 +161,7 @@ final class WriteAdmission {
   }
 
   private CompletableFuture<Submission.Result> awaitOutcome(
-      LogRecord.Outcome record, long position, List<Range> ranges) {
+      LogRecord.Outcome record, long position) {
     return switch (record) {
       case LogRecord.Abort abort ->
           context
@@ -217,27 +171,9 @@ final class WriteAdmission {
       case LogRecord.InternStaged _ ->
           context.appender().waitForCommit(position).thenApply(Submission.Committed::new);
       case LogRecord.Commit _, LogRecord.Publish _ ->
-          acknowledgements.waitForDurability(position, ranges);
+          acknowledgements.waitForDurability(
+              position, TouchedRanges.find(record, context.getState().getRangeMap()));
     };
-  }
-
-  private void checkWritable(List<Range> ranges) {
-    if (!context.nodes().hearsFromMajority()) {
-      throw refuse("the leader hears from no more than half of all nodes");
-    }
-    if (context.appender().isOverloaded() || acknowledgements.isOverloaded()) {
-      throw refuse("too many commits are waiting to become durable");
-    }
-    if (context.committedLog().getRetainedBytes() / 2 > context.settings().logByteLimit()) {
-      throw refuse("the log is full because a majority of some range has not stored its records");
-    }
-    for (Range range : ranges) {
-      if (!context.nodes().isAvailable(range)) {
-        throw refuse(
-            "a majority of the replicas of a %s range is unreachable"
-                .formatted(range.span().keyspace()));
-      }
-    }
   }
 
   private void startPause(TransactionId id, Submission.Fence fence) {
@@ -253,13 +189,5 @@ final class WriteAdmission {
     if (pause != null && pausesById.remove(id, pause)) {
       pause.end().complete(null);
     }
-  }
-
-  private List<Range> findTouchedRanges(LogRecord record) {
-    return TouchedRanges.find(record, context.getState().getRangeMap());
-  }
-
-  private static StoreException refuse(String reason) {
-    return new StoreException(StoreException.Code.UNAVAILABLE, reason);
   }
 }

@@ -40,7 +40,7 @@ class TermIdPredictorTest {
   @Test
   void continuesFromTheSubmittedCountAfterAnUnknownBatch() {
     appendBatch(new NewTerms(createTerms(1, 2_000), new long[2_000], START_POSITION), 11);
-    predictor.addUnknownBatch(TermShards.listShards(createTerms(0, 1)), 12);
+    predictor.addUnknownBatch(TermShards.getShard(createTerms(0, 1), 0), 12);
 
     assertThat(predictor.findRequiredPosition(describeTerm(70, 11))).isEqualTo(12);
     assertThat(predictor.findRequiredPosition(describeTerm(70, 12))).isEqualTo(12);
