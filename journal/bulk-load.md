@@ -107,6 +107,5 @@ otherwise. The rest of the gap is a machine that the load saturates below its gu
 
 ## Not done
 
-One Turtle file is parsed by one core. Splitting it needs a scan for statement boundaries that
-follows long literals and prefix declarations. RDF/XML with an invalid IRI is rejected, since Jena's
-parser has no lenient mode that I found.
+RDF/XML with an invalid IRI is rejected, since Jena's parser has no lenient mode that I found. One RDF/XML
+or JSON-LD file is parsed by one core.

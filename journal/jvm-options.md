@@ -77,3 +77,22 @@ Peak anonymous memory of a node under loads, commits, analytic queries and a ful
 second, before `AlwaysPreTouch`: 264 MiB with `--memory 256m` (4 of them for the measurement), 401 MiB
 with `512m`, 813 MiB with `1g`. With `4g` and `AlwaysPreTouch` it was 3.2 GiB. At `256m` a node could not
 keep up with 300 queries/s and 200 commits/s; that size is for tests of many nodes.
+
+## Cold start: compiler thresholds
+
+Three restarted nodes on 6 cores, 10 million triples, 1,500 queries/s and 750 commits/s from the first
+second, for 20 s; three alternating runs.
+
+| Options | Query p50, ms | Query p99, ms | CPU of the nodes, s |
+|---|---|---|---|
+| Default | 40, 15, 24 | 2,490, 2,261, 2,343 | 112, 111, 113 |
+| `Tier3DelayOn=1 Tier3DelayOff=0`, to keep code unprofiled while C2 is behind | 41, 36, 34 | 2,261, 2,310, 2,212 | 111, 112, 114 |
+| Thresholds of C2 at a third | 65, 23, 41 | 2,605, 2,081, 2,179 | 116, 113, 115 |
+| Still less inlining | 15, 12, 28 | 1,991, 2,507, 2,032 | 106, 108, 109 |
+| C1 only | 3.0, 4.5, 3.2 | 737, 1,028, 881 | 93, 97, 94 |
+
+Only giving up C2 helps, and that costs a quarter of the peak rate for good, so nothing changed. A node
+that joins a cluster gets reads gradually instead; see [balancing](balancing.md).
+
+For the command line, `query 'ASK {}'` took 0.49-0.54 s. An AOT cache gave 0.57-0.67 s and a dynamic CDS
+archive 0.52-0.54 s, on a busy machine. Half of the time is picocli, whose old class files neither stores.
