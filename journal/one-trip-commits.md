@@ -26,17 +26,22 @@ terms and the commit back to back. The term record carries the predicted IDs: re
 search there, and halt if they mint anything else.
 
 A load's batches, and the terms of updates with variables in their templates, are opaque to the leader.
-A commit whose lookup is older than such a batch takes the old two trips: 10% of the commits in a
+A commit whose lookup is older than such a batch takes the old two trips: 4 to 10% of the commits in a
 scaled-down working day, none in runs without a load.
 
-## A trap: the fallback feeds itself
+## What went wrong: the fallback fed itself
 
 The fallback's own batch is opaque too, and spoils the lookups in flight for its shards. With 4 new
 terms per commit and 140 commits in flight, each fallback would cause about 9 more, so one load batch
-would end predictions for good (an estimate; that version was not built). The leader therefore appends
-a fallback batch only if a batch without a commit arrived after the lookup. Otherwise it asks for
-another lookup, which spoils nothing. That happened to under 0.3% of the commits at peak and about 1%
-beside a load.
+would end predictions for good. The first version knew that: it appended a fallback batch only if some
+batch without a commit had arrived after the lookup, and otherwise asked for another lookup.
+
+But it also limited a commit to three lookups, after which the commit interned its terms separately.
+That looked harmless on three nodes, where under 0.3% of the commits needed a second lookup. On nine
+nodes at 2,000 commits/s and with no load, it closed the loop: per 5 s there were 5,068 predictions,
+2,588 fallbacks, 1,377 repeated lookups and 82 separate batches. Any finite limit has such a second
+stable state at some rate. Now there is none, and terms go ahead only if a separate batch touched one of
+their own shards, or the lookup is older than the leader's window. No fallback can cause another.
 
 ## No snapshot for a write that reads nothing
 

@@ -1,0 +1,89 @@
+# Commit throughput and tail latency
+
+## Problem
+
+Three nodes on 16 cores reached 10,000 to 13,000 commits/s with 150 closed-loop clients, although the
+log alone orders 150,000 entries/s. Commit p99 in the working day was 29 ms.
+
+A profile showed no single hot spot. A commit cost 0.8 ms of CPU in all (1.0 to 1.2 ms on slower
+guests), and the leader's control thread, which every commit passes, was 80 to 86% busy. A third of
+the carriers' time was parking and waking: 4.3 context switches per commit.
+
+## Where a commit's CPU time goes now
+
+Microseconds per commit of 26 triples, summed over 3 nodes, from a profile at 10,000 commits/s on an
+8-vCPU EPYC guest that the driver shared. The rooflines are estimates from single-core prototypes with warm
+caches: 100,000 trivial HTTP requests, 12M sorted rows, 18M written rows and 1.3M term lookups per second.
+
+| Stage | Measured | Roofline | What the difference is |
+|---|---|---|---|
+| HTTP event loops | 61 | 10 | One read, write and wakeup per request |
+| Waking a carrier | 25 | 0 | The event loop cannot take a page fault in the lexicon |
+| Parsing | 16 | 4 | Cold caches |
+| Term encoding and lookup | 40 | 6 | A filter and a slot per run, each a cache miss |
+| Snapshot and condition, for a quarter of the commits | 32 | 2 | Cardinality estimates take a third |
+| Leader: admission | 14 | 2 | Hash windows, range searches |
+| Leader: log, delivery, acknowledgement, sockets | 32 | 7 | The log alone, per entry |
+| Followers' control threads | 40 | 2 | Sockets, decoding |
+| Log writes and fsyncs | 45 | 20 | 1,000 rounds/s at 70 us per voter |
+| Apply | 85 | 23 | Memtable merges and filters |
+| Flush and compaction | 135 | 39 | Probes for shadowed versions |
+
+The serial stages are the leader's control thread and each apply thread. On the 16 cores they took 37
+and 30 us per commit at 18,700 commits/s, which bounds the rate at about 27,000.
+
+## Changes
+
+The first five were pushed together, so their own gains are from profiles of their code, not from
+separate runs. Together with the staged search they took 12,100-13,000 commits/s to 15,400-18,700 and
+one client's p50 from 2.45 to 1.2-1.3 ms (two runs each). In one more
+run of each the host withheld 340 to 440 CPU-seconds, and both gave about 4,000.
+
+| Change | Its own effect |
+|---|---|
+| [One trip through the log](one-trip-commits.md), and no snapshot for blind writes | One request to the leader and one round instead of two |
+| The response is written when the commit completes, without waking the request's thread | With the above, 4.3 to 1.3 context switches of carriers per commit |
+| Responses that a network thread produces together share one write | Socket writes for the leader's answers: from 4% of its node's CPU to 1.2% |
+| A delivered batch is sorted once and merged into the memtable once | Apply thread: from 60 to 37 us per commit, which includes the waiters that one trip removed |
+| Concurrent writers start at most one round per millisecond | At 2,000 commits/s, 3.6 and 3.9 cores without, 3.2 and 3.4 with; p50 3.5 and 4.4 ms against 2.7 and 3.1 |
+| Predicted terms are not searched in segments | Lexicon work on the apply thread: from 20% of it to 12% |
+| A cache of the most frequent terms | Term lookups: from 24% of the carriers' time to 18-21% |
+| Durable positions are computed once per range and pass, and range maps are compared by epoch | Acknowledgement: from 22% of the control thread to 11%, partly through the shared writes |
+
+## What did not work
+
+- A merge sort without branches for the delivered rows took 28% of the apply thread, against 24% with
+  branches. Each step waits for ten loads, while a predicted branch mostly needs two.
+- Two milliseconds between rounds saved no further CPU (3.15 and 3.2 cores) and raised p50 to 5.0 and
+  5.4 ms. The peak rate was the same with no pacing, 1 ms and 2 ms, within that guest's noise.
+- Acknowledging before a replica has applied the commit would shorten the loop, but queries at the new
+  snapshot would wait instead, and nothing would hold commits back when applying falls behind. Not built.
+
+## Where slow commits waited
+
+Event loop tasks, fsyncs and safepoints above 4 ms were logged and matched against the commits above
+15 ms, in a scaled-down working day on 8-vCPU guests. The rates and guests differ between the columns,
+so compare the shares.
+
+| Overlapping event | After the one-trip change | Now |
+|---|---|---|
+| A long task on an apply thread | 351 | 3 |
+| A collection pause | 152 | 4 |
+| None: waiting for a core | 130 | 0 |
+| A log fsync | 33 | 23 |
+| The control thread, or another queue | 51 | 5 |
+| Commits above 15 ms, of all | 717 of 17,000 | 35 of 18,900 |
+
+The long tasks were a load's term batches: 4,096 terms at 1.15 us each, not the millisecond that the
+code assumed. Minting was a seventh of that, and the rest was the search for terms that are not there. A replica now
+searches when it receives the batch, on another thread, and remembers per shard from which index it
+has to search again. Applying a batch then takes about 1 ms of CPU.
+
+That did not end the long tasks. They used 109 ms of CPU in 620 ms: the thread was preempted and stayed
+off its core. [Thread scheduling](thread-scheduling.md) has the cause and the cure.
+
+Pauses of 40 to 140 ms were first blamed on a large young generation. They were system time: that
+set-up was just too large for the heap to be touched at start. With it, pauses take 4 to 27 ms.
+
+What remains is the log's fsync behind the writes of loads and flushes, on a disk that all three
+voters share here. Publishing a load takes 1 to 4 ms of CPU on the apply thread.
