@@ -80,13 +80,19 @@ final class BoundedStall {
     return List.of("a kill", "a power loss", "a pause", "a partition").get(kind);
   }
 
+  private CompletableFuture<?> runQuery(Session session) {
+    Readers readers = workload.getReaders();
+    return context.getRandom().nextInt(4) == 0
+        ? CompletableFuture.allOf(
+            readers.requestTimestampBurst(session), readers.runShortQuery(session))
+        : readers.runShortQuery(session);
+  }
+
   private void startRequest(Session session, Duration limit) {
     boolean isCommit = context.getRandom().nextBoolean();
     String name = isCommit ? "commit" : "query";
     CompletableFuture<?> request =
-        isCommit
-            ? workload.getWriters().runPlainTransaction(session)
-            : workload.getReaders().runShortQuery(session);
+        isCommit ? workload.getWriters().runPlainTransaction(session) : runQuery(session);
     request.whenComplete((_, failure) ->
         checkers.noInternalErrors().checkOutcome(name + " beside one failure", failure));
     context

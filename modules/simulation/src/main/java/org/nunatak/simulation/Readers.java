@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Snapshot;
@@ -20,6 +22,8 @@ final class Readers {
   static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final int DECODED_ROW_COUNT = 3;
+  private static final int BURST_REQUEST_COUNT = 50;
+  private static final Duration BURST_INTERVAL = Duration.ofNanos(250_000);
 
   private final RunContext context;
   private final Checkers checkers;
@@ -51,6 +55,19 @@ final class Readers {
           snapshot.close();
           return snapshot.getTimestamp();
         });
+  }
+
+  /**
+   * Requests snapshots at a rate at which the node batches them, through its relay if it has one.
+   */
+  CompletableFuture<List<Long>> requestTimestampBurst(Session session) {
+    return Futures.collect(
+        IntStream.range(0, BURST_REQUEST_COUNT)
+            .mapToObj(index ->
+                context
+                    .delay(BURST_INTERVAL.multipliedBy(index))
+                    .thenCompose(_ -> requestTimestamp(session)))
+            .toList());
   }
 
   /** Holds the current snapshot or an earlier one for a while, and reads it in two orders. */

@@ -44,6 +44,7 @@ final class Workload {
         "transaction", interval, session -> writers.runTransaction(session, random.nextInt(3)));
     repeatRequest("query", interval.multipliedBy(2), readers::runQuery);
     repeatRequest("snapshot", interval, readers::requestTimestamp);
+    repeatRequest("snapshot burst", interval.multipliedBy(8), readers::requestTimestampBurst);
     repeatRequest("term batch", interval.multipliedBy(40), vocabulary::internLargeBatch);
     repeatRequest(
         "load",
