@@ -1,0 +1,100 @@
+# Relays
+
+## Problem
+
+Every node fetched the log from a voter and reported each batch to the leader. To bound that, each
+node started one fetch and one snapshot request per 60 us times the node count: 12 ms at 201 nodes,
+paid by every query and twice by most commits. The leader still received 17,000 reports/s, its control
+thread ran at 62%, and 1,470 of 2,000 commits/s got through. Only a second tier removes the product of
+nodes and batches from one machine.
+
+All figures are single runs on 4-core virtual machines whose tunnels have an idle round trip of 2.2 to
+3 ms and cost about as much CPU as the node itself. The hosts take up to 1.5 cores of some machines at
+times, so differences of 20% between runs mean nothing.
+
+## How many, and who chooses
+
+| Option | Verdict |
+|---|---|
+| One relay per 32 nodes, as in the design | A relay would handle 32 nodes x 3 messages x 330 batches/s = 32,000 messages/s, about what saturates these machines. Not built |
+| The square root of the node count (chosen) | Both tiers have the same fan-out: 6 relays for 48 nodes, 15 for 201, 21 for 500 |
+| Each node computes its relay from the cluster state | Every node would colour the graph of shared ranges after each range change, and liveness is not in that state. Not built |
+| The leader chooses, and heartbeats carry the choice (chosen) | No stored format, and it already knows who is silent |
+
+The first assignment was stateless. With 100 processes on an overloaded machine it changed relays
+several times a second, each time for most nodes, and a change costs two TLS handshakes on the control
+thread. Relays and groups are now kept unless a relay is suspected or two voters of a range meet.
+
+Relays read from the followers, not from the leader. That costs half a round trip, but the leader has
+twice the packet rate of any other node already. A relay prefers the voter of its own zone, so the
+replicas of a range depend on different voters as well as on different relays.
+
+## Requests or streams
+
+The first version kept one held request per batch on both tiers. An entry then waits for the next
+request at each tier, and a commit that needs a majority in 16 replica groups sees nearly the worst
+phase of that cycle.
+
+| Option | Verdict |
+|---|---|
+| Two requests in flight | Three messages per batch at twice the batch rate. Not built |
+| A subscription with credits | Needs its own failure detection and flow control. Not built |
+| A request that the server repeats by itself for 250 ms or 1 MiB, pushing each batch (chosen) | Two messages per batch. The timeouts, the hash check and the backpressure are those of a request; a subscriber that misses a part starts over |
+
+| 48 machines, a commit of known terms, median in ms | Requests (ed0c31f) | Streams (e80974c) |
+|---|---|---|
+| Idle, or beside 300 commits/s for streams | 19 to 21 | 18 to 21 |
+| Beside 4,000 queries/s and 1,500 commits/s | 37 to 41 | 23 to 32 |
+
+The ranges are over three or four nodes. The second build also raised the priority of protocol threads
+and delayed the second snapshot probe, so the gain is not that of streams alone.
+
+## Snapshots
+
+The design sends snapshot requests through the relays. At the working day's 4,500 requests/s on 201
+nodes, a relay would get 300/s and pass on about 240/s, so every query would pay a second round trip to
+spare the leader a fifth of its probes. A node therefore goes to the voters directly, without waiting
+for its previous request, while it stays within its share of 8,000 requests/s, and through the relay
+above that.
+
+Ideas for a snapshot with no round trip, none built:
+
+- Read at the local applied position and confirm it meanwhile. The leader would have to know the highest
+  timestamp revealed before the query began. It knows only the highest one when the probe arrives, which
+  under 2,000 commits/s is nearly always higher.
+- Acknowledge a commit only after every gateway knows its timestamp. A dead gateway then needs a lease,
+  which makes safety depend on clocks.
+
+The second probe went to all voters after a fixed 5 ms, which under load on this network was nearly
+always. It now waits 5 ms plus twice the last latency.
+
+## Wrong guess: the log was not why commits were slow
+
+After streams, the workload's commits still took 75 ms on 48 machines. Probes showed 21 ms for a
+commit of known terms and 50 to 55 ms for one with new terms at 2,000 commits/s, against 28 ms at 300/s.
+Counters on 9 local nodes found the cause: 44% of the submissions with new terms had their predicted IDs
+refused, because each refusal could append a batch that spoiled further predictions
+([one-trip-commits.md](one-trip-commits.md)). The effect grows with the lag of a lookup, so 3 nodes never showed it.
+
+## Other work that grew with the square of the cluster
+
+| What | Change |
+|---|---|
+| Each scrape of `/metrics` on each node fetched the status of all nodes and ranges | It fetches a summary of constant size |
+| Without a leader all nodes ask the same few peers, which answered with everybody who had asked: 280 MB in one simulated run of 500 nodes | The answer lists only voters and nodes that have moved |
+| A new leader opened a connection to every node for its first heartbeat | It tries the relays first |
+| A batch ended at every range change, so each cost every node a round trip | It ends only if the receiver's spans change |
+
+## What the simulation found
+
+Seeds now draw clusters of 10 and 13 nodes, and use relays above 6.
+
+| Frequency | Finding |
+|---|---|
+| 1 of 200 | After a leader paused, all relays took it for an ordinary voter and waited 120 ms for it. A former leader is now avoided for 2 s |
+| The same seed | A read whose first two replicas lagged and whose third was dead waited 3 s, and never asked the first two again |
+| 1 of 400 | A lost read was not repeated for 3 s, because its node had answered a later one |
+
+The run with 500 nodes sent no snapshot request to a relay, because no node was busy enough. Clients
+now also send bursts. A planted bug, a relay that answers with the last snapshot it knows, then failed
+`MonotonicSnapshots` in 7 of 40 seeds.
