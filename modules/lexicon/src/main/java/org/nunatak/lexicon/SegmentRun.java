@@ -152,7 +152,6 @@ final class SegmentRun implements TermRun {
           ByteSink term = buffers.term;
           term.length = 0;
           readTerm(offset, term, buffers);
-          markAccessed(offset);
           return Arrays.equals(term.bytes, 0, term.length, bytes, start, end);
         });
   }
@@ -173,14 +172,6 @@ final class SegmentRun implements TermRun {
           .getSymbolTables()
           .getTable(block.isLiteral(index))
           .decode(codes.bytes, codes.length, target);
-    }
-  }
-
-  @Override
-  public void markAccessed(int offset) {
-    if (file.isCacheCold()) {
-      file.markAccessed(getAddressOffset(offset >>> TermBlock.TERM_SHIFT));
-      file.markAccessed(readBlockEnd(offset >>> TermBlock.TERM_SHIFT) - 1);
     }
   }
 

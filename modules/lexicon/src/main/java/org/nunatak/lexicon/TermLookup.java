@@ -182,7 +182,6 @@ final class TermLookup {
         TermRun run = runs[index];
         if (run != null) {
           run.readTerm(offsets[index], data, buffers);
-          run.markAccessed(offsets[index]);
           if (TermIds.createMintedId(
                   data.bytes[start], TermIds.getCounter(id), TermIds.getShard(id))
               != id) {

@@ -41,9 +41,6 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   /** Like {@link #prefetchFilter}, for the bytes that {@link #readTerm} will read. */
   int prefetchTerm(int offset);
 
-  /** Marks the pages of a term that was just read, and not by a scan, as worth caching. */
-  default void markAccessed(int offset) {}
-
   /** Starts the disk read of the term that {@link #findTerm} will compare, if there is one. */
   default void prefetchCandidate(int hash, ReadBuffers buffers) {}
 

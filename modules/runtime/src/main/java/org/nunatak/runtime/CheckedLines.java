@@ -93,7 +93,7 @@ public final class CheckedLines {
 
   private void verifyChecksum(long start, long actual) {
     long expected = memory.get(WORD, start + WORD_COUNT * Long.BYTES);
-    file.markAccessed(start);
+
     if (expected != actual) {
       throw new CorruptDataException(
           "checksum mismatch in %s at offset %d: expected %016x, actual %016x"

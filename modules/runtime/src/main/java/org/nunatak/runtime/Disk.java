@@ -20,7 +20,7 @@ public interface Disk {
 
   /**
    * Like {@link #mapFile}, but a page fault reads only its own page. Sequential readers must call
-   * {@link MappedFile#prefetch}, and the others {@link MappedFile#markAccessed}.
+   * {@link MappedFile#prefetch}.
    */
   default MappedFile mapFileForRandomAccess(String name) {
     return mapFile(name);

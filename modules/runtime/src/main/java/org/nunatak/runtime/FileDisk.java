@@ -42,12 +42,14 @@ public final class FileDisk implements Disk {
 
   @Override
   public MappedFile mapFile(String name) {
-    return SystemMappedFile.map(resolveName(name), false);
+    return SystemMappedFile.map(resolveName(name));
   }
 
   @Override
   public MappedFile mapFileForRandomAccess(String name) {
-    return SystemMappedFile.map(resolveName(name), true);
+    MappedFile file = mapFile(name);
+    PageCache.disableReadAhead(file.getMemory());
+    return file;
   }
 
   @Override

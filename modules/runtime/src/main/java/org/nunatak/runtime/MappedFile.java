@@ -22,12 +22,6 @@ public interface MappedFile extends AutoCloseable {
 
   MemorySegment getMemory();
 
-  /**
-   * Counts a use of the page at {@code offset}, which the caller has just read, toward keeping it
-   * in the page cache. Scans do not call this, so their pages are evicted first.
-   */
-  default void markAccessed(long offset) {}
-
   /** Returns whether the process has recently waited for the disk, so that prefetching pays. */
   default boolean isCacheCold() {
     return false;

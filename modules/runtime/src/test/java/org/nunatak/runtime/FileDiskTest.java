@@ -51,7 +51,6 @@ class FileDiskTest {
     try (MappedFile mapped = new FileDisk(directory).mapFileForRandomAccess("data")) {
       for (long offset : new long[] {-5, 0, 299_999, 300_000, 1L << 40}) {
         mapped.prefetch(offset, 1 << 20);
-        mapped.markAccessed(offset);
       }
       String addressPrefix = Long.toHexString(mapped.getMemory().address()) + "-";
       assertThat(

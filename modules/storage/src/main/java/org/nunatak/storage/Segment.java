@@ -216,16 +216,6 @@ final class Segment {
     file.prefetch(offset, (long) getBlockOffset(blockLimit) - offset);
   }
 
-  /** Marks the pages that a search has just read to find and copy {@code block}. */
-  void markAccessed(int block) {
-    if (file.isCacheCold()) {
-      file.markAccessed(prefixesOffset + (long) block * PREFIX_BYTES);
-      file.markAccessed(locationsOffset + (long) block * LOCATION_BYTES);
-      file.markAccessed(getBlockOffset(block));
-      file.markAccessed(getBlockOffset(block + 1) - 1L);
-    }
-  }
-
   /** Returns a verified copy of {@code block}, in {@code buffer} if that is large enough. */
   byte[] copyBlock(int block, byte[] buffer) {
     int offset = getBlockOffset(block);

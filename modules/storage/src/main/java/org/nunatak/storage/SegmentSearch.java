@@ -86,7 +86,6 @@ final class SegmentSearch {
   private int findBlockRow(
       Segment segment, long[] key, int index, int fromRow, int toRow, boolean isNear) {
     block.load(segment, index);
-    segment.markAccessed(index);
     int blockStart = index << BLOCK_SHIFT;
     int from = Math.max(fromRow - blockStart, 0);
     int to = Math.min(toRow - blockStart, BLOCK_ROW_COUNT);
