@@ -12,6 +12,8 @@ root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 source "$root/bin/find-jdk.sh"
 "$root/bin/build"
 readonly nunatak=$root/dist/bin/nunatak
+# The launcher of the nodes and the loader. Another version can thus face this version's driver.
+readonly SERVER_PROGRAM=${SERVER_PROGRAM:-$nunatak}
 running_store=
 
 run_on_server() { taskset -c "$SERVER_CPUS" "$@"; }
@@ -34,7 +36,7 @@ start_store() {
   local store=$1 node_count=${1#nunatak-} urls
   running_store=$store
   if [[ $store == nunatak-* ]]; then
-    run_on_server "$nunatak" cluster start --nodes "$node_count" --base-port "$PORT" \
+    run_on_server "$SERVER_PROGRAM" cluster start --nodes "$node_count" --base-port "$PORT" \
       --data-dir "$(get_store_directory "$store")" --memory "$((CLUSTER_MEMORY_GIB / node_count))g" \
       >>"$work_directory/stores.log"
     query_urls=$(seq -s, -f 'http://127.0.0.1:%g/sparql' "$PORT" $((PORT + node_count - 1)))
@@ -60,7 +62,7 @@ warm_cache() {
 stop_store() {
   case $running_store in
     '') ;;
-    nunatak-*) "$nunatak" cluster stop --data-dir "$(get_store_directory "$running_store")" >>"$work_directory/stores.log" ;;
+    nunatak-*) "$SERVER_PROGRAM" cluster stop --data-dir "$(get_store_directory "$running_store")" >>"$work_directory/stores.log" ;;
     *)
       run_peer_script "$running_store" stop
       # A large process keeps its listener for a moment after its main thread has exited.
@@ -80,7 +82,7 @@ load_store() {
     rm -rf "$directory"
     start_store "$store"
     start_millis=$(date +%s%3N)
-    run_on_server "$nunatak" load --endpoint "http://127.0.0.1:$PORT" "$@" >>"$work_directory/stores.log"
+    run_on_server "$SERVER_PROGRAM" load --endpoint "http://127.0.0.1:$PORT" "$@" >>"$work_directory/stores.log"
     elapsed_millis=$(($(date +%s%3N) - start_millis))
     wait_until_settled
     stop_store
