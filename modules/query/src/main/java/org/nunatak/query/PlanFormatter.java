@@ -104,9 +104,10 @@ final class PlanFormatter {
         text.append(
             String.format(
                 Locale.ROOT,
-                "; from %d nodes in %.3f ms, bytes %d",
+                "; from %d nodes in %.3f ms, mean %.3f ms, bytes %d",
                 report.nodeCount(),
                 report.elapsedNanos() / 1e6,
+                report.meanTaskNanos() / 1e6,
                 report.byteCount()));
       }
       text.append(")\n");

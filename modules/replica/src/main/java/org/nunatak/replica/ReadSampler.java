@@ -77,6 +77,11 @@ final class ReadSampler {
     }
 
     @Override
+    public void setFilterHint(int keyColumn, long value) {
+      cursor.setFilterHint(keyColumn, value);
+    }
+
+    @Override
     public long countRemainingRows() {
       return cursor.countRemainingRows();
     }

@@ -52,6 +52,21 @@ final class Block {
     PackedColumn.decodeValues(data, readDescriptor(column), firstRow, count, target, offset);
   }
 
+  /**
+   * Stores those of {@code count} rows that have {@code value} in {@code column}; returns their
+   * number.
+   */
+  int selectRows(int column, long value, int firstRow, int count, long[] rows) {
+    return PackedColumn.selectRows(data, readDescriptor(column), value, firstRow, count, rows);
+  }
+
+  void gatherColumn(int column, long[] rows, int count, long[] target, int offset) {
+    int descriptor = readDescriptor(column);
+    for (int i = 0; i < count; i++) {
+      target[offset + i] = PackedColumn.readValue(data, descriptor, (int) rows[i]);
+    }
+  }
+
   /** Returns whether the key of {@code row} is less than the one at {@code keys[offset]}. */
   boolean isRowBelow(int row, long[] keys, int offset) {
     for (int column = 0; column < Rows.KEY_WIDTH; column++) {

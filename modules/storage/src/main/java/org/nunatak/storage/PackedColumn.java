@@ -86,6 +86,30 @@ final class PackedColumn {
     return low;
   }
 
+  /**
+   * Stores those of {@code count} rows that have {@code value} in {@code rows}; returns their
+   * number.
+   */
+  static int selectRows(
+      byte[] data, int descriptor, long value, int firstRow, int count, long[] rows) {
+    int codesOffset = descriptor >>> 16;
+    int codeWidth = getCodeWidth(descriptor);
+    int deltaWidth = descriptor & 0xff;
+    if (codeWidth == deltaWidth
+        && codeWidth < Long.SIZE
+        && (value - readBase(data, codesOffset, 0)) >>> codeWidth != 0) {
+      return 0;
+    }
+    decodeValues(data, descriptor, firstRow, count, rows, 0);
+    int matchCount = 0;
+    for (int i = 0; i < count; i++) {
+      long difference = rows[i] ^ value;
+      rows[matchCount] = (long) firstRow + i;
+      matchCount += difference == 0 ? 1 : 0;
+    }
+    return matchCount;
+  }
+
   /** Writes {@code base} plus each code, taking as many codes from one read as it contains. */
   private static void unpackCodes(
       byte[] data,

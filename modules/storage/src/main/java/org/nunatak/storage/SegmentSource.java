@@ -168,6 +168,37 @@ final class SegmentSource extends RowSource {
     return readCount;
   }
 
+  /**
+   * Reads as {@link #readUnbuffered} does, but only the rows that have {@code value} in {@code
+   * keyColumn}.
+   */
+  int readSelected(
+      int keyColumn, long value, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    if (values.length < BLOCK_ROW_COUNT) {
+      values = new long[BLOCK_ROW_COUNT];
+    }
+    int readCount = 0;
+    while (nextRow < endRow && readCount < maxRowCount) {
+      loadBlock();
+      if (!isClean() && !isBlockVisible()) {
+        break;
+      }
+      int matchCount =
+          block.selectRows(keyColumn, value, getBlockRow(), getBlockRowCount(), values);
+      int rowCount = Math.min(matchCount, maxRowCount - readCount);
+      for (int column = 0; column < columns.length && rowCount > 0; column++) {
+        long[] target = columns[column];
+        if (target != null) {
+          block.gatherColumn(column, values, rowCount, target, columnOffset + readCount);
+        }
+      }
+      nextRow +=
+          rowCount < matchCount ? (int) values[rowCount] - getBlockRow() : getBlockRowCount();
+      readCount += rowCount;
+    }
+    return readCount;
+  }
+
   /** Keeps between half a window and a whole one ahead of the reader. */
   private void prefetchAfter(int index) {
     int windowSize =

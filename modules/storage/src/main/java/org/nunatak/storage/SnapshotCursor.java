@@ -26,6 +26,9 @@ final class SnapshotCursor implements StatementCursor {
   private int prefixIndex;
   private int prefixLimit;
   private int prefetchedPrefixLimit;
+  private int hintColumn = -1;
+  private long hintValue;
+
   private @Nullable OverlayMerger merger;
 
   /** The source that {@link #merger} merges with the heap, or null. */
@@ -70,13 +73,23 @@ final class SnapshotCursor implements StatementCursor {
         rowCount += readBuffered(first, second, columns, offset + rowCount, limit - rowCount);
       }
       if (first.offset == first.limit && second == null) {
-        rowCount += first.readUnbuffered(columns, offset + rowCount, limit - rowCount);
+        rowCount +=
+            hintColumn >= 0 && first instanceof SegmentSource segment
+                ? segment.readSelected(
+                    hintColumn, hintValue, columns, offset + rowCount, limit - rowCount)
+                : first.readUnbuffered(columns, offset + rowCount, limit - rowCount);
       }
       if (rowCount < limit || second != null) {
         heap.updateFirst();
       }
     }
     return rowCount;
+  }
+
+  @Override
+  public void setFilterHint(int keyColumn, long value) {
+    hintColumn = keyColumn;
+    hintValue = value;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -213,6 +214,17 @@ final class StoreScenario {
     }
   }
 
+  /** A hint may omit any of the other rows, but must not add, reorder or repeat one. */
+  private static void verifyFilterHint(
+      StatementCursor cursor, KeyInterval interval, List<Key> visibleKeys) {
+    long value = visibleKeys.isEmpty() ? 1 : visibleKeys.get(visibleKeys.size() / 2).second();
+    cursor.setFilterHint(1, value);
+    List<Key> keys = StoreReads.readKeys(cursor, interval, 1 + visibleKeys.size() % 200);
+    assertThat(keys.stream().filter(key -> key.second() == value).toList())
+        .isEqualTo(visibleKeys.stream().filter(key -> key.second() == value).toList());
+    assertThat(new HashSet<>(visibleKeys).containsAll(keys)).isTrue();
+  }
+
   private void verifyView(OpenView openView) {
     StoreView view = openView.view();
     ModelStore expected = openView.model();
@@ -225,6 +237,7 @@ final class StoreScenario {
       List<Key> expectedKeys = expected.getVisibleKeys(interval, snapshot);
       assertThat(StoreReads.readKeys(cursor, interval, 1 << random.nextInt(11)))
           .isEqualTo(expectedKeys);
+      verifyFilterHint(view.openCursor(ORDER, snapshot), interval, expectedKeys);
       cursor.seek(interval.start().toArray(), interval.end().toArray());
       assertThat(cursor.countRemainingRows()).isEqualTo(expectedKeys.size());
       if (!expected.getVisibleKeys(interval, Long.MAX_VALUE >> 1).isEmpty()) {

@@ -71,6 +71,18 @@ final class ClusterReader implements RowReader {
   }
 
   @Override
+  public void setFilterHint(int keyColumn, long value) {
+    getLocalReader().setFilterHint(keyColumn, value);
+  }
+
+  private RowReader getLocalReader() {
+    if (localReader == null) {
+      localReader = source.getLocalSource().openReader(order);
+    }
+    return localReader;
+  }
+
+  @Override
   public void expectManyRows() {
     pageRowLimit = MAX_PAGE_ROW_COUNT;
   }
@@ -81,10 +93,7 @@ final class ClusterReader implements RowReader {
     pageOffset = 0;
     delegate = null;
     if (source.servesSpans(spans)) {
-      if (localReader == null) {
-        localReader = source.getLocalSource().openReader(order);
-      }
-      delegate = localReader;
+      delegate = getLocalReader();
     } else {
       spans.forEach(span -> pieces.add(new Piece(span, null)));
     }

@@ -76,6 +76,11 @@ public final class LocalSource implements StatementSource {
     }
 
     @Override
+    public void setFilterHint(int keyColumn, long value) {
+      cursor.setFilterHint(keyColumn, value);
+    }
+
+    @Override
     public void seekIntervals(List<KeyInterval> intervals) {
       remainingIntervals = intervals.iterator();
       isInInterval = false;

@@ -222,6 +222,14 @@ final class FragmentAttempt {
             .addTotals(result.stepTotals()[2 * i], result.stepTotals()[2 * i + 1]);
       }
     }
-    return new StageReport(run.taskCount, wordCount * Long.BYTES, run.endNanos - run.startNanos);
+    return new StageReport(
+        run.taskCount,
+        wordCount * Long.BYTES,
+        run.endNanos - run.startNanos,
+        (long)
+            run.resultsByNode.values().stream()
+                .mapToLong(TaskResult::elapsedNanos)
+                .average()
+                .orElse(0));
   }
 }

@@ -70,7 +70,8 @@ final class StageMessages {
    * @param page the whole output if it is small and for the coordinator; otherwise empty
    * @param stepTotals the rows and nanoseconds of each step, if the query is profiled
    */
-  record TaskResult(long[] rowCounts, long[] wordCounts, long[] page, long[] stepTotals) {}
+  record TaskResult(
+      long[] rowCounts, long[] wordCounts, long[] page, long[] stepTotals, long elapsedNanos) {}
 
   /** Asks for the blocks for {@code nodeIndex} from the word {@code offset} on. */
   record PageRequest(long sessionId, int stageIndex, int nodeIndex, long offset) {}

@@ -113,7 +113,12 @@ final class StageSession {
           output::createWriter);
       output.flushWriters();
       publishOutput(request.stageIndex(), output);
-      return createResult(stage, request.stageIndex() == stages.size() - 1, output, profile);
+      return createResult(
+          stage,
+          request.stageIndex() == stages.size() - 1,
+          output,
+          profile,
+          query.getElapsedNanos());
     } finally {
       removeUser();
     }
@@ -190,7 +195,11 @@ final class StageSession {
   }
 
   private static TaskResult createResult(
-      Stage stage, boolean isLast, StageOutput output, @Nullable Profile profile) {
+      Stage stage,
+      boolean isLast,
+      StageOutput output,
+      @Nullable Profile profile,
+      long elapsedNanos) {
     List<BlockBuffer> buffers = output.getBuffers();
     boolean isInline = isLast && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
     long[] stepTotals =
@@ -205,7 +214,8 @@ final class StageSession {
         buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
         buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray(),
         isInline ? buffers.getFirst().readPage(0) : Buffers.NO_LONGS,
-        stepTotals);
+        stepTotals,
+        elapsedNanos);
   }
 
   private synchronized void addUser() {

@@ -61,6 +61,11 @@ public final class ClosureStep extends Step {
     return prefersForward ? closure.end() : closure.start();
   }
 
+  /** Returns the variables that every output row binds. */
+  public SlotSet getEndSlots() {
+    return SlotSet.of(closure.start(), closure.end());
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     forwardEdges.applyDemand(Demand.of(SlotSet.of(Batch.ROW_NUMBER_SLOT, closure.toSlot()), true));

@@ -7,6 +7,7 @@ import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
 import org.nunatak.query.access.ValueRanges;
+import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
@@ -69,6 +70,11 @@ final class IndexJoin {
     this.prefixBuilder = new PrefixBuilder(quad, path);
     this.filter = new StatementFilter(quad, path);
     this.reader = reader;
+    if (path.order() == IndexOrder.SPO
+        && path.prefixLength() == 0
+        && quad.isConstant(Pattern.Quad.PREDICATE)) {
+      reader.setFilterHint(Pattern.Quad.PREDICATE, quad.values[Pattern.Quad.PREDICATE]);
+    }
     this.matches = lane.getExecution().createBatch();
     int mask = 0;
     for (int column = path.prefixLength(); column < columns.length; column++) {

@@ -290,24 +290,11 @@ public final class LookupStep extends Step {
             entryIndex,
             LookupOperator.class,
             operator -> {
-              if (!mayHaveMatches(operator.lane, path, morsel)) {
-                return true;
-              }
               IndexJoin laneJoin = operator.getJoin(variantKey, input, path);
               laneJoin.groupInput(input);
               return laneJoin.joinMorsel(input, morsel);
             });
       }
-    }
-
-    /** Most parts of the SPO order hold other kinds of subjects, which one column reveals. */
-    private boolean mayHaveMatches(Lane scanningLane, AccessPath path, List<KeyInterval> morsel) {
-      int predicate = quad.operands()[Pattern.Quad.PREDICATE];
-      return path.order() != IndexOrder.SPO
-          || path.prefixLength() > 0
-          || Operands.isVariable(predicate)
-          || PredicateSearch.containsPredicate(
-              scanningLane, morsel, scanningLane.getBindings().getConstant(predicate));
     }
 
     private IndexJoin getJoin(int variantKey, Batch batch, @Nullable AccessPath requiredPath) {

@@ -16,7 +16,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   private static final double TRANSFER_COST = 18;
 
   /** Per statement of any predicate, in a scan by subject. */
-  private static final double SUBJECT_SCAN_COST = 5;
+  private static final double SUBJECT_SCAN_COST = 4;
 
   private static final double BUILD_COST = 35;
   private static final double PROBE_COST = 10;
@@ -25,10 +25,13 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   private static final double OUTPUT_COST = 20;
 
   private static final double SEEK_COST = 200;
-  private static final double REMOTE_SEEK_COST = 600;
+  private static final double REMOTE_SEEK_COST = 700;
 
-  /** The subjects of one kind are on about this share of the nodes. */
-  private static final double SUBJECT_OWNER_SHARE = 0.5;
+  /** The statements of a subject for each that has a given predicate. */
+  private static final double STATEMENTS_PER_SUBJECT = 8;
+
+  /** The subjects of one kind are spread less evenly than hashed rows. */
+  private static final double MAX_OWNER_SHARE = 0.7;
 
   /** The statements of one predicate are on at least this many nodes. */
   private static final double MIN_REPLICA_COUNT = 3;
@@ -53,10 +56,17 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   double countNodes(Exchange exchange, double rowCount) {
     if (exchange instanceof Exchange.ByOwner owner) {
       return owner.prefixOperands().isEmpty()
-          ? Math.max(countReplicas(0), shape.nodeCount() * SUBJECT_OWNER_SHARE)
+          ? countSubjectOwners(rowCount)
           : countReplicas(rowCount);
     }
     return hashNodeCount;
+  }
+
+  /** Returns the nodes that store the subjects of a pattern with {@code rowCount} statements. */
+  double countSubjectOwners(double rowCount) {
+    return Math.min(
+        countReplicas(rowCount * STATEMENTS_PER_SUBJECT),
+        Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
   }
 
   double estimateExchange(StageBuilder builder, double rowCount, double receiverCount) {

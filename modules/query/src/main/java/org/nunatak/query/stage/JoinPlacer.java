@@ -26,6 +26,7 @@ final class JoinPlacer {
   private static final double MAX_PRIVATE_TABLE_WORK = 1000;
 
   private static final double MAX_FILTERED_ROW_FACTOR = 2;
+  private static final double SKEW_FACTOR = 2;
 
   /** After an overrun, the input rows that each join is assumed to have at least. */
   private static final double OVERRUN_ROW_COUNT = 300_000;
@@ -208,11 +209,12 @@ final class JoinPlacer {
           new Method(
               isLocal
                   ? Math.min(wholeTableCost, JoinCosts.estimateLocalLookup(sizes, nodeCount))
-                  : JoinCosts.estimateRemoteLookup(sizes, nodeCount),
+                  : JoinCosts.estimateRemoteLookup(
+                      sizes, Math.min(nodeCount, costs.countSubjectOwners(sizes.tableRowCount()))),
               null,
               null));
       Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
-      if (owner != null && site.seesSlot(owner.slot()) && builder.canRouteBy(owner.slot())) {
+      if (owner != null && site.seesSlot(owner.slot()) && builder.canProbeBy(owner.slot())) {
         methods.add(
             new Method(
                 estimateMove(builder, owner)
@@ -222,15 +224,25 @@ final class JoinPlacer {
                 null));
       }
     }
-    for (int slot : join.getSharedSlots().toArray()) {
-      if (site.seesSlot(slot) && builder.canRouteBy(slot) && table.canRouteBy(slot)) {
+    int[] sharedSlots = join.getSharedSlots().toArray();
+    for (int slot : sharedSlots) {
+      if (site.seesSlot(slot) && builder.canProbeBy(slot) && table.canRouteBy(slot)) {
+        // Objects are often skewed, so a subject among several keys spreads the rows better.
+        double skewFactor =
+            Arrays.stream(sharedSlots)
+                    .anyMatch(other -> other != slot && table.startsWithSubject(other))
+                ? SKEW_FACTOR
+                : 1;
         for (Exchange exchange : listPartitionings(builder, table, slot)) {
-          double newNodeCount = costs.countNodes(exchange, sizes.tableRowCount());
+          double newNodeCount =
+              costs.countNodes(
+                  exchange, Math.max(sizes.tableRowCount(), table.getScannedRowCount()));
           methods.add(
               new Method(
                   estimateMove(builder, exchange)
                       + estimateMove(table, exchange)
-                      + JoinCosts.estimateHashJoin(sizes, newNodeCount, 1 / newNodeCount),
+                      + skewFactor
+                          * JoinCosts.estimateHashJoin(sizes, newNodeCount, 1 / newNodeCount),
                   exchange,
                   exchange));
         }

@@ -18,6 +18,7 @@ import org.nunatak.query.exchange.RowFormat;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.LookupStep;
@@ -38,6 +39,7 @@ final class StageBuilder {
   private @Nullable Exchange partitioning;
   private SlotSet storedSlots = SlotSet.EMPTY;
   private SlotSet copiedSlots = SlotSet.EMPTY;
+  private SlotSet pathSlots = SlotSet.EMPTY;
   private int[] outputSlots = Buffers.NO_INTS;
   private double rowCount = 1;
   private boolean isOrdered;
@@ -73,10 +75,16 @@ final class StageBuilder {
    */
   boolean canScanBySubject(Exchange exchange) {
     return partitioning == null
-        && !steps.isEmpty()
+        && exchange instanceof Exchange.ByOwner owner
+        && owner.isBySubject()
+        && startsWithSubject(owner.slot());
+  }
+
+  /** Returns whether the current stage starts with a scan whose subject is {@code slot}. */
+  boolean startsWithSubject(int slot) {
+    return !steps.isEmpty()
         && steps.getFirst() instanceof LookupStep scan
-        && exchange.equals(
-            Exchange.ByOwner.ofSubject(scan.getQuad().operands()[Pattern.Quad.SUBJECT]));
+        && scan.getQuad().operands()[Pattern.Quad.SUBJECT] == slot;
   }
 
   void scanBySubject(Exchange exchange) {
@@ -94,6 +102,15 @@ final class StageBuilder {
    */
   boolean canRouteBy(int slot) {
     return !isOrdered && Ints.contains(outputSlots, slot) && storedSlots.contains(slot);
+  }
+
+  /**
+   * Returns whether {@code slot} is bound in every row. A term that matches a statement has one ID
+   * on all nodes.
+   */
+  boolean canProbeBy(int slot) {
+    return canRouteBy(slot)
+        || (!isOrdered && Ints.contains(outputSlots, slot) && pathSlots.contains(slot));
   }
 
   /** Returns the first of {@code slots} by which rows can be routed, or -1. */
@@ -115,6 +132,7 @@ final class StageBuilder {
     outputSlots = step.getLiveSlots();
     rowCount = step.getEstimatedRowCount();
     storedSlots = storedSlots.union(Steps.findStoredSlots(step));
+    pathSlots = step instanceof ClosureStep path ? pathSlots.union(path.getEndSlots()) : pathSlots;
     // An equality copies a term that may be computed, into a slot that only the next lookup
     // verifies.
     copiedSlots = step instanceof EqualityStep ? SlotSet.of(outputSlots) : SlotSet.EMPTY;
@@ -133,6 +151,7 @@ final class StageBuilder {
     step.setEstimatedRowCount(newRowCount);
     steps.clear();
     steps.add(step);
+    pathSlots = SlotSet.EMPTY;
     outputSlots = slots;
     rowCount = newRowCount;
     if (step instanceof GroupStep group) {
