@@ -132,10 +132,9 @@ final class CostModel {
         origins[quad.operands()[position]] = new Origin(estimate, position);
       }
     }
-    return input
-        .addStep(
-            () ->
-                new LookupStep(
+    // A pattern much larger than the input is not moved, but looked up where it is.
+PartialPlan routed = addExchange(input, quad.scope().certain().intersect(boundSlots), expectsSwitch ? (double) estimate.rowCount() : Math.min((double) estimate.rowCount(), input.rowCount()), quad.operands()[Pattern.Quad.SUBJECT]);
+return routed.addStep(() -> new LookupStep(
                     quad,
                     boundSlots,
                     fanout >= LARGE_SCAN_ROW_COUNT,
@@ -202,16 +201,18 @@ final class CostModel {
             + build.rowCount() * HASH_BUILD_COST
             + input.rowCount() * HASH_PROBE_COST
             + rowCount * OUTPUT_ROW_COST;
-    return input
-        .addStep(
-            () -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
+    return addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot()).addStep(() -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
             rowCount,
             cost)
         .bindSlots(build.certain().intersect(outputSlots), outputSlots)
         .addOrigins(build);
   }
 
-  /** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
+  private PartialPlan addExchange(PartialPlan input, SlotSet keySlots, double tableRowCount, int tableSlot) {
+return inputs.isLocal() || stopsEarly ? input : input.addExchange(ExchangeCost.estimateCost(input, keySlots, tableRowCount, tableSlot));
+}
+
+/** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
   static double estimateGroupCost(Pattern.Group group, double rowCount, double groupCount) {
     double aggregateCost = AGGREGATE_ROW_COST * group.calls().size();
     double keyCost =

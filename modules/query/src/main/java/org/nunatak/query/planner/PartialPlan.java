@@ -1,5 +1,7 @@
 package org.nunatak.query.planner;
 
+import org.nunatak.query.algebra.Operands;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import org.nunatak.query.table.SlotSet;
  * @param substituted the variables that EXISTS has replaced, which every nested pattern sees
  * @param origins the origin of each slot, if it is known
  * @param isUnit whether the output is exactly one row that binds nothing
+ * @param partitionSlot the variable by which a cluster would divide the output among its nodes
  */
 record PartialPlan(
     Consumer<List<Step>> stepAdder,
@@ -31,7 +34,7 @@ record PartialPlan(
     SlotSet possible,
     SlotSet substituted,
     @Nullable Origin[] origins,
-    boolean isUnit) {
+    boolean isUnit, int partitionSlot) {
 
   /** Estimates stay above this, so that later steps still differ in cost. */
   private static final double MIN_ROW_COUNT = 0.5;
@@ -40,7 +43,7 @@ record PartialPlan(
 
   static PartialPlan createUnit(int slotCount) {
     return new PartialPlan(
-        _ -> {}, 1, 0, SlotSet.EMPTY, SlotSet.EMPTY, SlotSet.EMPTY, new Origin[slotCount], true);
+        _ -> {}, 1, 0, SlotSet.EMPTY, SlotSet.EMPTY, SlotSet.EMPTY, new Origin[slotCount], true, Operands.NONE);
   }
 
   Pipeline buildPipeline() {
@@ -52,7 +55,7 @@ record PartialPlan(
 
   /** Returns an empty plan whose input is the output of this one. */
   PartialPlan startBranch() {
-    return new PartialPlan(_ -> {}, rowCount, 0, certain, possible, substituted, origins, isUnit);
+    return new PartialPlan(_ -> {}, rowCount, 0, certain, possible, substituted, origins, isUnit, partitionSlot);
   }
 
   /** Returns an empty plan whose input is {@code passedSlots} of the output of this one. */
@@ -65,7 +68,7 @@ record PartialPlan(
         passedSlots,
         substituted.union(newlySubstituted).intersect(passedSlots),
         origins,
-        false);
+        false, partitionSlot);
   }
 
   PartialPlan addStep(Supplier<Step> factory, double newRowCount, double stepCost) {
@@ -78,7 +81,7 @@ record PartialPlan(
           steps.getLast().setInputRowCost(stepCost / rowCount);
         };
     return new PartialPlan(
-        adder, rows, cost + stepCost, certain, possible, substituted, origins, false);
+        adder, rows, cost + stepCost, certain, possible, substituted, origins, false, partitionSlot);
   }
 
   /** Appends the steps of {@code branch}, which was planned for {@code inputRowCount} rows. */
@@ -92,7 +95,7 @@ record PartialPlan(
             possible,
             substituted,
             origins,
-            isUnit && branch.isUnit)
+            isUnit && branch.isUnit, branch.partitionSlot)
         .addOrigins(branch);
   }
 
@@ -105,7 +108,7 @@ record PartialPlan(
         possible.union(newPossible),
         substituted,
         origins,
-        isUnit);
+        isUnit, partitionSlot);
   }
 
   PartialPlan bindSlots(Scope scope) {
@@ -128,7 +131,7 @@ record PartialPlan(
       }
     }
     return new PartialPlan(
-        stepAdder, rowCount, cost, certain, possible, substituted, merged, isUnit);
+        stepAdder, rowCount, cost, certain, possible, substituted, merged, isUnit, partitionSlot);
   }
 
   /** Returns the substituted variables that {@code pattern} mentions. */
@@ -136,8 +139,10 @@ record PartialPlan(
     return substituted.intersect(pattern.scope().mentioned());
   }
 
-  PartialPlan withRowCount(double newRowCount) {
+  PartialPlan addExchange(ExchangeCost exchange) { return new PartialPlan(stepAdder, rowCount, cost + exchange.cost(), certain, possible, substituted, origins, isUnit, exchange.partitionSlot()); }
+
+PartialPlan withRowCount(double newRowCount) {
     double rows = Math.clamp(newRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
-    return new PartialPlan(stepAdder, rows, cost, certain, possible, substituted, origins, isUnit);
+    return new PartialPlan(stepAdder, rows, cost, certain, possible, substituted, origins, isUnit, partitionSlot);
   }
 }
