@@ -151,7 +151,7 @@ public final class StageCoordinator {
     if (reports.values().stream().mapToLong(StageReport::byteCount).sum() < MIN_OVERRUN_BYTES) {
       overrunPlans.remove(original);
     }
-    execution.setRole(new NodeRole(substitutes, Map.of(), Map.of(), Set.of()));
+    execution.setRole(new NodeRole(substitutes, Map.of(), Map.of(), Set.of(), false));
     return reports;
   }
 

@@ -165,7 +165,8 @@ final class StageSession {
     for (int i = 0; i < stage.scans().size(); i++) {
       scanKeys.put(stage.scans().get(i).step(), request.scanKeys().get(i));
     }
-    execution.setRole(new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups()));
+    execution.setRole(
+        new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups(), true));
     execution.enableParallelism();
     List<ExchangeStep> exchanges = stage.listInputs();
     for (int i = 0; i < exchanges.size(); i++) {

@@ -12,14 +12,17 @@ import java.util.Set;
  * @param replacements joins that run in place of those of the plan
  * @param scanKeys for a scan that is divided among nodes, the keys of this node
  * @param ownerLookups the lookups whose input has been sent to the nodes that store its keys
+ * @param isStage whether other nodes run the same steps on other rows
  */
 public record NodeRole(
     Map<Step, Pipeline> substitutes,
     Map<Step, Step> replacements,
     Map<Step, ScanKeys> scanKeys,
-    Set<Step> ownerLookups) {
+    Set<Step> ownerLookups,
+    boolean isStage) {
   /** The role of a node that runs the whole plan. */
-  public static final NodeRole WHOLE_PLAN = new NodeRole(Map.of(), Map.of(), Map.of(), Set.of());
+  public static final NodeRole WHOLE_PLAN =
+      new NodeRole(Map.of(), Map.of(), Map.of(), Set.of(), false);
 
   /** Returns the steps that this node runs for {@code planned}. */
   List<Step> getSteps(Pipeline planned) {

@@ -40,6 +40,7 @@ public final class LookupStep extends Step {
   private static final int MIN_MORSEL_ROW_COUNT = 4096;
   private static final int MIN_REMOTE_MORSEL_ROW_COUNT = 16_384;
   private static final int MORSELS_PER_THREAD = 8;
+  private static final int STAGE_SWITCH_FACTOR = 20;
   private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
 
   /** Smaller batches do not count toward the switch, so that they touch no shared counter. */
@@ -218,12 +219,19 @@ public final class LookupStep extends Step {
       if (hashJoin == null
           && hashSwitch != null
           && seekCount != null
-          && seekCount.get() > hashSwitch.seekCount) {
+          && seekCount.get() > getSeekLimit(hashSwitch)) {
         hashJoin = lane.createNestedChain(hashSwitch.pipeline, next);
       }
       return hashJoin != null
           ? hashJoin.pushBatch(batch)
           : BoundMasks.splitBatch(batch, quad.operands(), this);
+    }
+
+    /** In a stage, every node would fetch the whole pattern from the same few replicas. */
+    private long getSeekLimit(HashSwitch target) {
+      boolean sharesReplicas =
+          lane.getExecution().getRole().isStage() && !lane.getBindings().source().isLocal();
+      return sharesReplicas ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
     }
 
     /** Counts the seeks of a batch, and returns whether all of them together justify the switch. */
@@ -234,7 +242,7 @@ public final class LookupStep extends Step {
                 .getSharedValues()
                 .getValue(LookupStep.this, AtomicLong.class, AtomicLong::new);
       }
-      return seekCount.addAndGet(count) > target.seekCount;
+      return seekCount.addAndGet(count) > getSeekLimit(target);
     }
 
     @Override

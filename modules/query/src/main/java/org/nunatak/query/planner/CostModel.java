@@ -133,8 +133,18 @@ final class CostModel {
       }
     }
     // A pattern much larger than the input is not moved, but looked up where it is.
-PartialPlan routed = addExchange(input, quad.scope().certain().intersect(boundSlots), expectsSwitch ? (double) estimate.rowCount() : Math.min((double) estimate.rowCount(), input.rowCount()), quad.operands()[Pattern.Quad.SUBJECT]);
-return routed.addStep(() -> new LookupStep(
+    PartialPlan routed =
+        addExchange(
+            input,
+            quad.scope().certain().intersect(boundSlots),
+            expectsSwitch
+                ? (double) estimate.rowCount()
+                : Math.min((double) estimate.rowCount(), input.rowCount()),
+            quad.operands()[Pattern.Quad.SUBJECT]);
+    return routed
+        .addStep(
+            () ->
+                new LookupStep(
                     quad,
                     boundSlots,
                     fanout >= LARGE_SCAN_ROW_COUNT,
@@ -201,18 +211,23 @@ return routed.addStep(() -> new LookupStep(
             + build.rowCount() * HASH_BUILD_COST
             + input.rowCount() * HASH_PROBE_COST
             + rowCount * OUTPUT_ROW_COST;
-    return addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot()).addStep(() -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
+    return addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot())
+        .addStep(
+            () -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
             rowCount,
             cost)
         .bindSlots(build.certain().intersect(outputSlots), outputSlots)
         .addOrigins(build);
   }
 
-  private PartialPlan addExchange(PartialPlan input, SlotSet keySlots, double tableRowCount, int tableSlot) {
-return inputs.isLocal() || stopsEarly ? input : input.addExchange(ExchangeCost.estimateCost(input, keySlots, tableRowCount, tableSlot));
-}
+  private PartialPlan addExchange(
+      PartialPlan input, SlotSet keySlots, double tableRowCount, int tableSlot) {
+    return inputs.isLocal() || stopsEarly
+        ? input
+        : input.addExchange(ExchangeCost.estimateCost(input, keySlots, tableRowCount, tableSlot));
+  }
 
-/** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
+  /** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
   static double estimateGroupCost(Pattern.Group group, double rowCount, double groupCount) {
     double aggregateCost = AGGREGATE_ROW_COST * group.calls().size();
     double keyCost =

@@ -1,12 +1,11 @@
 package org.nunatak.query.planner;
 
-import org.nunatak.query.algebra.Operands;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Scope;
 import org.nunatak.query.execution.Pipeline;
@@ -34,7 +33,8 @@ record PartialPlan(
     SlotSet possible,
     SlotSet substituted,
     @Nullable Origin[] origins,
-    boolean isUnit, int partitionSlot) {
+    boolean isUnit,
+    int partitionSlot) {
 
   /** Estimates stay above this, so that later steps still differ in cost. */
   private static final double MIN_ROW_COUNT = 0.5;
@@ -43,7 +43,15 @@ record PartialPlan(
 
   static PartialPlan createUnit(int slotCount) {
     return new PartialPlan(
-        _ -> {}, 1, 0, SlotSet.EMPTY, SlotSet.EMPTY, SlotSet.EMPTY, new Origin[slotCount], true, Operands.NONE);
+        _ -> {},
+        1,
+        0,
+        SlotSet.EMPTY,
+        SlotSet.EMPTY,
+        SlotSet.EMPTY,
+        new Origin[slotCount],
+        true,
+        Operands.NONE);
   }
 
   Pipeline buildPipeline() {
@@ -55,7 +63,8 @@ record PartialPlan(
 
   /** Returns an empty plan whose input is the output of this one. */
   PartialPlan startBranch() {
-    return new PartialPlan(_ -> {}, rowCount, 0, certain, possible, substituted, origins, isUnit, partitionSlot);
+    return new PartialPlan(
+        _ -> {}, rowCount, 0, certain, possible, substituted, origins, isUnit, partitionSlot);
   }
 
   /** Returns an empty plan whose input is {@code passedSlots} of the output of this one. */
@@ -68,7 +77,8 @@ record PartialPlan(
         passedSlots,
         substituted.union(newlySubstituted).intersect(passedSlots),
         origins,
-        false, partitionSlot);
+        false,
+        partitionSlot);
   }
 
   PartialPlan addStep(Supplier<Step> factory, double newRowCount, double stepCost) {
@@ -81,7 +91,15 @@ record PartialPlan(
           steps.getLast().setInputRowCost(stepCost / rowCount);
         };
     return new PartialPlan(
-        adder, rows, cost + stepCost, certain, possible, substituted, origins, false, partitionSlot);
+        adder,
+        rows,
+        cost + stepCost,
+        certain,
+        possible,
+        substituted,
+        origins,
+        false,
+        partitionSlot);
   }
 
   /** Appends the steps of {@code branch}, which was planned for {@code inputRowCount} rows. */
@@ -95,7 +113,8 @@ record PartialPlan(
             possible,
             substituted,
             origins,
-            isUnit && branch.isUnit, branch.partitionSlot)
+            isUnit && branch.isUnit,
+            branch.partitionSlot)
         .addOrigins(branch);
   }
 
@@ -108,7 +127,8 @@ record PartialPlan(
         possible.union(newPossible),
         substituted,
         origins,
-        isUnit, partitionSlot);
+        isUnit,
+        partitionSlot);
   }
 
   PartialPlan bindSlots(Scope scope) {
@@ -139,10 +159,22 @@ record PartialPlan(
     return substituted.intersect(pattern.scope().mentioned());
   }
 
-  PartialPlan addExchange(ExchangeCost exchange) { return new PartialPlan(stepAdder, rowCount, cost + exchange.cost(), certain, possible, substituted, origins, isUnit, exchange.partitionSlot()); }
+  PartialPlan addExchange(ExchangeCost exchange) {
+    return new PartialPlan(
+        stepAdder,
+        rowCount,
+        cost + exchange.cost(),
+        certain,
+        possible,
+        substituted,
+        origins,
+        isUnit,
+        exchange.partitionSlot());
+  }
 
-PartialPlan withRowCount(double newRowCount) {
+  PartialPlan withRowCount(double newRowCount) {
     double rows = Math.clamp(newRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
-    return new PartialPlan(stepAdder, rows, cost, certain, possible, substituted, origins, isUnit, partitionSlot);
+    return new PartialPlan(
+        stepAdder, rows, cost, certain, possible, substituted, origins, isUnit, partitionSlot);
   }
 }

@@ -26,6 +26,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
 
   private static final double SEEK_COST = 200;
   private static final double REMOTE_SEEK_COST = 700;
+  private static final double REMOTE_OUTPUT_COST = 120;
 
   /** The statements of a subject for each that has a given predicate. */
   private static final double STATEMENTS_PER_SUBJECT = 8;
@@ -63,7 +64,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   }
 
   /** Returns the nodes that store the subjects of a pattern with {@code rowCount} statements. */
-  double countSubjectOwners(double rowCount) {
+  private double countSubjectOwners(double rowCount) {
     return Math.min(
         countReplicas(rowCount * STATEMENTS_PER_SUBJECT),
         Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
@@ -101,8 +102,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** Each node sends its keys to their replicas and receives the matches. */
   static double estimateRemoteLookup(Sizes sizes, double nodeCount) {
     return STAGE_COST / 2
-        + (sizes.inputRowCount * REMOTE_SEEK_COST
-                + sizes.outputRowCount * (2 * TRANSFER_COST + OUTPUT_COST))
+        + (sizes.inputRowCount * REMOTE_SEEK_COST + sizes.outputRowCount * REMOTE_OUTPUT_COST)
             / nodeCount;
   }
 

@@ -205,21 +205,19 @@ final class JoinPlacer {
             null,
             new Exchange.Broadcast()));
     if (site.step() instanceof LookupStep lookup) {
+      Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
+      double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
       methods.add(
           new Method(
               isLocal
                   ? Math.min(wholeTableCost, JoinCosts.estimateLocalLookup(sizes, nodeCount))
-                  : JoinCosts.estimateRemoteLookup(
-                      sizes, Math.min(nodeCount, costs.countSubjectOwners(sizes.tableRowCount()))),
+                  : JoinCosts.estimateRemoteLookup(sizes, Math.min(nodeCount, ownerCount)),
               null,
               null));
-      Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
       if (owner != null && site.seesSlot(owner.slot()) && builder.canProbeBy(owner.slot())) {
         methods.add(
             new Method(
-                estimateMove(builder, owner)
-                    + JoinCosts.estimateLocalLookup(
-                        sizes, costs.countNodes(owner, sizes.tableRowCount())),
+                estimateMove(builder, owner) + JoinCosts.estimateLocalLookup(sizes, ownerCount),
                 owner,
                 null));
       }

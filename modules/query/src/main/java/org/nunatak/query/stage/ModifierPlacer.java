@@ -11,7 +11,9 @@ import org.nunatak.query.table.SlotSet;
 
 /** Divides groupings, DISTINCT and top-k among the nodes. */
 final class ModifierPlacer {
-  /** Fewer keys or arguments are merged on one node. */
+  private static final double MIN_HASHED_KEY_COUNT = 2000;
+
+  /** Fewer arguments of a DISTINCT count are merged on one node. */
   private static final double MIN_HASHED_ROW_COUNT = 30_000;
 
   private static final double MIN_HASHED_PARTIAL_ROW_COUNT = 200_000;
@@ -158,7 +160,7 @@ final class ModifierPlacer {
     return shape.isForced()
         ? modifier.getEstimatedRowCount() > shape.nodeCount()
         : estimatePartialRowCount(modifier) >= MIN_HASHED_PARTIAL_ROW_COUNT
-            && modifier.getEstimatedRowCount() >= MIN_HASHED_ROW_COUNT;
+            && modifier.getEstimatedRowCount() >= MIN_HASHED_KEY_COUNT;
   }
 
   private boolean hasAtLeast(double rowCount, double threshold) {
