@@ -87,7 +87,7 @@ consistent gain at 600 queries/s (p50 4.3 and 2.4 ms against 2.8 and 3.4 ms), fo
   retractions was validated from snapshot 0. Only a run longer than the retention shows this.
 - Growing and shrinking miss the latency target on one saturated 8-core machine. Per-second p99 rose from
   about 50 ms to 100-400 ms while six JVMs started, before any data moved, and to 700 ms during the
-  copies. Pacing the copies is the next thing to try. A lexicon copy must still outrun new terms.
+  copies. See "Latency while growing and shrinking".
 - Disk use was 1.09 times that of a fresh load after 4 minutes of commits, and 6.85 times after 35. The
   short run hid that the lexicon keeps the terms of retracted statements.
 
@@ -105,7 +105,7 @@ with 500, where pacing bounded them. The pacing limit was halved afterwards; tha
 
 A rebuild ran at 21 MiB/s of stored data, with one request at a time: the source read a chunk, the
 network carried it, the receiver stored it, and only then did the next request leave. Lexicon chunks were
-256 KiB, because each was interned in one task of the apply loop. Each stage alone does 100 MB/s or more.
+256 KiB, because each was interned in one task of the apply loop. We estimated 100 MB/s or more for each stage alone.
 
 Now a copy fetches one chunk while it stores the previous one, four copies run at once, and a lexicon
 chunk is 1 MiB, interned in tasks of 32 KiB. Placement assigns three ranges ahead instead of one, or
@@ -128,7 +128,7 @@ never needed, because the store applies a drop to the imports in progress.
 ## Copy throttle
 
 Each node limits what it receives and what it sends; a source tells each receiver how long to wait, so
-no request is held until it times out. The default of 32 MiB/s is a third of one copy's speed, and
+no request is held until it times out. The default of 32 MiB/s is about a third of the speed above, and
 fills a production node (18 GB) in about ten minutes. A lexicon copy is throttled only up to the terms
 that existed when it began, or a fast load would keep it from ever ending.
 
@@ -148,8 +148,11 @@ The first version copied 4.7 times a node's data to replace one of 12 nodes in t
 had filled the empty replacement during the repair delay, and then moved more to its incomplete group. An
 empty node is now held back while another is unreachable, and a group is balanced only once it is complete.
 
-With local copies, the margin for a move was 5% of a mean that was mostly copies, which could hide that one
-node held all of the order that is left out. The margin now refers to the data that can move.
+With local copies, a node could hold all of the order that is left out, and so everything. Our first
+test could not reproduce that, because the model had no lexicon. With one of 0.25 to 4 GB beside 600 MB
+of statements, 7 of 10 cases failed: the margin for a move and the range size both refer to a node's
+data, which is then mostly copies. Basing the margin on the data that can move fixed one case, and doing
+the same for the range size fixed the other six.
 
 ## Loads that failed during decommissioning
 
@@ -158,3 +161,57 @@ decommissioning counted as repair and replaced all three voters of a range, none
 segments. Pausing it too would let overlapping loads block it for ever. The copy now proceeds, and only
 the switch waits for the loads that began before it. The regression test failed once more after that fix:
 the leader was among the leaving nodes, and its successor took the new replicas to have been there all along.
+
+The simulation races all of this with commits, loads and queries: 40 seeds had 3,823 splits, 576 merges,
+8,272 moves and 199 reads of collected snapshots. Two bugs that we planted in the new copies were caught
+by 4 of 40 seeds (terms minted during a lexicon copy are dropped) and by 22 (a gap closes before its
+last import). On real processes, `verify` with kills, wipes, 2 MB ranges and a repair delay of 2 s found
+no violation in 67,783 commits. A first such run reported hundreds, because we had set the retention to
+10 s and its clients reuse snapshots and idempotency keys for 20 s.
+
+## Latency while growing and shrinking
+
+We moved `growth` to 12 machines of 4 cores, and a driver. The full working day overloads six of them:
+the commit backlog grew for ever, and the node that led the log and ran the analytic queries was 85% busy
+even at the rates that we then used (2,000 queries/s, 1,000 commits/s, 75,000 loaded triples/s, one analytic client). Each row is one run,
+on different machines and with other changes to the product in between. Figures are the p99 of the worst
+window over that of the steady phase.
+
+| Build | Queries: growing | Shrinking | Commits: growing | Shrinking |
+|---|---|---|---|---|
+| Throttle at 32 MiB/s | 2.6 | 1.1 | 3.9 | 1.5 |
+| A new node replaces no voter for 40 s | 1.7 | 2.2 | 1.9 | 4.0 |
+| Moves get a quarter of the rate under pressure, and reads avoid slow nodes | 1.1 | 1.0 | 1.2 | 1.3 |
+
+What the suspected causes turned out to be:
+
+- *One saturated machine.* With the second build, the old setting (12 nodes and the driver on 8 cores)
+  still gave 6.8 and 12. Shrinking was worse than before any change (3.3-3.6), since parallel copies
+  take more of the shared cores. Figures from one machine say little about this target.
+- *Cold nodes.* The first row's miss is one stall of three seconds, when most ranges had just switched
+  and an analytic query first scanned the new nodes. Five of the six showed a run queue of 10 with idle cores,
+  and those we examined a third of their time in the kernel; we suspect first-touch page faults. With all
+  three voters of a range cold, neither a hedge nor a majority could avoid them. Keeping the old replicas
+  for a while removed the stall.
+- *Copy work.* The second row's miss is the first 10 s of decommissioning, in which the busy old nodes
+  copy the lexicon. At 32 MiB/s that is about 450,000 terms per second on the apply thread, which commits
+  need too; we inferred this and did not profile it. The price of the quarter rate is time: moving 200 MB
+  to each node took 15-20 s before and over 60 s after.
+- *Compaction after copies, and stale routing.* Neither showed: the windows after the last switch are flat.
+
+We first designed a slow start of the copy rate, so that a new node's traffic would grow gradually. A node
+receives only four or five large ranges here, and one range can be 40% of its reads, so no copy rate makes
+that gradual. The old replicas had to stay.
+
+## Reloading
+
+Commit p99 was 10.7 s in the 35-minute run, and we had blamed the loads. The p99 of each second shows
+that it is the start: five cold JVMs on 8 cores get 2,000 commits/s, a load and two large queries from
+the first second. In a run of 400 s, p99 reached 8.1 s after 4 s, the backlog was gone after 42 s, and
+no later second exceeded 1 s. One percent of 35 minutes is 21 s, so this backlog is the run's p99.
+
+The comparison of disk use was wrong too. The long query causes local copies, which stay for two minutes
+after it ends, so the old cluster was measured with five replicas of the lexicon and SPO or POS, and the
+fresh one with three. We first blamed slow compaction for the statements' 1.46x. The scenario now waits
+for the copies to go. The export that is loaded afresh has all live statements, those of the commits
+included, and the logs are back to a few MB, so the rest of the comparison was right.

@@ -30,6 +30,9 @@ final class ClusterPlan {
 
   private static final long MIN_RANGE_BYTE_LIMIT = 512 << 10;
 
+  /** Local copies make ranges at most this many times smaller. */
+  private static final int MAX_RANGE_REFINEMENT = 8;
+
   final long nowNanos;
   final int replicationFactor;
   final List<RangePlan> ranges = new ArrayList<>();
@@ -82,10 +85,7 @@ final class ClusterPlan {
     int nodeCount = Math.max(1, eligibleNodes.size());
     double totalWork = ranges.stream().mapToDouble(range -> range.readWork).sum();
     meanWork = totalWork < MIN_TOTAL_WORK ? 0 : totalWork / nodeCount;
-    long bytesPerNode =
-        ranges.stream().mapToLong(RangePlan::getExpectedBytes).sum()
-            * replicationFactor
-            / nodeCount;
+    long bytesPerNode = sumBalancedBytes() * replicationFactor / nodeCount;
     rangeByteLimit =
         Math.min(
             settings.rangeByteLimit(),
@@ -116,6 +116,11 @@ final class ClusterPlan {
         : !node.ranges.isEmpty() || eligibleNodes.size() == getStayingNodeCount();
   }
 
+  /** Returns whether read replicas put {@code range} on every node. */
+  boolean isCopiedEverywhere(RangePlan range) {
+    return !range.nonVoters.isEmpty() && range.getReplicaCount() >= eligibleNodes.size();
+  }
+
   /** Returns whether there are more nodes than one range has voters. */
   boolean hasSpareNodes() {
     return eligibleNodes.size() > replicationFactor;
@@ -143,6 +148,17 @@ final class ClusterPlan {
     List<PlacementAction> actions = new ArrayList<>(reshapingActions);
     ranges.stream().map(RangePlan::createRelocation).filter(Objects::nonNull).forEach(actions::add);
     return actions;
+  }
+
+  /** Beside local copies only the other ranges can even out sizes, so those set the range size. */
+  private long sumBalancedBytes() {
+    long totalBytes = 0;
+    long movableBytes = 0;
+    for (RangePlan range : ranges) {
+      totalBytes += range.getExpectedBytes();
+      movableBytes += isCopiedEverywhere(range) ? 0 : range.getExpectedBytes();
+    }
+    return Math.max(movableBytes, totalBytes / MAX_RANGE_REFINEMENT);
   }
 
   private void addRange(RangePlan plan) {

@@ -33,10 +33,7 @@ final class StatementBalance implements Balance {
     meanSize = plan.eligibleNodes.stream().mapToDouble(node -> node.size).average().orElse(1);
     // Local copies add the same size to every node, and must not hide an imbalance of the rest.
     double commonSize =
-        plan.ranges.stream()
-            .filter(range -> range.getReplicaCount() >= plan.eligibleNodes.size())
-            .mapToDouble(RangePlan::getSize)
-            .sum();
+        plan.ranges.stream().filter(plan::isCopiedEverywhere).mapToDouble(RangePlan::getSize).sum();
     sizeMargin = SIZE_MARGIN * Math.max(0, 1 - commonSize / meanSize);
   }
 

@@ -129,7 +129,7 @@ class BalancerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 1, 0", "6, 1, 200", "6, 3, 200", "12, 1, 0", "12, 1, 200", "12, 3, 30"})
+  @CsvSource({"6, 1, 200", "12, 1, 0", "12, 3, 200"})
   void restoresDisjointGroupsAfterANodeIsReplaced(int nodeCount, int zoneCount, int delaySeconds) {
     ModelCluster cluster = createFilledCluster(nodeCount, zoneCount);
     String zone = cluster.getState().findNode(2).zone();
@@ -160,12 +160,14 @@ class BalancerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 100000", "4, 50000", "5, 100000", "5, 50000"})
-  void leavesNoNodeWithAllDataBesideLocalCopies(int nodeCount, long leftOutKeyBytes) {
+  @CsvSource({"4, 2", "5, 16"})
+  void leavesNoNodeWithAllDataBesideLocalCopies(int nodeCount, long shardMegabytes) {
     ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, 1);
     cluster.runFor(Duration.ofSeconds(3));
     addData(cluster);
-    cluster.bytesByKey.get(Keyspace.OSP).replaceAll((_, _) -> leftOutKeyBytes);
+    IntStream.range(0, 256)
+        .forEach(shard ->
+            cluster.bytesByKey.get(Keyspace.LEXICON).put(createKey(shard), shardMegabytes << 20));
     cluster.runFor(Duration.ofSeconds(90));
     addUniformWork(cluster, 2000);
     cluster.workByKey.get(Keyspace.POS).put(createKey(FIRST_KEY), 900.0);

@@ -361,6 +361,10 @@ public final class SharedSettings {
         maximumRangeBytes > 0 && maximumLogBytes > 0,
         "max-range-size and max-log-size must be positive");
     checkArgument(
+        maximumCopyBytesPerSecond == 0 || maximumCopyBytesPerSecond >= 64 << 10,
+        "max-copy-rate is %s bytes per second, expected 0 or at least 64k",
+        maximumCopyBytesPerSecond);
+    checkArgument(
         List.of(1, 3, 5).contains(replicationFactor),
         "replication-factor is %s, expected 1, 3 or 5",
         replicationFactor);
