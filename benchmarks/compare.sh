@@ -4,11 +4,12 @@
 #   compare.sh PEER_SCRIPTS WORK_DIRECTORY TRIPLES 'STORE...' 'SCENARIO...'
 #
 # PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
-# interactive, analytic, commits, mixed (the working day without a load) and working-day.
+# interactive, analytic, commits, long-commits (30 minutes at 2,000/s), working-day and mixed (the
+# working day without a load).
 # WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
 # DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES).
 set -euo pipefail
-(($# == 5)) || { sed -n '2,9s/^# \?//p' "$0" >&2; exit 2; }
+(($# == 5)) || { sed -n '2,10s/^# \?//p' "$0" >&2; exit 2; }
 readonly peer_scripts=$1 triple_count=$3 stores=$4 scenarios=$5
 readonly RUN_COUNT=${RUN_COUNT:-3} WARMUP_SECONDS=${WARMUP_SECONDS:-20} DURATION_SECONDS=${DURATION_SECONDS:-15}
 work_directory=$(realpath -m "$2")
@@ -59,6 +60,7 @@ run_scenario() {
       run_driver 2000-per-second --streams commits
       run_driver 1-client --streams commits --commit-rate 0 --commit-clients 1
       ;;
+    long-commits) duration_seconds=1800 run_driver 30-minutes --streams commits ;;
     mixed) run_mixed_workload mixed ;;
     working-day)
       [[ -n $load_urls ]] || { echo "working-day needs an atomic online load, which $running_store lacks" >&2; exit 2; }
