@@ -75,12 +75,16 @@ final class WriteAheadLog implements AutoCloseable {
   }
 
   /** Starts to write and fsync the queued records. */
-  synchronized void flush() {
-    isFlushRequested = !queue.isEmpty();
-    if (isFlushRequested && !isWriting) {
+  void flush() {
+    synchronized (this) {
+      isFlushRequested = !queue.isEmpty();
+      if (!isFlushRequested || isWriting) {
+        return;
+      }
       isWriting = true;
-      syncExecutor.execute(this::writeQueue);
     }
+    // Outside the lock, because the woken thread may preempt this one and needs the lock at once.
+    syncExecutor.execute(this::writeQueue);
   }
 
   /** Directs later records to a new file, and returns its number. */
