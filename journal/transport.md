@@ -46,6 +46,33 @@ senders read the channel's loop concurrently. The gain of the lanes alone was no
 Timers follow the same rule: adding one wakes a loop only if it is the earliest. Calls have no timer
 of their own; one sweep runs at the earliest deadline.
 
+## Fewer packets and wakeups under load
+
+On 15 two-core machines a query cost 4.7 ms of CPU, ten times a local one, for about seven calls. The
+profile was flat: context switches and interrupts 27%, the tunnels a third, and Java code several times
+slower than in a hot loop. So four ways to do more per wakeup were built. Variants were switched inside
+the running nodes in shuffled slices of 1.5 to 2.5 s for 40 to 60 s, because the speed of one and the same
+build changed by a factor of 2 within the hour. Figures are queries/s per node; differences under 5% are
+noise.
+
+| Variant | 12 nodes on 8 cores: 32; 400 clients | 15 machines with TLS: 90; 300 clients | Kept |
+|---|---|---|---|
+| No window | 166; 356 | 205; 317 | |
+| `RequestWindow`: two unanswered packets per connection, and later calls share the next | 169; 407 | 217; 320 | Yes |
+| A window of one packet, and a fixed replica per gateway | 175; 363 | | No |
+| The window, and replicas of the own zone | | 216; 324 | Yes, it saves traffic between zones |
+| The same with percentile hedging | | 212; 317 | Yes, see [hedging.md](hedging.md) |
+| The same with encryption on the sender's thread | | 217; 310 | No |
+| Second series: the window | 178; 324 | 237; 257 | |
+| Polling at an eighth of the mean latency, in place of a wakeup per packet | 156; 343 | 229; 265 | No |
+| The same, with all writes on the polling thread | 155; 327 | 230; 264 | No |
+| The same at a quarter of the latency | 156; 342 | 217; 268 | No |
+
+We had expected polling to halve the context switches and gain a third. It gained a few percent in
+overload and lost up to 12% below it. Batching has little to work with: at a p99 of 50 ms a node has about
+one call in flight per peer, and fewer as the cluster grows. Commit 64e0ae4 holds the polling
+(`PollPacer`) and the encryption (`TlsEncoder`).
+
 ## fsync
 
 `fdatasync` after appending 1,500 bytes took 198-276 us (p50 of four runs), and 117-169 us when the bytes
@@ -67,3 +94,7 @@ encoder. The first version looped over accessor handles and boxed each component
 Java time of a 12-node cluster under queries. Composing one method handle per record lets the JIT inline
 it. Encoding and decoding a read request with 8 spans and a progress report took 5.6, 5.4 and 4.9 us
 before, and 2.1 us in each of three runs after.
+
+The envelope of routed reads had a hand-written codec. With two spans and 300 bytes of payload it took
+461, 346 and 184 ns per round trip, and the derived one 360, 382 and 453 ns, on a busy machine. That is a
+thousandth of a message's cost, so it was deleted.
