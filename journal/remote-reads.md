@@ -45,6 +45,53 @@ during 150 s. Queries/s in three successive 25 s runs after a restart:
 
 C1 alone made analytic queries twice as slow as less inlining did, which is what small nodes use.
 
+## Counting rounds and messages
+
+With 12 nodes a query made 3.9 rounds of reads after its snapshot, and up to 11. It sent 3.7 messages for
+statements, 1.1 to decode terms and 0.45 to find constants. Paths set the tail, with six rounds on
+average. Decoding is the part that does not scale, because k terms lie in up to k replica groups.
+
+The changes below were switched on one after another inside the running nodes, in shuffled slices of
+1.5 s for 60 s. The cluster had 16 two-core machines with one replica, which gives the fan-out of 48
+machines with three, and 48 million triples. Times are inside the node. The first row is better than the
+old code was, since its term cache also held what the other slices had received.
+
+| | Rounds; messages | 16 clients: queries/s per node; p50; p99 in ms | 160 clients |
+|---|---|---|---|
+| None of these | 4.60; 11.2 | 51; 16; 38 | 179; 49; 124 |
+| [Terms travel with rows](row-terms.md) | 3.97; 7.9 | 62; 13; 31 | 216; 40; 105 |
+| Replicas follow paths | 3.58; 7.6 | 61; 13; 31 | 224; 38; 100 |
+| Constants are found during the snapshot's round trip | 3.60; 7.6 | 64; 12; 30 | 219; 39; 103 |
+| [Calls share packets](transport.md#fewer-packets-and-wakeups-under-load) | 3.56; 7.4 | 66; 12; 29 | 223; 38; 100 |
+
+Two more changes were measured only together, by counts, with 12 nodes on one machine:
+
+- A constant that is absent from the store, such as `"en"` in `LANG(?x) = "en"`, cost a round in every
+  query, because absence cannot be cached. Constants of which only the text is read are no longer looked
+  up. Messages to find constants fell from 0.45 to 0.24 per query.
+- Row counts expired after 5 s, and the next query measured them one after another. That is rare at 500
+  queries/s per node, but would hit most queries at the 20 per second of a 200-node cluster. They are now
+  refreshed behind the query, missing ones are measured in one round, and range filters are estimated from
+  the cached sample. Messages for estimates fell from 0.06 to 0.01 per query.
+
+Rounds are not CPU. With 12 nodes on 8 cores, terms and paths cut the rounds from 3.9 to 3.1, and the rate
+rose only from 3,714 to 3,774 queries/s with 32 clients and from 6,306 to 6,591 with 400 (one run each).
+
+## What still grows with the cluster
+
+Statement messages per query are 3.2 with 4 replica groups, 4.0 with 5 and 6.3 to 7.0 with 16, since a
+step's subjects lie in more groups. Where messages dominate the cost, four times the machines therefore give
+about twice the rate, not four times. The remedy is fewer groups per order: read replicas of the SPO order
+on neighbouring groups, within a byte budget. That was not built; loads and the row-term cache would pay
+for it.
+
+| Idea | Why it was not built |
+|---|---|
+| Read at a guessed snapshot while the current one is confirmed | Under commits the guess is nearly always too old, and so is a replica's own position |
+| Run the query where its first key is stored | Forwarding costs the message that it saves |
+| Fetch independent stars at once | It would save one round in 4 of the 25 shapes, and none in the chains that set p99 |
+| Resume queries on the network thread | Parking and waking carriers is about 12% of the profile, and the JDK has no public scheduler interface |
+
 ## Not built
 
 Joins and partial aggregates on the replicas. Rows flow to the coordinator, which keeps up to 32 more

@@ -3,7 +3,7 @@ package org.nunatak.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +11,7 @@ import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /** Turns IDs into terms. It keeps every IRI template that it has seen. Thread-safe. */
@@ -30,7 +31,7 @@ final class TermDecoder {
     byte[] @Nullable [] knownTemplates = templates;
     long[] mintedIds = new long[count];
     int mintedCount = 0;
-    Set<Long> missingTemplateIds = null;
+    NavigableSet<Long> missingTemplateIds = null;
     for (int index = 0; index < count; index++) {
       long id = ids[index];
       if (TermIds.isMinted(id)) {
@@ -41,6 +42,7 @@ final class TermDecoder {
       }
     }
     if (missingTemplateIds != null) {
+      addPrecedingIds(knownTemplates, missingTemplateIds);
       long[] templateIds = missingTemplateIds.stream().mapToLong(Long::longValue).toArray();
       return reader
           .getTerms(templateIds, templateIds.length)
@@ -75,6 +77,21 @@ final class TermDecoder {
       }
     }
     return builder.buildView();
+  }
+
+  /** Template indexes are dense, so one message can fetch many that later queries would miss. */
+  private static void addPrecedingIds(
+      byte[] @Nullable [] knownTemplates, NavigableSet<Long> templateIds) {
+    long lastId = templateIds.last();
+    int lastIndex = (int) TermIds.getCounter(lastId);
+    for (int index = lastIndex - 1;
+        index >= 0 && templateIds.size() < ShardedRead.SMALL_BATCH_SIZE;
+        index--) {
+      if (index >= knownTemplates.length || knownTemplates[index] == null) {
+        templateIds.add(
+            TermIds.createMintedId(TermBytes.TEMPLATE, index, TermIds.getShard(lastId)));
+      }
+    }
   }
 
   /** Adds the templates with the sorted IDs {@code templateIds}. */

@@ -66,13 +66,16 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public RowReader openStarReader(IndexOrder order, Star star) {
-    return servesOrder(order)
-        ? localSource.openReader(order)
-        : new StarReader(
-            new ClusterReader(this, order, star),
-            order == IndexOrder.SPO ? subjectStars : objectStars,
-            order,
-            star);
+    if (servesOrder(order)) {
+      return localSource.openReader(order);
+    }
+    ClusterReader reader = new ClusterReader(this, order, star);
+    if (order == IndexOrder.SPO) {
+      return new StarReader(reader, subjectStars, order, star);
+    }
+    return star.followedPredicate() == Star.NO_PREDICATE
+        ? reader
+        : new StarReader(reader, objectStars, order, star);
   }
 
   @Override

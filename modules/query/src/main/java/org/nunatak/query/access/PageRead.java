@@ -46,7 +46,7 @@ final class PageRead {
     cursor = read.openCursor(order);
     this.collectsTermIds =
         collectsTermIds
-            && order == IndexOrder.SPO
+            && (order == IndexOrder.SPO || star.decodedPredicates().length > 0)
             && (request.columnMask() >> Star.TARGET_COLUMN & 1) != 0;
   }
 
@@ -126,15 +126,17 @@ final class PageRead {
   }
 
   private void collectTermIds(PageBuilder builder, int row) {
-    long subject = builder.getValue(row, 0);
-    if (star.decodesNodes() && TermIds.isMinted(subject)) {
-      termIds.add(subject);
+    long node = builder.getValue(row, Star.getNodeColumn(order));
+    if (star.decodesNodes() && TermIds.isMinted(node)) {
+      termIds.add(node);
     }
-    long object = builder.getValue(row, Star.TARGET_COLUMN);
-    if (TermIds.isMinted(object)
-        && (TermIds.isLiteral(object)
-            || Arrays.binarySearch(star.decodedPredicates(), builder.getValue(row, 1)) >= 0)) {
-      termIds.add(object);
+    long target = builder.getValue(row, Star.TARGET_COLUMN);
+    if (TermIds.isMinted(target)
+        && (TermIds.isLiteral(target)
+            || Arrays.binarySearch(
+                    star.decodedPredicates(), builder.getValue(row, Star.getPredicateColumn(order)))
+                >= 0)) {
+      termIds.add(target);
     }
   }
 }

@@ -13,7 +13,7 @@ import org.nunatak.storage.IndexOrder;
  * @param followedPredicate a predicate whose targets are looked up in turn, as in a property path,
  *     or {@link #NO_PREDICATE}
  * @param decodesNodes whether the result holds the nodes
- * @param decodedPredicates the sorted predicates whose objects the result holds. Literals are
+ * @param decodedPredicates the sorted predicates whose targets the result holds. Literals are
  *     assumed to be decoded in any case
  */
 public record Star(

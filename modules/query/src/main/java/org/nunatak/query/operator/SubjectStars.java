@@ -27,7 +27,7 @@ public final class SubjectStars {
     this.resultSlots = resultSlots;
   }
 
-  /** Gives a {@link Star} to each lookup by subject, and to each edge of a repeated path. */
+  /** Gives a {@link Star} to each lookup for which a replica can do more than read its rows. */
   public static void assignStars(Pipeline pipeline, SlotSet resultSlots) {
     new SubjectStars(resultSlots).visitPipeline(pipeline);
   }
@@ -38,6 +38,13 @@ public final class SubjectStars {
       if (step instanceof LookupStep lookup && lookup.hasPrefix(Pattern.Quad.SUBJECT)) {
         int subject = Math.max(CONSTANT_SUBJECT, lookup.getQuad().operands()[Pattern.Quad.SUBJECT]);
         lookup.setStar(IndexOrder.SPO, addLookup(lookup, subject, Star.NO_PREDICATE));
+      } else if (step instanceof LookupStep lookup && lookup.hasPrefix(Pattern.Quad.OBJECT)) {
+        int[] operands = lookup.getQuad().operands();
+        if (isDecodedOnly(operands[Pattern.Quad.SUBJECT])) {
+          long[] predicates = {operands[Pattern.Quad.PREDICATE]};
+          lookup.setStar(
+              IndexOrder.POS, new Star(predicates, Star.NO_PREDICATE, false, predicates));
+        }
       } else if (step instanceof ClosureStep closure
           && closure.allowsRepetition()
           && closure.getChildren().getFirst().steps().size() == 1
@@ -58,6 +65,11 @@ public final class SubjectStars {
     }
   }
 
+  /** A node that is looked up later gets its term from the replica that stores it as a subject. */
+  private boolean isDecodedOnly(int operand) {
+    return resultSlots.contains(operand) && !predicatesBySubject.containsKey(operand);
+  }
+
   private Star addLookup(LookupStep lookup, int subject, long followedPredicate) {
     int[] operands = lookup.getQuad().operands();
     int object = operands[Pattern.Quad.OBJECT];
@@ -65,8 +77,7 @@ public final class SubjectStars {
         predicatesBySubject.computeIfAbsent(
             subject, _ -> new Predicates(new LongOpenHashSet(), new LongOpenHashSet()));
     predicates.all.add(operands[Pattern.Quad.PREDICATE]);
-    // A node that is looked up later gets its term from the replica that stores it as a subject.
-    if (resultSlots.contains(object) && !predicatesBySubject.containsKey(object)) {
+    if (isDecodedOnly(object)) {
       predicates.decoded.add(operands[Pattern.Quad.PREDICATE]);
     }
     return new Star(
