@@ -173,7 +173,7 @@ no violation in 67,783 commits. A first such run reported hundreds, because we h
 
 We moved `growth` to 12 machines of 4 cores, and a driver. The full working day overloads six of them:
 the commit backlog grew for ever, and the node that led the log and ran the analytic queries was 85% busy
-even at the rates that we then used (2,000 queries/s, 1,000 commits/s, 75,000 loaded triples/s, one analytic client). Each row is one run,
+even at the rates that we then used (2,000 queries/s, 1,000 commits/s, 75,000 loaded triples/s, one analytic client, 20 million triples). Each row is one run,
 on different machines and with other changes to the product in between. Figures are the p99 of the worst
 window over that of the steady phase.
 
@@ -182,6 +182,10 @@ window over that of the steady phase.
 | Throttle at 32 MiB/s | 2.6 | 1.1 | 3.9 | 1.5 |
 | A new node replaces no voter for 40 s | 1.7 | 2.2 | 1.9 | 4.0 |
 | Moves get a quarter of the rate under pressure, and reads avoid slow nodes | 1.1 | 1.0 | 1.2 | 1.3 |
+| The same with 10 million triples, so that growing ends within its minute | 1.5 | 1.9 | 1.5 | 1.9 |
+
+In the third row bytes were still 1.51 apart when the phase ended. The fourth has less data but twice as
+many loads, since a load is 5% of the graph, and its margin is thin.
 
 What the suspected causes turned out to be:
 
