@@ -75,4 +75,4 @@ A computed string needs an ID only if an operator compares it, and IDs are held 
 common forms held one for every row for no reason. A computed result column now goes straight to the writer
 (`Projection`). A filter on a `BIND` now runs before it (`AssignmentInliner`): on 20 million rows with 1 GB nodes
 such a query hit the limit on computed terms after 0.5 s, and now finishes in 1.3 to 1.8 s. Sort keys, group keys
-and `GROUP_CONCAT` results still count against that limit and do not spill.
+and `GROUP_CONCAT` results counted against that limit until they could spill; see [computed-terms.md](computed-terms.md).

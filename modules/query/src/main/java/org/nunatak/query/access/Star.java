@@ -65,13 +65,7 @@ public record Star(
     for (int index = 0; index < ids.length; index++) {
       ids[index] = getConstant.applyAsLong((int) operands[index]);
     }
-    Arrays.sort(ids);
-    int distinctCount = Math.min(1, ids.length);
-    for (long id : ids) {
-      if (id != ids[distinctCount - 1]) {
-        ids[distinctCount++] = id;
-      }
-    }
+    int distinctCount = Buffers.sortDistinct(ids);
     return distinctCount == ids.length ? ids : Arrays.copyOf(ids, distinctCount);
   }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.CandidateIntervals;
 import org.nunatak.expression.QueryTerms;
@@ -13,9 +14,13 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.KeyInterval;
+import org.nunatak.term.TermIds;
 
 /** The ID intervals that can satisfy the restrictions on one position of a triple pattern. */
 public record ValueRanges(int position, long[] bounds) {
+  private static final int MAX_ADJACENT_KEY_COUNT = 1 << 20;
+  private static final long FIRST_TEMPLATED_ID = TermIds.createId(TermIds.TAG_TEMPLATED_IRI, 0);
+
   /** Returns the ranges of the first restricted position . */
   public static @Nullable ValueRanges findRanges(
       Pattern.Quad quad, long[] constants, QueryTerms terms) {
@@ -49,6 +54,32 @@ public record ValueRanges(int position, long[] bounds) {
       intervals.add(prefix.getInterval(ranges.bounds[i], ranges.bounds[i + 1]));
     }
     return List.copyOf(intervals);
+  }
+
+  /**
+   * Returns the subjects in these ranges if they can be listed, and if no index has the subject
+   * directly after the constants of {@code quad}. Otherwise returns null.
+   */
+  public long @Nullable [] findSeekKeys(Pattern.Quad quad) {
+    if (position != Pattern.Quad.SUBJECT
+        || !Operands.isConstant(quad.operands()[Pattern.Quad.PREDICATE])
+        || Operands.isConstant(quad.operands()[Pattern.Quad.OBJECT])) {
+      return null;
+    }
+    LongArrayList subjects = new LongArrayList();
+    for (int i = 0; i < bounds.length; i += 2) {
+
+      boolean holdsOnlyLiterals =
+          TermIds.isLiteral(bounds[i])
+              && (bounds[i + 1] <= FIRST_TEMPLATED_ID || bounds[i] > FIRST_TEMPLATED_ID);
+      if (!holdsOnlyLiterals && !TermIds.isLocal(bounds[i])) {
+        if (bounds[i + 1] - bounds[i] > MAX_ADJACENT_KEY_COUNT) {
+          return null;
+        }
+        LongStream.range(bounds[i], bounds[i + 1]).forEach(subjects::add);
+      }
+    }
+    return subjects.toLongArray();
   }
 
   private static long @Nullable [] findBounds(

@@ -5,19 +5,21 @@ import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Values that the threads of a query share, one per step. Thread-safe. */
+/**
+ * Values that the threads of a query share, one per step or other part of its plan. Thread-safe.
+ */
 public final class SharedValues {
-  private @Nullable IdentityHashMap<Step, Supplier<?>> suppliers;
+  private @Nullable IdentityHashMap<Object, Supplier<?>> suppliers;
 
-  /** Returns the value of {@code step}. The first caller creates it while the others wait. */
-  public <T> T getValue(Step step, Class<T> type, Supplier<T> factory) {
-    return type.cast(getSupplier(step, factory).get());
+  /** Returns the value of {@code owner}. The first caller creates it while the others wait. */
+  public <T> T getValue(Object owner, Class<T> type, Supplier<T> factory) {
+    return type.cast(getSupplier(owner, factory).get());
   }
 
-  private synchronized Supplier<?> getSupplier(Step step, Supplier<?> factory) {
+  private synchronized Supplier<?> getSupplier(Object owner, Supplier<?> factory) {
     if (suppliers == null) {
       suppliers = new IdentityHashMap<>(4);
     }
-    return suppliers.computeIfAbsent(step, _ -> Suppliers.memoize(factory::get));
+    return suppliers.computeIfAbsent(owner, _ -> Suppliers.memoize(factory::get));
   }
 }

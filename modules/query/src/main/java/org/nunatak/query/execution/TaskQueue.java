@@ -20,6 +20,9 @@ final class TaskQueue {
   private int helperCount;
   private boolean isFinished;
 
+  /** The helpers that have been started and have not yet run. */
+  private int startingCount;
+
   /** The tasks that are queued or running. */
   private final AtomicInteger pendingTaskCount = new AtomicInteger();
 
@@ -54,6 +57,14 @@ final class TaskQueue {
   }
 
   private void runHelper() {
+    lock.lock();
+    try {
+      startingCount--;
+    } finally {
+      lock.unlock();
+    }
+    startHelperIfNeeded();
+    startHelperIfNeeded();
     Consumer<Predicate<Lane>> runner = null;
     for (Predicate<Lane> task = takeTask(true); task != null; task = takeTask(true)) {
       try {
@@ -65,15 +76,31 @@ final class TaskQueue {
     }
   }
 
+  /**
+   * Waking a thread is slow, so it happens outside the lock, and new helpers wake the next ones.
+   */
   private void startHelperIfNeeded() {
     int helperLimit = Math.min(query.getThreadShare() - 1, pendingTaskCount.get());
     lock.lock();
     try {
-      if (helperCount < helperLimit && !tasks.isEmpty() && query.tryStartHelper(this::runHelper)) {
-        helperCount++;
+      if (helperCount >= helperLimit
+          || tasks.size() <= startingCount
+          || (startingCount > helperCount / 2)) {
+        return;
       }
+      helperCount++;
+      startingCount++;
     } finally {
       lock.unlock();
+    }
+    if (!query.tryStartHelper(this::runHelper)) {
+      lock.lock();
+      try {
+        helperCount--;
+        startingCount--;
+      } finally {
+        lock.unlock();
+      }
     }
   }
 

@@ -68,13 +68,7 @@ final class JoinTable {
     long[][] columns = new long[slots.length][];
     rows.readColumn(column, 0, rows.getRowCount(), columns);
     long[] keys = columns[column];
-    Arrays.sort(keys);
-    int count = 0;
-    for (long key : keys) {
-      if (count == 0 || key != keys[count - 1]) {
-        keys[count++] = key;
-      }
-    }
+    int count = Buffers.sortDistinct(keys);
     return count > 0 && keys[0] == TermIds.UNBOUND ? null : Arrays.copyOf(keys, count);
   }
 

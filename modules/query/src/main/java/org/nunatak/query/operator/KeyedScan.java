@@ -1,14 +1,11 @@
 package org.nunatak.query.operator;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.NodeRole;
-import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Step;
-import org.nunatak.query.table.Batch;
 
 /**
  * Replaces a scan whose rows probe a hash table by lookups of the table's keys, if the table turns
@@ -58,16 +55,7 @@ public final class KeyedScan {
         : null;
   }
 
-  /** Pushes the one row of {@code input} with each of {@code keys}. */
-  boolean pushKeys(Batch input, long[] keys, Operator lookup) {
-    for (int start = 0; start < keys.length; start += Batch.MAX_ROW_COUNT) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, keys.length - start);
-      Batch batch = input.selectRows(Batch.FIRST_ROW, count);
-      batch.setColumn(slot, Arrays.copyOfRange(keys, start, start + count));
-      if (!lookup.pushBatch(batch)) {
-        return false;
-      }
-    }
-    return true;
+  int getSlot() {
+    return slot;
   }
 }

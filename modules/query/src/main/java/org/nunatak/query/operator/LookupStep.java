@@ -1,10 +1,9 @@
 package org.nunatak.query.operator;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.MergingReader;
@@ -18,6 +17,7 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
@@ -57,9 +57,11 @@ public final class LookupStep extends Step {
   private final @Nullable HashSwitch hashSwitch;
   private final SlotSet boundSlots;
   private final boolean isLargeScan;
+  private final boolean hasSubjectRestriction;
   private boolean filtersDuplicates;
   private @Nullable SortCutoff cutoff;
   private @Nullable KeyedScan keyedScan;
+  private @Nullable LocalStar localStar;
   private IndexOrder starOrder = IndexOrder.SPO;
   private @Nullable Star star;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
@@ -76,6 +78,9 @@ public final class LookupStep extends Step {
     this.quad = quad;
     this.boundSlots = boundSlots;
     this.isLargeScan = isLargeScan;
+    this.hasSubjectRestriction =
+        quad.restrictions().stream()
+            .anyMatch(restriction -> restriction.slot() == quad.operands()[Pattern.Quad.SUBJECT]);
   }
 
   public Pattern.Quad getQuad() {
@@ -135,14 +140,27 @@ public final class LookupStep extends Step {
     keyedScan = newKeyedScan;
   }
 
+  void setLocalStar(LocalStar newStar) {
+    localStar = newStar;
+  }
+
+  boolean expectsSwitch() {
+    return hashSwitch != null && hashSwitch.isExpected;
+  }
+
   void setCutoff(SortCutoff newCutoff) {
     cutoff = newCutoff;
   }
 
-  private RowReader openReader(Bindings bindings, AccessPath path, boolean isDense) {
+  private RowReader openReader(Execution execution, AccessPath path, boolean isDense) {
+    Bindings bindings = execution.getBindings();
     StatementSource source = bindings.source();
     if (source.isLocal()) {
-      return isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
+      Supplier<RowReader> plainReader =
+          () -> isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
+      return localStar != null && path.order() == IndexOrder.SPO
+          ? localStar.openReader(this, execution, plainReader)
+          : plainReader.get();
     }
     return star == null || path.order() != starOrder
         ? source.openReader(path.order())
@@ -193,7 +211,7 @@ public final class LookupStep extends Step {
     private final Operator next;
     private final int entryIndex;
 
-    /** Takes the keys of a {@link KeyedScan}, and divides them among threads. */
+    /** Takes the keys that replace a scan, and divides them among threads. */
     private final @Nullable Operator keyInput;
 
     /** Whether this node stores the keys of the input, but not the rest of the pattern. */
@@ -210,7 +228,10 @@ public final class LookupStep extends Step {
       this.next = next;
       this.writer = new BatchWriter(lane, getLiveSlots(), next);
       this.entryIndex = lane.addEntryPoint(this);
-      this.keyInput = keyedScan == null ? null : lane.createLink(this, KeyedScan.SEEK_COST);
+      this.keyInput =
+          keyedScan == null && !hasSubjectRestriction
+              ? null
+              : lane.createLink(this, KeyedScan.SEEK_COST);
       this.isOnOwner = lane.getExecution().getRole().ownerLookups().contains(LookupStep.this);
     }
 
@@ -253,12 +274,18 @@ public final class LookupStep extends Step {
         deferMorsels(0, assignedKeys, batch.copyRows());
         return true;
       }
-      long[] keys =
-          keyedScan != null && boundMask == 0 && batch.getRowCount() == 1
-              ? keyedScan.findKeys(lane)
-              : null;
-      if (keyedScan != null && keys != null) {
-        return keyedScan.pushKeys(batch, keys, requireNonNull(keyInput));
+      if (boundMask == 0 && keyInput != null) {
+        ValueRanges ranges =
+            ValueRanges.findRanges(
+                quad, lane.getBindings().constants(), lane.getBindings().terms());
+        long[] keys = ranges == null ? null : ranges.findSeekKeys(quad);
+        if (ranges != null && keys != null) {
+          return pushKeys(batch, quad.operands()[ranges.position()], keys, keyInput);
+        }
+        keys = keyedScan != null && batch.getRowCount() == 1 ? keyedScan.findKeys(lane) : null;
+        if (keyedScan != null && keys != null) {
+          return pushKeys(batch, keyedScan.getSlot(), keys, keyInput);
+        }
       }
       boolean isDense =
           batch.getRowCount() >= DENSE_ROW_COUNT && lane.getBindings().source().isLocal();
@@ -319,11 +346,30 @@ public final class LookupStep extends Step {
       RowReader reader =
           isOnOwner
               ? new MergingReader(lane.getBindings().source(), path.order())
-              : openReader(lane.getBindings(), path, isDense);
+              : openReader(lane.getExecution(), path, isDense);
       IndexJoin join = new IndexJoin(lane, bound, path, reader, demand, writer);
       variants = new Variant(variantKey, join, variants);
       return join;
     }
+  }
+
+  /** Pushes each row of {@code input} with each of {@code keys} in {@code slot}. */
+  private static boolean pushKeys(Batch input, int slot, long[] keys, Operator lookup) {
+    long pairCount = (long) input.getRowCount() * keys.length;
+    for (long start = 0; start < pairCount; start += Batch.MAX_ROW_COUNT) {
+      int[] rows = new int[(int) Math.min(Batch.MAX_ROW_COUNT, pairCount - start)];
+      long[] values = new long[rows.length];
+      for (int i = 0; i < rows.length; i++) {
+        rows[i] = (int) ((start + i) % input.getRowCount());
+        values[i] = keys[(int) ((start + i) / input.getRowCount())];
+      }
+      Batch batch = input.selectRows(rows, rows.length);
+      batch.setColumn(slot, values);
+      if (!lookup.pushBatch(batch)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private record Variant(int key, IndexJoin join, @Nullable Variant next) {}

@@ -18,12 +18,11 @@ import org.nunatak.term.TermIds;
  * plan.
  */
 public final class SortCutoff {
-  private final Step sortStep;
+
   private final Pattern.SortKey key;
 
-  /** {@code sortStep} must run once per execution. */
-  public SortCutoff(Step sortStep, Pattern.SortKey key) {
-    this.sortStep = sortStep;
+  /** The sort must run once per execution. */
+  public SortCutoff(Pattern.SortKey key) {
     this.key = key;
   }
 
@@ -77,6 +76,6 @@ public final class SortCutoff {
   }
 
   private AtomicLong getCutoff(Execution execution) {
-    return execution.getSharedValues().getValue(sortStep, AtomicLong.class, AtomicLong::new);
+    return execution.getSharedValues().getValue(this, AtomicLong.class, AtomicLong::new);
   }
 }

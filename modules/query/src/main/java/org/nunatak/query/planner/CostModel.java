@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
@@ -55,7 +56,7 @@ final class CostModel {
   private final Measurements measurements;
   private final Deadline deadline;
   private final long hashTableRowLimit;
-  private final boolean stopsEarly;
+  private boolean stopsEarly;
   private final IdentityHashMap<Pattern.Quad, QuadEstimate> estimates;
   private final Map<JoinKey, Double> selectivities = new HashMap<>();
 
@@ -186,6 +187,15 @@ final class CostModel {
         == 0;
   }
 
+  /** Returns the result of {@code planning}, for a pattern that is or is not read to its end. */
+  PartialPlan planWithEarlyStop(boolean newStopsEarly, Supplier<PartialPlan> planning) {
+    boolean previous = stopsEarly;
+    stopsEarly = newStopsEarly;
+    PartialPlan plan = planning.get();
+    stopsEarly = previous;
+    return plan;
+  }
+
   /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */
   boolean stopsEarly() {
     return stopsEarly;
@@ -234,7 +244,8 @@ final class CostModel {
         group.keySlots().length == 0
             ? 0
             : groupCount > CACHED_GROUP_COUNT ? 2 * HASH_PROBE_COST : HASH_PROBE_COST;
-    return rowCount * (keyCost + aggregateCost) + groupCount * (HASH_BUILD_COST + aggregateCost);
+    return rowCount * (keyCost + aggregateCost)
+        + groupCount * (2 * HASH_BUILD_COST + aggregateCost);
   }
 
   /** Estimates the distinct combinations of {@code slots} in the output of {@code plan}. */

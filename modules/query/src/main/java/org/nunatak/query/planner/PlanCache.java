@@ -115,7 +115,8 @@ public final class PlanCache {
     }
     return Planner.planQuery(
         query,
-        new CostModel(inputs, measurements, deadline, estimatesByQuad, Planner.stopsEarly(query)));
+        new CostModel(
+            inputs, measurements, deadline, estimatesByQuad, Planner.stopsEarly(query.pattern())));
   }
 
   private QuadEstimate[] estimateQuads(Bindings bindings, long now) {
@@ -232,6 +233,16 @@ public final class PlanCache {
     }
     TriplePattern pattern = TriplePattern.of(quad, bindings.constants());
     AccessPath path = AccessPath.choosePath(pattern.getConstantMask(), 0, ranges.position());
+    long[] subjects = ranges.findSeekKeys(quad);
+    if (subjects != null) {
+      double fanout =
+          estimate.rowCount()
+              / statistics.getDistinctCount(bindings.source(), pattern, ranges.position());
+      return new QuadEstimate(
+          Math.min((long) Math.ceil(subjects.length * fanout), estimate.rowCount()),
+          estimate.sampledPattern(),
+          true);
+    }
     if (path.getNextPosition() != ranges.position()) {
       return estimate;
     }

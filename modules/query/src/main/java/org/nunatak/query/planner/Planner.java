@@ -21,6 +21,7 @@ import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.ExtendStep;
 import org.nunatak.query.operator.GraphNameStep;
+import org.nunatak.query.operator.LocalStar;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.NestedStep.Kind;
 import org.nunatak.query.operator.ServiceStep;
@@ -85,6 +86,9 @@ final class Planner {
     Pipeline pipeline = plan.buildPipeline();
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
+    if (costs.getInputs().isLocal()) {
+      LocalStar.assignStars(pipeline);
+    }
     int batchRowLimit =
         Math.clamp(
             THREAD_BUFFER_BYTES / Long.BYTES / (pipeline.countColumns() + 1),
@@ -102,9 +106,9 @@ final class Planner {
     return conditions;
   }
 
-  /** Returns whether {@code query} streams its rows and ends after a few. */
-  static boolean stopsEarly(LogicalQuery query) {
-    return query.pattern() instanceof Pattern.Slice slice
+  /** Returns whether {@code pattern} streams its rows and ends after a few. */
+  static boolean stopsEarly(Pattern pattern) {
+    return pattern instanceof Pattern.Slice slice
         && slice.keys().isEmpty()
         && LongMath.saturatedAdd(slice.offset(), slice.limit()) <= SMALL_LIMIT
         && !isBlocking(slice.input());
@@ -312,7 +316,10 @@ final class Planner {
   }
 
   private PartialPlan addModifier(PartialPlan input, Pattern.Modifier modifier) {
-    PartialPlan inner = joinPattern(input.startBranch(), modifier.input());
+    PartialPlan inner =
+        costs.planWithEarlyStop(
+            modifier instanceof Pattern.Distinct ? costs.stopsEarly() : stopsEarly(modifier),
+            () -> joinPattern(input.startBranch(), modifier.input()));
     double cost = inner.cost() + inner.rowCount() * CostModel.HASH_PROBE_COST;
     PartialPlan result =
         switch (modifier) {

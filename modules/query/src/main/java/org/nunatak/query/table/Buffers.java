@@ -39,6 +39,18 @@ public final class Buffers {
     }
   }
 
+  /** Sorts {@code values}, moves the distinct ones to the front and returns their number. */
+  public static int sortDistinct(long[] values) {
+    Arrays.sort(values);
+    int count = 0;
+    for (long value : values) {
+      if (count == 0 || value != values[count - 1]) {
+        values[count++] = value;
+      }
+    }
+    return count;
+  }
+
   /** Returns how many of the first {@code count} IDs are not 0. */
   public static int countBoundValues(long[] ids, int count) {
     long boundCount = 0;
