@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs queries with far more patterns than an exhaustive planner could order. */
 class QuerySizeTest {
@@ -88,5 +90,18 @@ class QuerySizeTest {
     String pattern = "?a :name ?n . ?b :name ?m FILTER (LCASE(?n) = LCASE(?m))";
     assertThat(cluster.analyzeQuery("SELECT * { " + pattern + " }"))
         .doesNotContainPattern(", rows \\d{6}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { ?a :knows ?b FILTER (?a IN (:person7, :person8, 3)) }",
+        "SELECT * { ?a ?p ?b FILTER (STR(?a) = 'http://example.org/person7') }",
+        "SELECT ?a (COUNT(*) AS ?n) { ?a :knows ?b } GROUP BY ?a HAVING (?a = :person7)",
+        "SELECT * { { SELECT ?a ?c { ?a :knows ?b . ?b :knows ?c } LIMIT 3 } ?c :name ?n }",
+        "SELECT * { ?a :knows ?b . ?b :knows ?c . :city0 :name :city1 }"
+      })
+  void readsFewRows(String query) {
+    assertThat(cluster.analyzeQuery(query)).doesNotContainPattern(", rows \\d{4}");
   }
 }

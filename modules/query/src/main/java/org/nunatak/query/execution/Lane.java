@@ -16,8 +16,8 @@ public final class Lane {
   private static final int MIN_FORKED_ROW_COUNT = 512;
   private static final int MAX_MORSEL_COUNT = 2048;
 
-  /** The least estimated work, about 0.1 ms, that is worth a task of its own. */
-  private static final double MIN_TASK_COST = 25_000;
+  /** The least estimated work, about 0.05 ms, that is worth a task of its own. */
+  private static final double MIN_TASK_COST = 12_000;
 
   private final Worker worker;
   private final int firstBatchRowCount;

@@ -112,9 +112,7 @@ final class IndexJoin {
 
   /** Returns the seeks for the input. Sorted input that merges reads the pattern once at most. */
   long estimateSeekCount(Batch input) {
-    if (reader instanceof LocalStarReader star && star.findPage(prefixes)) {
-      return 0;
-    }
+
     if (Batch.isAllRows(prefixBuilder.getGroups().getSortedRows())) {
       return reader.canMerge(prefixes) ? 0 : prefixes.count();
     }

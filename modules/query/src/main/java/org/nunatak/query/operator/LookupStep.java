@@ -3,7 +3,6 @@ package org.nunatak.query.operator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.MergingReader;
@@ -17,7 +16,6 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Demand;
-import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
@@ -61,7 +59,7 @@ public final class LookupStep extends Step {
   private boolean filtersDuplicates;
   private @Nullable SortCutoff cutoff;
   private @Nullable KeyedScan keyedScan;
-  private @Nullable LocalStar localStar;
+
   private IndexOrder starOrder = IndexOrder.SPO;
   private @Nullable Star star;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
@@ -140,27 +138,14 @@ public final class LookupStep extends Step {
     keyedScan = newKeyedScan;
   }
 
-  void setLocalStar(LocalStar newStar) {
-    localStar = newStar;
-  }
-
-  boolean expectsSwitch() {
-    return hashSwitch != null && hashSwitch.isExpected;
-  }
-
   void setCutoff(SortCutoff newCutoff) {
     cutoff = newCutoff;
   }
 
-  private RowReader openReader(Execution execution, AccessPath path, boolean isDense) {
-    Bindings bindings = execution.getBindings();
+  private RowReader openReader(Bindings bindings, AccessPath path, boolean isDense) {
     StatementSource source = bindings.source();
     if (source.isLocal()) {
-      Supplier<RowReader> plainReader =
-          () -> isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
-      return localStar != null && path.order() == IndexOrder.SPO
-          ? localStar.openReader(this, execution, plainReader)
-          : plainReader.get();
+      return isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
     }
     return star == null || path.order() != starOrder
         ? source.openReader(path.order())
@@ -346,7 +331,7 @@ public final class LookupStep extends Step {
       RowReader reader =
           isOnOwner
               ? new MergingReader(lane.getBindings().source(), path.order())
-              : openReader(lane.getExecution(), path, isDense);
+              : openReader(lane.getBindings(), path, isDense);
       IndexJoin join = new IndexJoin(lane, bound, path, reader, demand, writer);
       variants = new Variant(variantKey, join, variants);
       return join;

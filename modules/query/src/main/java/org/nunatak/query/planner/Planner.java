@@ -21,7 +21,6 @@ import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.ExtendStep;
 import org.nunatak.query.operator.GraphNameStep;
-import org.nunatak.query.operator.LocalStar;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.NestedStep.Kind;
 import org.nunatak.query.operator.ServiceStep;
@@ -86,9 +85,7 @@ final class Planner {
     Pipeline pipeline = plan.buildPipeline();
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
-    if (costs.getInputs().isLocal()) {
-      LocalStar.assignStars(pipeline);
-    }
+
     int batchRowLimit =
         Math.clamp(
             THREAD_BUFFER_BYTES / Long.BYTES / (pipeline.countColumns() + 1),
