@@ -69,18 +69,49 @@ A ratio of 2.3 is modest because a third of the terms are random UUIDs, and the 
 
 ## Larger than memory
 
-40M new IRIs of 106 bytes (2.1 GB stored) with about 1.1 GB of page cache, on a disk with 8 MiB of
+The first layout collapsed once it outgrew the page cache. `MADV_RANDOM` alone (see [page-cache.md](page-cache.md)) kept
+it working, but interning 40M IRIs still fell from 0.82 to 0.16-0.24M terms/s: a new term read a page of the hash table
+of every segment, and a term's address, its bytes and the checksums of their two pages were in four places.
+
+The first layout, described above, therefore changed in two ways. A Bloom filter per run shrinks what interning needs in memory
+from 6 to 1.8 bytes per term. And terms are in small blocks that carry their own lengths and checksum, so that the
+address array shrinks from 4 bytes per term to 1, and reading a term is one disk read.
+
+`LexiconBenchmark 64000000 1000000` (1.7 GiB) with about 1 GiB of page cache, on a 2-core EPYC VM with 8 MiB of
 read-ahead; one run each.
 
-| Mapping | M terms/s, per 5M terms |
-|---|---|
-| Default (current) | 0.66, 0.55, 0.53, 0.47, 0.45, 0.03, 0.39; stopped after 300 s |
-| `madvise(MADV_RANDOM)` on each segment | 0.82, 0.79, 0.60, 0.53, 0.59, 0.41, 0.16, 0.24 |
+| | Before | After (f2c1ab4) |
+|---|---|---|
+| Interning, M terms/s per 8M terms | 0.93, 0.80, 0.76, 0.77, 0.58, 0.65, then under 8M terms in 290 s; stopped | 0.72, 0.65, 0.69, 0.73, 0.68, 0.37, 0.58, 0.58 |
+| ID to term per second: alone; in batches of 1,000 | | 18,000; 47,000 |
+| Term to ID | | 14,000; 32,000 |
+| Absent term | | 479,000; 756,000 |
 
-The default keeps working but collapsed for more than two minutes, probably because read-ahead evicts
-the hash tables. With `MADV_RANDOM` the run finished, the store reopened in 16 ms, an uncached term took
-95 us, and 10,000 sampled terms and IDs were right. That change is the next step. It is not made yet,
-because its cost for a cold start and for uncached merges, which then read page by page, is unmeasured.
+With everything cached (8M terms, the same VM, batches of 1,000, M terms/s; the last row is one run, beside which the
+first row's build gave 2.2, 0.53 and 1.2):
+
+| Variant | Bytes per term | ID to term | Term to ID | Absent |
+|---|---|---|---|---|
+| Pages verified once, no filter | 27.9 | 2.9, 3.1, 2.7 | 0.66, 0.69, 0.68 | 1.2, 1.3, 1.3 |
+| Blocks of 8, verified on every read, with filters (0741e51) | 27.8 | 1.6, 1.6, 2.0 | 0.48, 0.50, 0.54 | 1.4, 1.6, 1.5 |
+| Also filters on the heap, and batches probed shard by shard (a27eb8d) | 27.8 | 1.8, 1.9, 1.6 | 0.52, 0.52, 0.51 | 1.9, 1.8, 1.8 |
+| Also blocks of 4 (kept) | 28.8 | 2.7 | 0.57 | 1.8 |
+
+The guess that the lines of a larger block come free with its page was wrong. The two changes of the third row were not
+measured apart, and the filters' share of a working day's profile did not visibly fall with the heap copies.
+
+Merges took 6% of a node's CPU samples, more than half of it to encode terms again: a 4% gain on a sample of 800 terms
+was enough to replace a symbol table, so noise replaced them often. With a threshold of 12%, all background work of the
+lexicon fell from 7.2% of the samples to about 2%. Memory runs now reuse the arrays of flushed ones, to spare young
+collections their copying; the effect on pauses was not measured alone.
+
+## Terms minted by commits
+
+After 4.2 million commits a node's lexicon took 647 MB against 40 MB fresh, and the suspicion was overhead from small
+batches. There is none: merges give those terms the same layout and tables as loaded ones. Each commit of the workload
+adds four terms on average, two UUID IRIs and two sentences. 3.74 million commits grew a lexicon by 477 MB, which is 128
+bytes per commit and 32 per term, against 40 per loaded term. Only collecting IDs could return that space, and cached
+IDs must never go stale.
 
 ## What went wrong
 

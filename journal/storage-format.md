@@ -53,7 +53,8 @@ Lowering them would be wrong: merged with another replica's older retraction, th
 
 The search for a retracted key in the other runs was 46% of all background CPU. It now runs only if the
 input also holds an older version of the key, because otherwise the add is nearly always elsewhere.
-Background CPU fell from 845 to 463 ns per committed row.
+Background CPU fell from 845 to 463 ns per committed row. At peak commit rates it was again a third of
+that CPU, as a general cursor. `KeyProbe` remembers the next key of each run instead, and takes a fifth.
 
 ## Partitions instead of levels
 
@@ -65,6 +66,10 @@ Slices also make publishing a load and dropping a range metadata operations. Cla
 After 3.6 million commits on 100 million triples (30 minutes' worth, with nothing collected), the mean
 depth was 1.9, and compactions had read 2.0 rows per committed row. With the workload driver's commits,
 which replace rows and leave time for optional jobs, they read about 5.
+
+Optional compactions were held to a fifth of a core even on an idle node, so the last eighth of overhead stayed
+for minutes. They now run without pause after 5 s without a new version. After 30 loads of 25 million triples,
+that took the mean depth from 3.7 to 1.0 within about three minutes.
 
 ## Memtable
 

@@ -51,19 +51,43 @@ with it. It was removed. The roofline table explains why: a lookup reads 20 to 2
 independent reads are barely faster than dependent ones. Only fewer lines would help, which means smaller
 blocks and more space. That was not tried.
 
-## Open: scans through interleaved runs
+## Scans through interleaved runs
 
 Right after commits that add an eighth more rows, spread over the scanned predicates, a scan costs 11 to 29
 ns per row instead of 2 to 7. Each switch between runs costs a heap update and a short decode.
 
 Searching for the end of each span and decoding it without buffering changed SPO, POS and OSP from 12.7,
-16.0 and 15.8 to 11.4, 16.4 and 17.6 ns, which is nothing. It stayed for spans of 24 rows or more, where it
-skips two of five columns and a copy, but that case was not measured alone. Columnar buffers, with spans
-copied by `System.arraycopy`, are the next thing to try. Blocks that no other run interleaves with, and
-partitions that have been compacted, run at full speed.
+16.0 and 15.8 to 11.4, 16.4 and 17.6 ns, which is nothing. It was later removed.
 
-## Checksums
+## Merging by columns
 
-Verifying a block once per process misses a page that is evicted and later read back damaged. Verifying on
-every access would add a copy and a CRC to every lookup. Verifications now expire after 30 seconds, so a hot
-block pays once in that time and a cold block, the kind that gets evicted, always pays.
+`OverlayMerger` takes the largest clean run out of the heap. A block of it that ends before the next row of the other
+runs is decoded straight to the output. Otherwise its four key columns are decoded, one branch-free comparison per row
+builds a selection vector, and each output column is gathered from it. This replaced the search for long spans.
+
+`StoreBenchmark 20000000 300000` on an 8-core EPYC VM, alternating, ns. "After" also verifies every block that it reads.
+
+| | Before (da8a6da) | After |
+|---|---|---|
+| Scan SPO; POS; OSP, loaded (medians) | 5.5; 1.7; 3.5 | 6.9; 2.5; 4.1 |
+| Scan SPO after commits | 16.2, 22.5, 15.3 | 14.1, 12.5, 10.8 |
+| Scan POS after commits | 17.6, 18.9, 21.4 | 10.0, 20.7, 11.8 |
+| Scan OSP after commits | 19.2, 18.8, 20.5 | 12.8, 14.0, 15.5 |
+| Lookup in a batch of 1,024, loaded | 841, 1,022, 674 | 777, 762, 790 |
+| The same for adjacent subjects | 313, 303, 233 | 175, 184, 171 |
+| Lookup in a batch of 16, loaded | 967, 1,100, 967 | 1,183, 1,222, 1,225 |
+| Lookup in a batch of 1,024 after commits | 774, 1,478, 1,335 | 1,627, 1,699, 1,660 |
+| Mean runs per partition after commits | 2.4, 2.1, 2.1 | 2.5, 3.2, 2.5 |
+
+The estimate for the merged scans was 9 ns; they gained 1.3 to 1.6 times by medians. Lookups after commits became about
+a quarter slower. Part of that is the extra runs, and part must be the verified filter lines; the two were not separated.
+
+What remains is flat in the profile: the heap of the other runs is about a quarter, decoding a quarter, the comparisons
+a fifth. This benchmark is an extreme, with other runs of up to half the size of the largest. At 2,000 commits/s the
+merger took under 1% of a node's CPU samples.
+
+Lookups now create a run's source only when its filter admits the key, and test all filters before any search. Neither
+was measured alone. Not built: filters for the runs of small loads. Rewriting those runs was estimated to cost as much
+CPU as the lookups would save, and they get a filter at their first minor compaction.
+
+Checksums have their own entry, [checksums.md](checksums.md).

@@ -3,7 +3,7 @@ package org.nunatak.runtime;
 import java.util.function.IntToLongFunction;
 
 /**
- * A Bloom filter in {@link CheckedLines}, with a false positive rate of about 1.5%. All bits of a
+ * A Bloom filter in {@link CheckedLines}, with a false positive rate of about 1%. All bits of a
  * hash are in one word, so a test costs one cache miss. Hashes must be uniform in all 64 bits but
  * the lowest.
  */

@@ -134,10 +134,6 @@ final class Segment {
     return data.limit();
   }
 
-  boolean hasFilter() {
-    return filter != null;
-  }
-
   /** Returns false only if no key has the prefix that {@link PrefixFilter} hashed. */
   boolean mayContainPrefix(long prefixHash) {
     try {

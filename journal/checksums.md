@@ -1,0 +1,47 @@
+# Verifying every read
+
+## Problem
+
+The fault model includes corrupted disks and promises no wrong answer. Files are memory-mapped, so a page
+that was verified can be evicted and read back damaged. A statement block was trusted for 30 seconds, a
+lexicon page for the life of the process, and a segment index for over half an hour on a full node. With
+more data than memory a page lives for under a minute, so the window was real.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Document the window | Rejected: it leaves a wrong answer inside the fault model |
+| Distrust everything after a major page fault of the process | Not built. It needs a system call after the last read of each request, and misses a page that another process reads or writes |
+| A cache of verified blocks on the heap | Not built. It duplicates the page cache and needs a budget and an eviction policy |
+| The whole index on the heap | Not built. About 29 bytes per block are 260 MB at production size, and grow with a load |
+| Copy and verify on every read; use the index as a hint | Chosen |
+
+A lookup already loaded every cache line of its block, so the copy adds no miss, and the bitmap of verified
+blocks, which cost one, is gone. The index needs no checksum at read time: a result strictly inside a
+verified block is proven by its two neighbours. A result at the start of a block contradicts the index, and
+one at its end is confirmed from the next block, which one search in 256 has to copy.
+
+Filters and hash tables cannot prove a negative answer that way. Each of their 64-byte lines carries a
+checksum of its seven words, which costs a seventh more space and no further miss.
+
+A lexicon page of 4 KiB was too large to verify per term, so terms are grouped in small blocks.
+
+`SegmentTest` and `LexiconStoreTest` flip a bit or zero 64 bytes at every offset of an open file, and
+require the right result or an exception.
+
+## Cost
+
+A loop on a shared 32-core AMD EPYC guest that visits 1,400-byte blocks of a mapped file, ns per block, three runs:
+
+| | In the processor's cache | Random in 200 MB |
+|---|---|---|
+| Load each cache line (before) | 16-41 | 339-387 |
+| Copy | 36-45 | 339-432 |
+| Copy and CRC-32C | 92-141 | 357-447 |
+
+That is 50 to 100 ns per block visit, or 0.3 ns per scanned row. The effect on whole lookups is in
+[storage-seeks.md](storage-seeks.md), and on terms in [lexicon.md](lexicon.md).
+
+On three real processes under 500 queries/s, 200 bits were flipped in each lexicon file of one running node, and later
+in each segment of another. Both nodes halted at their first damaged read, and no answer was wrong.
