@@ -28,8 +28,10 @@ run_driver() {
     >"$report.txt" || failure_count=$((failure_count + 1))
   warmup_seconds=$((WARMUP_SECONDS / 4))
   awk -v prefix="$running_store $name" '
-    NF == 5 && /^(interactive|analytic|commits) / { latency[$1 ":"] = "p50 " $3 " p99 " $4 }
-    /requests\/s/ { print prefix, $1, $2 "/s", latency[$1], "worst-window", $8, "geomean", $13, "driver-delay", $(NF - 1) }
+    NF == 5 && /^(interactive|analytic|commits) / { stream = $1 ":"; latency[stream] = "p50 " $3 " p99 " $4 }
+    NF == 5 && /^  / { shape_count[stream]++ }
+    /requests\/s/ { print prefix, $1, $2 "/s", latency[$1], "worst-window", $8, "geomean", $13,
+      "shapes", shape_count[$1], "driver-delay", $(NF - 1) }
     /^load:/ { print prefix, $1, $2 "/s" }
     /^driver:/ { print prefix, $0 }
     /wrong answers/ && ($1 > 0 || $4 > 0) { print prefix, $0 }' "$report.txt"
