@@ -17,6 +17,7 @@ import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.planner.Plan;
+import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.table.QueryMemory;
@@ -29,6 +30,9 @@ import org.nunatak.query.table.QueryMemory;
 final class PlanRun {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
   private static final double PARALLEL_PLAN_COST = 150_000;
+
+  /** A plan with this estimated work, about 10 ms, runs at a lower priority than requests. */
+  private static final double BACKGROUND_PLAN_COST = 3_000_000;
 
   /**
    * The processed rows, tens of milliseconds on remote data, at which the estimates count as wrong.
@@ -46,6 +50,7 @@ final class PlanRun {
   }
 
   private final StageCoordinator coordinator;
+  private final QueryScheduler scheduler;
   private final PlannedQuery planned;
   private final QueryRequest request;
   private final RunningQuery running;
@@ -57,11 +62,13 @@ final class PlanRun {
 
   PlanRun(
       StageCoordinator coordinator,
+      QueryScheduler scheduler,
       PlannedQuery planned,
       QueryRequest request,
       RunningQuery running,
       QueryMemory memory) {
     this.coordinator = coordinator;
+    this.scheduler = scheduler;
     this.planned = planned;
     this.request = request;
     this.running = running;
@@ -80,7 +87,6 @@ final class PlanRun {
       profile = profile == null ? null : new Profile();
       runOnce(sink, false);
     }
-    sink.finishRows();
   }
 
   /** Runs the plan and returns its text with the measurements. */
@@ -122,6 +128,17 @@ final class PlanRun {
     } else if (isRemote && mayRestart) {
       execution.setOverrunAction(OVERRUN_ROW_COUNT, this::restartIfUseful);
     }
+    // Coordinating takes little work but must react at once, so only the pipeline yields to
+    // requests.
+    if (plan.cost() >= BACKGROUND_PLAN_COST) {
+      scheduler.runInBackground(() -> runPipeline(execution, sink));
+    } else {
+      runPipeline(execution, sink);
+    }
+  }
+
+  private void runPipeline(Execution execution, ResultSink sink) {
+    Plan plan = planned.plan();
     Operator terminal =
         new RowWindow(
                 plan.offset(),
@@ -134,6 +151,7 @@ final class PlanRun {
         new Worker(execution),
         LongMath.saturatedAdd(plan.offset(), plan.limit()),
         _ -> terminal);
+    sink.finishRows();
   }
 
   private boolean claimResult() {

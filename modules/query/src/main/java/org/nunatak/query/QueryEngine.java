@@ -46,9 +46,6 @@ import org.nunatak.runtime.ThreadClass;
 public final class QueryEngine implements AutoCloseable {
   private static final long SPILL_BYTE_LIMIT = 16L << 30;
 
-  /** A plan with this estimated work, about 10 ms, runs at a lower priority than requests. */
-  private static final double BACKGROUND_PLAN_COST = 3_000_000;
-
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
   private final ArrayPool arrayPool;
@@ -121,13 +118,8 @@ public final class QueryEngine implements AutoCloseable {
   public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory()) {
-      PlannedQuery planned = planQuery(query, request);
-      PlanRun run = new PlanRun(coordinator, planned, request, running, memory);
-      if (planned.plan().cost() >= BACKGROUND_PLAN_COST) {
-        scheduler.runInBackground(() -> run.runPlan(sink));
-      } else {
-        run.runPlan(sink);
-      }
+      new PlanRun(coordinator, scheduler, planQuery(query, request), request, running, memory)
+          .runPlan(sink);
     }
   }
 
@@ -146,7 +138,7 @@ public final class QueryEngine implements AutoCloseable {
       long planningNanos = running.getElapsedNanos();
       long[] rowCount = {0};
       String steps =
-          new PlanRun(coordinator, planned, request, running, memory)
+          new PlanRun(coordinator, scheduler, planned, request, running, memory)
               .analyzePlan((_, count) -> {
                 rowCount[0] += count;
                 return true;

@@ -77,8 +77,8 @@ final class ReadSampler {
     }
 
     @Override
-    public void setFilterHint(int keyColumn, long value) {
-      cursor.setFilterHint(keyColumn, value);
+    public void setFilterHint(long value) {
+      cursor.setFilterHint(value);
     }
 
     @Override

@@ -5,11 +5,13 @@ import static org.nunatak.storage.SegmentFormat.FOOTER_BYTES;
 import static org.nunatak.storage.SegmentFormat.LOCATION_BYTES;
 import static org.nunatak.storage.SegmentFormat.PREFIX_BYTES;
 
+import com.google.common.base.Suppliers;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
@@ -46,6 +48,7 @@ final class Segment {
   private final long[] firstKey = new long[Rows.KEY_WIDTH];
   private final long[] lastKey = new long[Rows.KEY_WIDTH];
   private final long[] groupPrefixes;
+  private final Supplier<ZoneMap> zoneMap = Suppliers.memoize(() -> new ZoneMap(this));
   private final String name;
   private final Consumer<CorruptDataException> corruptionHandler;
 
@@ -103,6 +106,10 @@ final class Segment {
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw new StoreException(StoreException.Code.INVALID_INPUT, failure.toString());
     }
+  }
+
+  ZoneMap getZoneMap() {
+    return zoneMap.get();
   }
 
   int getRowCount() {

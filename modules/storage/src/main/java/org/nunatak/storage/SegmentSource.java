@@ -172,19 +172,19 @@ final class SegmentSource extends RowSource {
    * Reads as {@link #readUnbuffered} does, but only the rows that have {@code value} in {@code
    * keyColumn}.
    */
-  int readSelected(
-      int keyColumn, long value, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+  int readSelected(long value, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
     if (values.length < BLOCK_ROW_COUNT) {
       values = new long[BLOCK_ROW_COUNT];
     }
+    ZoneMap zones = segment.getZoneMap();
     int readCount = 0;
-    while (nextRow < endRow && readCount < maxRowCount) {
+    while (readCount < maxRowCount
+        && (nextRow = zones.skipZones(value, nextRow, endRow)) < endRow) {
       loadBlock();
       if (!isClean() && !isBlockVisible()) {
         break;
       }
-      int matchCount =
-          block.selectRows(keyColumn, value, getBlockRow(), getBlockRowCount(), values);
+      int matchCount = block.selectRows(1, value, getBlockRow(), getBlockRowCount(), values);
       int rowCount = Math.min(matchCount, maxRowCount - readCount);
       for (int column = 0; column < columns.length && rowCount > 0; column++) {
         long[] target = columns[column];

@@ -26,8 +26,9 @@ final class SnapshotCursor implements StatementCursor {
   private int prefixIndex;
   private int prefixLimit;
   private int prefetchedPrefixLimit;
-  private int hintColumn = -1;
-  private long hintValue;
+
+  /** The value of the filter hint, or -1. */
+  private long hintValue = -1;
 
   private @Nullable OverlayMerger merger;
 
@@ -74,9 +75,8 @@ final class SnapshotCursor implements StatementCursor {
       }
       if (first.offset == first.limit && second == null) {
         rowCount +=
-            hintColumn >= 0 && first instanceof SegmentSource segment
-                ? segment.readSelected(
-                    hintColumn, hintValue, columns, offset + rowCount, limit - rowCount)
+            hintValue >= 0 && first instanceof SegmentSource segment
+                ? segment.readSelected(hintValue, columns, offset + rowCount, limit - rowCount)
                 : first.readUnbuffered(columns, offset + rowCount, limit - rowCount);
       }
       if (rowCount < limit || second != null) {
@@ -87,8 +87,8 @@ final class SnapshotCursor implements StatementCursor {
   }
 
   @Override
-  public void setFilterHint(int keyColumn, long value) {
-    hintColumn = keyColumn;
+  public void setFilterHint(long value) {
+
     hintValue = value;
   }
 

@@ -17,10 +17,10 @@ public interface StatementCursor {
   int read(long[] @Nullable [] columns, int offset, int limit);
 
   /**
-   * Lets all later reads omit rows whose {@code keyColumn} is not {@code value}, where that saves
+   * Lets all later reads omit rows whose second key column is not {@code value}, where that saves
    * decoding them. The caller still has to test the rows that it gets.
    */
-  void setFilterHint(int keyColumn, long value);
+  void setFilterHint(long value);
 
   /** Consumes and counts the remaining rows. Decodes only blocks that hold invisible versions. */
   long countRemainingRows();

@@ -218,7 +218,7 @@ final class StoreScenario {
   private static void verifyFilterHint(
       StatementCursor cursor, KeyInterval interval, List<Key> visibleKeys) {
     long value = visibleKeys.isEmpty() ? 1 : visibleKeys.get(visibleKeys.size() / 2).second();
-    cursor.setFilterHint(1, value);
+    cursor.setFilterHint(value);
     List<Key> keys = StoreReads.readKeys(cursor, interval, 1 + visibleKeys.size() % 200);
     assertThat(keys.stream().filter(key -> key.second() == value).toList())
         .isEqualTo(visibleKeys.stream().filter(key -> key.second() == value).toList());

@@ -71,8 +71,8 @@ final class ClusterReader implements RowReader {
   }
 
   @Override
-  public void setFilterHint(int keyColumn, long value) {
-    getLocalReader().setFilterHint(keyColumn, value);
+  public void setFilterHint(long value) {
+    getLocalReader().setFilterHint(value);
   }
 
   private RowReader getLocalReader() {

@@ -76,8 +76,8 @@ public final class LocalSource implements StatementSource {
     }
 
     @Override
-    public void setFilterHint(int keyColumn, long value) {
-      cursor.setFilterHint(keyColumn, value);
+    public void setFilterHint(long value) {
+      cursor.setFilterHint(value);
     }
 
     @Override

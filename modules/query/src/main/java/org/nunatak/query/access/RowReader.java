@@ -24,8 +24,8 @@ public interface RowReader {
     return false;
   }
 
-  /** Lets all later reads omit rows whose {@code keyColumn} is not {@code value}. */
-  default void setFilterHint(int keyColumn, long value) {}
+  /** Lets all later reads omit rows whose second key column is not {@code value}. */
+  default void setFilterHint(long value) {}
 
   /** Announces that later reads are long and run to their end, so that pages start large. */
   default void expectManyRows() {}

@@ -73,7 +73,7 @@ final class IndexJoin {
     if (path.order() == IndexOrder.SPO
         && path.prefixLength() == 0
         && quad.isConstant(Pattern.Quad.PREDICATE)) {
-      reader.setFilterHint(Pattern.Quad.PREDICATE, quad.values[Pattern.Quad.PREDICATE]);
+      reader.setFilterHint(quad.values[Pattern.Quad.PREDICATE]);
     }
     this.matches = lane.getExecution().createBatch();
     int mask = 0;

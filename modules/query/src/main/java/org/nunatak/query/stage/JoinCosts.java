@@ -1,6 +1,9 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.operator.LookupStep;
 
 /**
  * Estimates times in nanoseconds on one core per node. See journal/distributed-joins.md for the
@@ -16,7 +19,10 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   private static final double TRANSFER_COST = 18;
 
   /** Per statement of any predicate, in a scan by subject. */
-  private static final double SUBJECT_SCAN_COST = 4;
+  private static final double SUBJECT_SCAN_COST = 6;
+
+  /** A scan by subject also reads the statements outside a key range. */
+  private static final double KEY_RANGE_FACTOR = 2;
 
   private static final double BUILD_COST = 35;
   private static final double PROBE_COST = 10;
@@ -84,9 +90,18 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
         * (receiverCount / countNodes(table) + 1);
   }
 
-  /** Every node reads its whole share of the SPO order. */
-  double estimateSubjectScan() {
-    return SUBJECT_SCAN_COST * shape.statementCount() / shape.nodeCount();
+  /** The owners read all statements near those of the pattern's predicate, and skip the rest. */
+  double estimateSubjectScan(LookupStep scan) {
+    Pattern.Quad quad = scan.getQuad();
+    double nodeRowCount = (double) shape.statementCount() / shape.nodeCount();
+    if (Operands.isVariable(quad.operands()[Pattern.Quad.PREDICATE])
+        || Operands.isConstant(quad.operands()[Pattern.Quad.OBJECT])) {
+      return SUBJECT_SCAN_COST * nodeRowCount;
+    }
+    double rowCount =
+        scan.getEstimatedRowCount() * (quad.restrictions().isEmpty() ? 1 : KEY_RANGE_FACTOR);
+    return SUBJECT_SCAN_COST
+        * Math.min(nodeRowCount, rowCount * STATEMENTS_PER_SUBJECT / countSubjectOwners(rowCount));
   }
 
   /** {@code tableShare} is the share of the table that each node builds. */

@@ -275,7 +275,7 @@ final class JoinPlacer {
       return 0;
     }
     return prefersSubjectScan(side, exchange)
-        ? costs.estimateSubjectScan()
+        ? costs.estimateSubjectScan(side.getFirstScan())
         : estimateExchange(side, exchange);
   }
 
@@ -293,7 +293,7 @@ final class JoinPlacer {
     return side.canScanBySubject(exchange)
         && (shape.isForced()
             ? (long) side.getRowCount() % 4 != 0
-            : costs.estimateSubjectScan() < estimateExchange(side, exchange));
+            : costs.estimateSubjectScan(side.getFirstScan()) < estimateExchange(side, exchange));
   }
 
   private void moveRows(StageBuilder side, @Nullable Exchange exchange) {

@@ -87,8 +87,12 @@ final class StageBuilder {
         && scan.getQuad().operands()[Pattern.Quad.SUBJECT] == slot;
   }
 
+  LookupStep getFirstScan() {
+    return scans.getFirst().step();
+  }
+
   void scanBySubject(Exchange exchange) {
-    scans.set(0, new Stage.Scan(scans.getFirst().step(), true));
+    scans.set(0, new Stage.Scan(getFirstScan(), true));
     partitioning = exchange;
   }
 
