@@ -24,12 +24,58 @@ first run of the first two rows the host withheld a fifth of the CPU time.
 | Three classes; one session (chosen) | 17.9, 14.2, 13.8 | 34.1, 32.1, 30.5 | 381, 433, 449 |
 | The same, with `SCHED_IDLE` for the background | 15.6, 11.4, 11.7 | 31.0, 25.5, 24.3 | 264, 294, 312 |
 
-The classes are a 0.1 ms slice for protocol threads, 0.7 ms for the carriers of requests, and
+The classes were then a 0.1 ms slice for protocol threads, 0.7 ms for the carriers of requests, and
 `SCHED_BATCH` at nice 10 for query helpers, loads, flushes and compactions.
 
 `SCHED_IDLE` has the best latency, but costs a third of the analytic throughput and leaves flushes
 and compactions no share at all of a saturated machine, so that commits would eventually stall behind
-a full memtable. To try it, set the policy of `ThreadClass.BACKGROUND` to 5.
+a full memtable. `-Dnunatak.idleBackground=true` selects it.
+
+## Slices are not enough
+
+Tracing showed the apply thread off its core for four fifths of the tasks that needed about a
+millisecond. Our reading: the scheduler lets a thread run only while it has had no more than its share, and
+with a carrier's weight a protocol thread soon has. The collector's threads had the default slice,
+and did not preempt anybody during a pause. A nice value cannot go below the initial one without a
+privilege, so everything else moved up instead.
+
+Switching policies from outside works if it is done often: every 2 s, in random order, for 160 to 180 s,
+with the servers' own histograms attributed to the setting in force. 3 nodes on 6 cores of an 8-vCPU guest, 5
+million triples, 1,000 to 1,500 queries/s, about 700 commits/s, 2 analytic clients and a load. Each cell lists
+the series; they differ in build, guest and host load, so compare within a position. The queries include the
+analytic ones, about 1%.
+
+| Protocol and collector; carriers and compiler; background | Commits over 15 ms, % | Queries over 15 ms, % |
+|---|---|---|
+| Nice 0; 0; 10, as before | 8.5, -, 1.4, 33 | 3.8, -, 1.4, 10.5 |
+| The same with short slices for the collector | 8.4, -, -, - | 4.2, -, -, - |
+| That with nice 0; 0; 19 | 8.4, -, -, - | 3.7, -, -, - |
+| Nice 0; 5; 15 (chosen) | 3.2, 5.5, 0.8, 22 | 3.0, 3.7, 1.7, 8.9 |
+| Nice 0; 5; 19 | -, -, 1.2, - | -, -, 2.0, - |
+| Nice 0; 9; 19 | 2.4, -, -, - | 3.4, -, -, - |
+| Nice 0; 5; 15 with slices of 1.5, 2 and 3 ms | -, 4.5, -, - | -, 3.3, -, - |
+| Nice 0; 0; 10 with slices of 0.1, 0.2 and 0.3 ms | -, 8.3, -, - | -, 3.9, -, - |
+| Nice 0; 5; `SCHED_IDLE` | -, 3.4, 0.7, 9.1 | -, 3.0, 1.3, 3.0 |
+
+`SCHED_IDLE` wins again, by most where the cores are fullest, and took 12 and 22% of the background's
+CPU time in the second and third series. Using it only while queries are slow is not possible: a thread
+cannot leave that policy without a privilege. A fifth series, during which the host withheld much CPU time, showed
+little difference between the nice values, and half as many slow requests with `SCHED_IDLE`.
+
+## A lock inside the selector
+
+The JDK's selector holds a lock while it writes the descriptor that wakes it, and takes the same lock
+after waking. A woken event loop preempts its waker, and then waits until that thread of lower priority
+runs again. In 34 s the HTTP loops of two nodes waited there 1,002 times for over 1 ms, 2.6 s in all and up
+to 22 ms, each time with all their connections. The server had asked Vert.x for the native transport,
+but its library was not on the class path. With it these waits are gone; query p99 was 34 ms before and 22
+ms after, in one run each and with other changes in between.
+
+The node-to-node transport needs NIO ([transport](transport.md)). Its control thread still waits 0.1 s in
+the same time.
+
+async-profiler's lock mode also showed minutes of waiting by virtual threads. Flight Recorder showed none,
+so those were probably artefacts of threads that resume on another carrier.
 
 ## What went wrong
 

@@ -44,7 +44,7 @@ public enum ThreadClass {
   /**
    * Never preempts another thread, and gets about a tenth of a core that it shares with a request.
    */
-  BACKGROUND(Linux.SCHED_BATCH, 15, 3_000_000);
+  BACKGROUND(selectBackgroundPolicy(), 15, 3_000_000);
 
   private final int policy;
   private final int niceValue;
@@ -91,6 +91,17 @@ public enum ThreadClass {
         });
   }
 
+  /**
+   * With the idle policy, a core that runs background work counts as free when a request wakes. On
+   * saturated cores that leaves a third to two thirds as many slow queries and commits. It is off
+   * by default because background work gets up to a third less CPU time, and almost none while
+   * requests fill the cores. Turn it on where latency outweighs analytic and load throughput. See
+   * journal/thread-scheduling.md.
+   */
+  private static int selectBackgroundPolicy() {
+    return Boolean.getBoolean("nunatak.idleBackground") ? Linux.SCHED_IDLE : Linux.SCHED_BATCH;
+  }
+
   private void applyToThread(long threadId) {
     Linux.setAttributes(threadId, policy, niceValue, sliceNanos);
   }
@@ -107,6 +118,7 @@ public enum ThreadClass {
   private static final class Linux {
     static final int SCHED_OTHER = 0;
     static final int SCHED_BATCH = 3;
+    static final int SCHED_IDLE = 5;
     static final long CURRENT_THREAD_ID = 0;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadClass.class);
