@@ -202,8 +202,7 @@ public final class QueryEngine implements AutoCloseable {
     return new QueryMemory(memoryLimits, arrayPool);
   }
 
-  private StatementSource openSource(Snapshot snapshot, Deadline deadline) {
-    LocalRead read = snapshot.getLocalRead();
+  private StatementSource openSource(LocalRead read, Deadline deadline) {
     return read.getServedSpans().isComplete()
         ? new LocalSource(read)
         : new ClusterSource(
@@ -217,7 +216,8 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
-    StatementSource source = openSource(request.snapshot(), request.terms().getDeadline());
+    StatementSource source =
+        openSource(request.snapshot().getLocalRead(), request.terms().getDeadline());
     if (request.addedQuads().length + request.retractedQuads().length > 0) {
       source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
     }

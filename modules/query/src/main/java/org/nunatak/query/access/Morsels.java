@@ -9,7 +9,24 @@ import org.nunatak.storage.KeyInterval;
 
 /** Splits a scan into parts of about equal size for several threads. */
 public final class Morsels {
+  private static final int LOCAL_MORSELS_PER_CORE = 12;
+  private static final int MIN_LOCAL_ROW_COUNT = 16_384;
+
   private Morsels() {}
+
+  /** Splits many intervals of similar size that this node stores, with few samples of each. */
+  public static List<List<KeyInterval>> splitLocalIntervals(
+      StatementSource source, IndexOrder order, List<KeyInterval> intervals) {
+    int partCount =
+        Math.ceilDiv(
+            LOCAL_MORSELS_PER_CORE * Runtime.getRuntime().availableProcessors(),
+            Math.max(1, intervals.size()));
+    return intervals.stream()
+        .flatMap(interval ->
+            splitIntervals(source, order, List.of(interval), MIN_LOCAL_ROW_COUNT, partCount)
+                .stream())
+        .toList();
+  }
 
   /** Splits sorted, disjoint intervals, but not between the graphs of one triple. */
   public static List<List<KeyInterval>> splitIntervals(

@@ -59,6 +59,7 @@ final class FragmentAttempt {
   private final Fragment fragment;
   private final Participants participants;
   private final TaskPlacer placer;
+  private final NodeWeights weights;
   private final SessionContext context;
   private final Execution execution;
   private final List<StageRun> runs;
@@ -71,11 +72,13 @@ final class FragmentAttempt {
       Fragment fragment,
       Participants participants,
       TaskPlacer placer,
+      NodeWeights weights,
       SessionContext context,
       Execution execution) {
     this.fragment = fragment;
     this.participants = participants;
     this.placer = placer;
+    this.weights = weights;
     this.context = context;
     this.execution = execution;
     this.runs = fragment.stages().stream().map(StageRun::new).toList();
@@ -93,12 +96,26 @@ final class FragmentAttempt {
       run.resultsByNode.put(reply.nodeIndex(), Futures.await(reply.result()));
       if (run.isFinished()) {
         run.endNanos = System.nanoTime();
+        updateWeights(run);
         run.stage.listInputs().forEach(input -> consumedStages.add(fragment.findProducer(input)));
         startReadyStages();
       }
     }
     gatherRows(target);
     return runs.stream().collect(Collectors.toMap(run -> run.stage.output(), this::reportStage));
+  }
+
+  /** Only rows that are spread by hash are a fair test of the nodes. */
+  private void updateWeights(StageRun run) {
+    ExchangeStep source = run.stage.source();
+    if (source != null && source.getExchange() instanceof Exchange.ByHash) {
+      weights.recordTasks(
+          run.resultsByNode.entrySet().stream()
+              .collect(
+                  Collectors.toMap(
+                      task -> participants.getPeer(task.getKey()),
+                      task -> task.getValue().elapsedNanos())));
+    }
   }
 
   private void startReadyStages() {
@@ -199,6 +216,7 @@ final class FragmentAttempt {
     PageFetcher pages =
         new PageFetcher(
             participants.getTransport(),
+            execution.getMemory(),
             createInput(runs.getLast().stage.output(), 0),
             participants::checkActive);
     runs.getLast()

@@ -9,6 +9,7 @@ import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.replica.LocalRead;
 
 /**
  * What the stages on one node run with.
@@ -19,5 +20,5 @@ public record NodeServices(
     Gateway gateway,
     QueryScheduler scheduler,
     Supplier<QueryMemory> memoryFactory,
-    BiFunction<Snapshot, Deadline, StatementSource> sourceFactory,
+    BiFunction<LocalRead, Deadline, StatementSource> sourceFactory,
     BiFunction<Snapshot, Deadline, QueryTerms> termsFactory) {}

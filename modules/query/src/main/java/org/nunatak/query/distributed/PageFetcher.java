@@ -14,13 +14,14 @@ import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.StoreException;
 
 /** Pulls one node's rows from the nodes of the previous stage, a bounded amount ahead. */
 final class PageFetcher implements Supplier<long[]> {
   /** The words that may be requested and not yet taken, 8 MiB. */
-  private static final long WINDOW_WORD_COUNT = 8L * BlockBuffer.PAGE_WORD_COUNT;
+  private static final long MAX_WINDOW_WORD_COUNT = 8L * BlockBuffer.PAGE_WORD_COUNT;
 
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
 
@@ -35,16 +36,22 @@ final class PageFetcher implements Supplier<long[]> {
   private final Transport transport;
   private final PageRequest firstRequest;
   private final Runnable activityCheck;
+  private final long windowWordCount;
   private final Deque<Cursor> idleCursors = new ArrayDeque<>();
   private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
   private long requestedWordCount;
   private @Nullable StoreException failure;
 
   /** {@code activityCheck} runs during each wait, and ends it by throwing. */
-  PageFetcher(Transport transport, TaskInput input, Runnable activityCheck) {
+  PageFetcher(Transport transport, QueryMemory memory, TaskInput input, Runnable activityCheck) {
     this.transport = transport;
     this.firstRequest = input.firstRequest();
     this.activityCheck = activityCheck;
+    long wordCount =
+        Math.min(
+            MAX_WINDOW_WORD_COUNT, input.sources().stream().mapToLong(Source::wordCount).sum());
+    // Without memory for a window, pages are requested one at a time.
+    this.windowWordCount = memory.tryReserveBytes(wordCount * Long.BYTES) ? wordCount : 1;
     input.sources().forEach(source -> idleCursors.add(new Cursor(source, 0)));
     requestPages();
   }
@@ -84,7 +91,7 @@ final class PageFetcher implements Supplier<long[]> {
   }
 
   private void requestPages() {
-    while (requestedWordCount < WINDOW_WORD_COUNT && !idleCursors.isEmpty()) {
+    while (requestedWordCount < windowWordCount && !idleCursors.isEmpty()) {
       Cursor cursor = idleCursors.removeFirst();
       requestedWordCount += cursor.getExpectedWordCount();
       PageRequest request =

@@ -50,6 +50,7 @@ public final class StageCoordinator {
 
   private final Gateway gateway;
   private final NodeHealth health;
+  private final NodeWeights weights = new NodeWeights();
   private final ScanSamples samples = new ScanSamples();
   private final Cache<Plan, StagedPlan> stagedPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
@@ -173,6 +174,7 @@ public final class StageCoordinator {
           new TaskPlacer(
               state.getRangeMap(),
               nodes,
+              weights,
               fragment.hashNodeCount(),
               execution.getBindings(),
               samples,
@@ -188,7 +190,7 @@ public final class StageCoordinator {
               execution.getTerms().getDeadline())) {
         try {
           reports.putAll(
-              new FragmentAttempt(fragment, participants, placer, context, execution)
+              new FragmentAttempt(fragment, participants, placer, weights, context, execution)
                   .runFragment(rows));
           fragment
               .stages()

@@ -148,7 +148,7 @@ final class StageSession {
     Snapshot opened = Futures.await(snapshot);
     QueryTerms terms = services.termsFactory().apply(opened, deadline);
     return new Bindings(
-        services.sourceFactory().apply(opened, deadline),
+        services.sourceFactory().apply(new UnsampledRead(opened.getLocalRead()), deadline),
         terms,
         terms.resolveTerms(context.constants()),
         resolveGraphs(terms, context.defaultGraphs(), true),
@@ -176,7 +176,11 @@ final class StageSession {
           .setInput(
               execution,
               new StageInput(
-                  new PageFetcher(services.gateway().getTransport(), input, deadline::checkActive),
+                  new PageFetcher(
+                      services.gateway().getTransport(),
+                      execution.getMemory(),
+                      input,
+                      deadline::checkActive),
                   input.sources().stream().mapToLong(Source::rowCount).sum(),
                   i == 0 && stage.source() != null
                       ? request.inputRouting()

@@ -38,6 +38,7 @@ final class TaskPlacer {
   private static final int CHUNK_BITS = 12;
 
   private static final int FORCED_CHUNK_BITS = 1;
+  private static final int BUCKETS_PER_NODE = 10;
 
   /** A smaller scan is divided only at the boundaries of ranges. */
   private static final int MIN_SAMPLED_ROW_COUNT = 1000;
@@ -48,12 +49,14 @@ final class TaskPlacer {
   private final ScanSamples samples;
   private final boolean isForced;
   private final Routing hashRouting;
+  private final double[] weights;
   private @Nullable Routing subjectRouting;
 
   /** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
   TaskPlacer(
       RangeMap rangeMap,
       List<Peer> nodes,
+      NodeWeights nodeWeights,
       int hashNodeCount,
       Bindings bindings,
       ScanSamples samples,
@@ -63,11 +66,15 @@ final class TaskPlacer {
     this.samples = samples;
     this.isForced = isForced;
     nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
+    weights = nodes.stream().mapToDouble(nodeWeights::getWeight).toArray();
     int first = ThreadLocalRandom.current().nextInt(nodes.size());
     hashRouting =
         Routing.fromNodes(
             IntStream.range(first, first + Math.min(nodes.size(), hashNodeCount))
                 .map(i -> i % nodes.size())
+                .flatMap(node ->
+                    IntStream.generate(() -> node)
+                        .limit(Math.round(weights[node] * BUCKETS_PER_NODE)))
                 .toArray());
   }
 
@@ -108,12 +115,7 @@ final class TaskPlacer {
     int[] pieceCounts = new int[indexesByNodeId.size()];
     List<int[]> destinations = new ArrayList<>();
     for (Range range : rangesByStart.values()) {
-      int node =
-          Arrays.stream(findReplicas(range))
-              .reduce((first, second) -> pieceCounts[first] <= pieceCounts[second] ? first : second)
-              .orElseThrow();
-      pieceCounts[node]++;
-      destinations.add(new int[] {node});
+      destinations.add(new int[] {assignPiece(range, pieceCounts)});
     }
     return new Routing(
         Longs.toArray(rangesByStart.keySet()), destinations.toArray(int[][]::new), CHUNK_BITS);
@@ -157,14 +159,29 @@ final class TaskPlacer {
     }
     List<List<KeyInterval>> parts =
         Stream.<List<KeyInterval>>generate(ArrayList::new).limit(indexesByNodeId.size()).toList();
+    int[] pieceCounts = new int[parts.size()];
     for (List<KeyInterval> piece : Morsels.cutIntervals(keys.intervals(), boundaries)) {
-      Arrays.stream(findReplicas(rangeMap.findRange(keyspace, piece.getFirst().start())))
-          .mapToObj(parts::get)
-          .min(Comparator.comparingInt(List::size))
-          .orElseThrow()
+      parts
+          .get(assignPiece(rangeMap.findRange(keyspace, piece.getFirst().start()), pieceCounts))
           .addAll(piece);
     }
     return parts;
+  }
+
+  /**
+   * Counts a piece of {@code range} for the replica with the fewest for its weight, and returns
+   * that.
+   */
+  private int assignPiece(Range range, int[] pieceCounts) {
+    int node =
+        Arrays.stream(findReplicas(range))
+            .boxed()
+            .min(
+                Comparator.comparingDouble(
+                    replica -> (pieceCounts[replica] + 0.5) / weights[replica]))
+            .orElseThrow();
+    pieceCounts[node]++;
+    return node;
   }
 
   private int[] findReplicas(Range range) {

@@ -256,7 +256,12 @@ public final class LookupStep extends Step {
       ScanKeys assignedKeys =
           boundMask == 0 ? lane.getExecution().getRole().scanKeys().get(LookupStep.this) : null;
       if (assignedKeys != null) {
-        deferMorsels(0, assignedKeys, batch.copyRows());
+        deferMorsels(
+            0,
+            assignedKeys.path(),
+            Morsels.splitLocalIntervals(
+                lane.getBindings().source(), assignedKeys.path().order(), assignedKeys.intervals()),
+            batch.copyRows());
         return true;
       }
       if (boundMask == 0 && keyInput != null) {
@@ -302,6 +307,11 @@ public final class LookupStep extends Step {
                   ? MIN_MORSEL_ROW_COUNT
                   : MIN_REMOTE_MORSEL_ROW_COUNT,
               MORSELS_PER_THREAD * lane.getParallelism());
+      deferMorsels(variantKey, path, morsels, input);
+    }
+
+    private void deferMorsels(
+        int variantKey, AccessPath path, List<List<KeyInterval>> morsels, Batch input) {
       // The rows that a sort needs should come first, so that its cutoff drops the others.
       for (List<KeyInterval> morsel :
           cutoff != null && cutoff.isDescending() ? morsels.reversed() : morsels) {
