@@ -92,9 +92,6 @@ for it.
 | Fetch independent stars at once | It would save one round in 4 of the 25 shapes, and none in the chains that set p99 |
 | Resume queries on the network thread | Parking and waking carriers is about 12% of the profile, and the JDK has no public scheduler interface |
 
-## Not built
+## Large queries
 
-Joins and partial aggregates on the replicas. Rows flow to the coordinator, which keeps up to 32 more
-pages in flight than it has cores. An analytic query therefore does not get faster with more nodes.
-Restricting one pattern to each node's ranges and running the plan there would make every node build
-every hash table, so it needs a repartitioning exchange as well.
+These run in stages on the replicas; see [distributed-joins.md](distributed-joins.md).

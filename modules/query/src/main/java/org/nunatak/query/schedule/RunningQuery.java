@@ -82,7 +82,7 @@ public final class RunningQuery implements AutoCloseable {
   public long finishSlice(long rowCount, long sliceStartNanos) {
     deadline.checkActive();
     long now = System.nanoTime();
-    if (processedRowCount.addAndGet(rowCount) < LONG_QUERY_ROW_COUNT) {
+    if (processedRowCount.addAndGet(rowCount) < LONG_QUERY_ROW_COUNT && !isLong.get()) {
       return now;
     }
     lastActiveNanos = now;
