@@ -50,6 +50,12 @@ run of each the host withheld 340 to 440 CPU-seconds, and both gave about 4,000.
 | A cache of the most frequent terms | Term lookups: from 24% of the carriers' time to 18-21% |
 | Durable positions are computed once per range and pass, and range maps are compared by epoch | Acknowledgement: from 22% of the control thread to 11%, partly through the shared writes |
 
+With all of them, the scheduling changes and the storage work of the same period, three alternating
+runs on the 16 cores gave 20,429, 19,213 and 21,451 commits/s, against 11,003, 14,290 and 14,083.
+In the earlier runs neither serial stage nor the cores were saturated: 150 clients move through the stages in a few
+large batches, so the 7 ms of latency set the rate. Starting a round early once it is large is the
+next thing to try.
+
 ## What did not work
 
 - A merge sort without branches for the delivered rows took 28% of the apply thread, against 24% with
@@ -84,6 +90,10 @@ off its core. [Thread scheduling](thread-scheduling.md) has the cause and the cu
 
 Pauses of 40 to 140 ms were first blamed on a large young generation. They were system time: that
 set-up was just too large for the heap to be touched at start. With it, pauses take 4 to 27 ms.
+
+Commit p99 beside a full-speed load had been reported as 190 to 315 ms. With a warm, pre-touched
+cluster the same old build gave 41, 42 and 56 ms, and the new one 32, 38 and 33 ms, with the loader
+and the driver on the same 8 cores.
 
 What remains is the log's fsync behind the writes of loads and flushes, on a disk that all three
 voters share here. Publishing a load takes 1 to 4 ms of CPU on the apply thread.

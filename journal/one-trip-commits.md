@@ -42,6 +42,7 @@ nodes at 2,000 commits/s and with no load, it closed the loop: per 5 s there wer
 2,588 fallbacks, 1,377 repeated lookups and 82 separate batches. Any finite limit has such a second
 stable state at some rate. Now there is none, and terms go ahead only if a separate batch touched one of
 their own shards, or the lookup is older than the leader's window. No fallback can cause another.
+Nine overloaded nodes on 8 cores then predicted 96 to 98% of the commits, with 9 to 16 repeated lookups per 100.
 
 ## No snapshot for a write that reads nothing
 
@@ -58,4 +59,5 @@ a delayed earlier attempt could be admitted after the client had been told 409.
 
 Simulated clients commit with placeholders for terms that other clients and staged batches also draw,
 and a third of them without a base. The IDs that appear in the log join the bijection that
-`UniqueTermIds` checks against all lexicon replicas.
+`UniqueTermIds` checks against all lexicon replicas. A leader that was changed to ignore staged batches failed
+1 of 20 seeds.
