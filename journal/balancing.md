@@ -67,8 +67,9 @@ and 2.2 ms with factor 5. The copies raised each node's data from 67 MB to 107 M
 
 After remote reads had become cheaper, we compared copies on and off on two machines, after a minute of
 warm-up: 6,577, 7,918 and 7,456 queries/s against 4,599, 5,416 and 4,050, and a p99 at 1,500 queries/s of
-3.3, 2.4 and 3.5 ms against 6.7, 3.5 and 7.9 ms. After a shorter warm-up (40 s) the p99 at 600 queries/s was worse with copies, 11.5
-and 10.3 ms against 6.2, 4.8 and 5.5 ms; we suspect compilation of the local path, and did not confirm it.
+3.3, 2.4 and 3.5 ms against 6.7, 3.5 and 7.9 ms. After a shorter warm-up (40 s) the p99 at 600 queries/s
+was worse with copies, 11.5 and 10.3 ms against 6.2, 4.8 and 5.5 ms; we suspect compilation of the local
+path, and did not confirm it.
 
 Copies apply each commit and stage each load five times instead of three. Beside 500 queries/s, 500
 commits/s and a load of 50,000 triples/s the cost was below the noise: commit p99 was 101 and 166 ms with
@@ -103,9 +104,10 @@ with 500, where pacing bounded them. The pacing limit was halved afterwards; tha
 
 ## Copy speed
 
-A rebuild ran at 21 MiB/s of stored data, with one request at a time: the source read a chunk, the
-network carried it, the receiver stored it, and only then did the next request leave. Lexicon chunks were
-256 KiB, because each was interned in one task of the apply loop. We estimated 100 MB/s or more for each stage alone.
+A rebuild ran at 21 MiB/s of stored data, with one request at a time: the source read a chunk, the network
+carried it, the receiver stored it, and only then did the next request leave. Lexicon chunks were 256 KiB,
+because each was interned in one task of the apply loop. We estimated 100 MB/s or more for each stage
+alone.
 
 Now a copy fetches one chunk while it stores the previous one, four copies run at once, and a lexicon
 chunk is 1 MiB, interned in tasks of 32 KiB. Placement assigns three ranges ahead instead of one, or
@@ -117,9 +119,11 @@ one that holds 60 million triples (1,205 MiB), both on one 8-core machine, alter
 | Until the statements (675 MiB) are copied | 13.9, 15.2, 15.5 | 5.6, 5.9, 5.2 |
 | Until the lexicon (530 MiB) is too | 37.2, 37.3, 35.9 | 14.1, 14.7, 14.1 |
 
-The lexicon is the limit, at 38 MiB/s of stored bytes: every term is decoded, hashed, inserted, encoded
-again and merged. Shipping its segment files would avoid all that, but a file holds all shards of a node,
-so runs would have to be cut out of it and shared with their symbol tables. We did not build that.
+A repair assigns ranges in key order, so the lexicon mostly follows the statements, one range at a time.
+Reserving two assignments for it should overlap the two. Our one comparison, on an overloaded machine,
+showed nothing (24.7 against 24.9 s), so we did not keep that. Every term is decoded, hashed, inserted,
+encoded again and merged. Shipping its segment files would avoid all that, but a file holds all shards of
+a node, so runs would have to be cut out of it and shared with their symbol tables. We did not build that.
 
 The apply loop also used to refuse any change of ranges while an import ran, in case the import landed
 after its range was dropped. With overlapping imports that would have starved the log. The guard was
@@ -171,11 +175,11 @@ no violation in 67,783 commits. A first such run reported hundreds, because we h
 
 ## Latency while growing and shrinking
 
-We moved `growth` to 12 machines of 4 cores, and a driver. The full working day overloads six of them:
-the commit backlog grew for ever, and the node that led the log and ran the analytic queries was 85% busy
-even at the rates that we then used (2,000 queries/s, 1,000 commits/s, 75,000 loaded triples/s, one analytic client, 20 million triples). Each row is one run,
-on different machines and with other changes to the product in between. Figures are the p99 of the worst
-window over that of the steady phase.
+We moved `growth` to 12 machines of 4 cores, and a driver. The full working day overloads six of them: the
+commit backlog grew for ever, and the node that led the log and ran the analytic queries was 85% busy even
+at the rates that we then used (2,000 queries/s, 1,000 commits/s, 75,000 loaded triples/s, one analytic
+client, 20 million triples). Each row is one run, on different machines and with other changes to the
+product in between. Figures are the p99 of the worst window over that of the steady phase.
 
 | Build | Queries: growing | Shrinking | Commits: growing | Shrinking |
 |---|---|---|---|---|
@@ -219,3 +223,11 @@ after it ends, so the old cluster was measured with five replicas of the lexicon
 fresh one with three. We first blamed slow compaction for the statements' 1.46x. The scenario now waits
 for the copies to go. The export that is loaded afresh has all live statements, those of the commits
 included, and the logs are back to a few MB, so the rest of the comparison was right.
+
+The corrected 35-minute run has 3.8 times the disk use of a fresh load, which is still a miss. Statements
+take the same space (379 and 380 MB). The lexicon takes 1,852 against 209 MB, or 130 bytes per commit and
+replica for terms that no statement uses any more. Dropping their text would give a term a second ID when
+it returns, so the target cannot be met while commits mint terms and each term keeps its ID for ever.
+
+That run's commit p99 was 4.8 s: the backlog of the start lasted 37 s, and after the first minute the
+10 s windows had 8 to 135 ms. The cold start is not fixed (see [JVM options](jvm-options.md)).
