@@ -25,3 +25,19 @@ alternating in the running nodes, p99 inside the nodes was 32 ms before and 31 m
 54 and 58 ms with 90, and 140 ms for both with 300. The tail there probably comes from the gateway's own run queue and
 from the deepest plans, not from single late replies. The percentile stayed because it needs no constant
 that depends on the network.
+
+## Result
+
+Each row is one run, at commit 9b01144. Clients were on other nodes than the faulty one, and no request
+failed on the separate machines.
+
+| Setting | Faults on nodes other than the leader | Longest request, ms |
+|---|---|---|
+| 15 two-core machines, 400 queries/s | 7 pauses of 3 s and a kill | 59 |
+| 14 of them, 240 queries/s and 120 commits/s | 9 pauses, 3 of them of log voters | 94 |
+| `verify`, 7 nodes and their clients on 8 cores | 6 pauses; 6 kills | 179 to 466; 365 to 693 |
+| `verify`, 5 nodes on the same cores | 10 pauses | 99 to 321, and twice 2,500 |
+
+The limit holds on separate machines with spare CPU. The stalls of 2.5 s were not routed reads: the
+verifier's short query ran in distributed stages, which gave up on a paused node only after 2 s. The other
+misses on the shared 8 cores were not traced.

@@ -32,6 +32,8 @@ also reads ahead through its ranges. A node that no query reads fetches nothing.
   also needs. It now runs at normal priority, half of the time.
 - Queries over one kind of entity kept sending one message for one term. Many of those IRIs have a
   template of their own. Template indexes are dense, so a miss now fetches up to 255 earlier ones too.
+  Together with terms on POS replies, that cut the lexicon messages of a cold cluster at 20 queries/s per
+  node from 0.34 to 0.22 per query. Its p99 did not improve (49 ms before and 53 ms after, one run each).
 
 ## Limits
 
