@@ -82,6 +82,20 @@ Same set-up, with newer thread scheduling:
 Without a load, p50 was 5 ms and p99 18 ms. A node now allows 2 while it serves clients and 64
 otherwise. The rest of the gap is a machine that the load saturates below its guaranteed rate.
 
+## A load of 100 million triples
+
+It ran at 2.4 times Virtuoso's rate, not 3, and used 11.5 of 16 cores. A profile of 50 million triples on 8 cores: lexicon
+searches 20%, merging staged segments on the replicas 13%, writing lexicon segments 13%, the compilers 12%, sorting 7%.
+
+| Change | Effect |
+|---|---|
+| The replicas merged staged segments with 2 threads each. A node that serves no clients now uses all background threads but one | Removes the idle phase before publication; cannot show on 8 cores |
+| A new term was searched in every run five times: by the loader's node before and after minting, and by each replica. The first search now tells the others where to start | Searches fell from 20% to 14% of the profile, and CPU time from 372 to 350 s; one run each |
+| Each loader opened up to 16 sessions, and each session stages a file per range. A loader now opens its share of the nodes, and small nodes have 16 parser threads | 48 loaders on 48 machines, 200 million triples: 61 s before, 43 s after, one run each, with other changes in between |
+
+Not built: merging once and copying the result to the other replicas, which would save about 9%; a branch-free symbol encoder,
+estimated at 3%.
+
 ## What went wrong
 
 - A Zstandard file of several frames that was cut off in its last one loaded without an error.

@@ -20,7 +20,7 @@ runs each. The mixed load is 2,000 queries/s, 1,000 commits/s, 2 analytic client
 The guess that a concurrent collector would cut p99 was wrong at that point: threads were waiting for
 cores, not for the collector (see [thread scheduling](thread-scheduling.md)). Parallel was as good as
 G1, but its full collections stop a node for a time that grows with the heap, which could cost a
-leader its term. G1 stayed. Heaps under 512 MiB use the serial collector, which has no threads and
+leader its term. G1 stayed for the time being. Heaps under 512 MiB use the serial collector, which has no threads and
 almost no tables (G1's took 72 MB beside a 600 MB heap).
 
 ## Pauses
@@ -46,7 +46,32 @@ suggested a factor of two, and later ones overlapped with the default.
 
 Touching 9 GB added up to 4 s to the start of three nodes. It also turns an overcommitted machine from
 a risk into a certainty, so it is done only if all heaps fit in half of the machine. ZGC had the
-steadiest p99 here and costs a tenth to a quarter of the peak rate; `NUNATAK_JAVA_OPTIONS=-XX:+UseZGC` selects it.
+steadiest p99 here and costs a tenth to a quarter of the peak rate; it was not the default at that point.
+
+## ZGC for large heaps
+
+After long queries moved to background threads and the thread classes got their own nice values, the pauses of G1
+(7 to 15 ms, about one a second per node) were what remained of query p99. The full working day on 16 idle cores,
+3 nodes with `--memory 12g`, 20 million triples, commit c8c5f26; worst 10 s of 20 s, three alternating runs.
+
+| Collector | Query p99, ms | Commit p99, ms | Analytic geometric mean, ms |
+|---|---|---|---|
+| G1 | 11.3, 14.5, 13.6 | 17.9, 18.7, 22.0 | 83, 94, 104 |
+| ZGC (chosen from a heap of 4 GiB) | 8.2, 8.6, 8.1 | 17.2, 22.3, 17.4 | 80, 84, 86 |
+
+Its cost at peak, G1 / ZGC, on three 8-vCPU guests with `--memory 6g` and 15 million triples, one pair each:
+
+| Guest | Load, s | Analytic mean, ms | Queries/s | Commits/s |
+|---|---|---|---|---|
+| 1 | 20.6 / 18.7 | 19.8 / 22.7 | 10,625 / 10,823 | 10,193 / 6,627 |
+| 2 | 21.7 / 25.8 | 27.6 / 25.8 | 10,085 / 9,754 | 6,867 / 7,447 |
+| 3 | 30.7 / 35.0 | 38.7 / 29.9 | 5,782 / 6,119 | 4,794 / 4,858 |
+
+The guests vary more than the collectors, but a loss of some percent is likely, and was accepted for the p99. No
+allocation stalled. Smaller heaps were not tried and keep G1.
+
+Tuning G1 instead did not help (one run each on a noisy guest, against a query p99 of 14 to 15 ms): a young generation
+of at most 400 MB with `MaxTenuringThreshold=1` gave 17 ms, and 1 MB regions with the same threshold 27 ms. Both paused more often.
 
 ## Warm-up
 

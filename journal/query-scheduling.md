@@ -40,3 +40,27 @@ The same load with 500 commits/s, two 20 s runs each, before heaps were pre-touc
 
 G1 stays. ZGC was expected to win on p99 and was the worst. Hash tables were 48% of the allocation of analytic queries, so their arrays are pooled; that change
 was not measured by itself.
+
+## Costly plans leave the request's thread
+
+Only a long query's helpers had background priority. With a share of about one core per query there are no helpers, so a
+profile of the working day showed analytic work on the carriers of requests: 27% of a node's CPU time.
+
+| Option | Verdict |
+|---|---|
+| Move the virtual thread to other carriers when the query becomes long | Covers wrong estimates too, but needs a private constructor of the JDK. Not built |
+| Restart the query on another thread when it becomes long | Impossible once rows are sent. Not built |
+| Run a plan estimated at 10 ms or more on a background thread (chosen) | An underestimated plan stays on its carrier, as before |
+
+The working day on 16 idle cores with G1, commit c8c5f26 with the threshold at infinity and as shipped; three alternating runs.
+
+| | Query p99, ms | Commit p99, ms | Analytic queries/s |
+|---|---|---|---|
+| On the carrier | 13.6, 11.8, 16.6 | 20.2, 19.5, 25.0 | 20.2, 22.9, 20.2 |
+| In the background | 11.3, 14.5, 13.6 | 17.9, 18.7, 22.0 | 28.6, 25.0, 22.7 |
+
+I expected a clear gain in query p99, and there is none: collection pauses set it ([JVM options](jvm-options.md)). The gain is in
+commit p99, in each pair of runs, and in analytic throughput.
+
+`SCHED_IDLE` for query threads alone gave a query p50 of 1.3 ms against 1.8 ms in one run on a noisy guest. It is not the default,
+because such a thread gets 0.3% of a busy core, also while it holds a lock that a request needs.

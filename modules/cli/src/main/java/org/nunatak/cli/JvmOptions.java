@@ -2,7 +2,10 @@ package org.nunatak.cli;
 
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +16,8 @@ import org.nunatak.server.settings.SharedSettings;
 final class JvmOptions {
   private static final int SMALL_CORE_COUNT = 4;
   private static final long SMALL_HEAP_BYTES = 512 << 20;
+  private static final long LARGE_HEAP_BYTES = 4L << 30;
+  private static final long FILE_MAPPING_COUNT = 32_768;
 
   private JvmOptions() {}
 
@@ -28,17 +33,14 @@ final class JvmOptions {
             Objects.requireNonNullElseGet(settings.memoryBytes, JvmOptions::getDefaultMemoryBytes));
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (budget.getHeapBytes() >> 20) + "m");
-    options.add("-Xms" + (budget.getHeapBytes() >> 20) + "m");
     options.add("-XX:MaxDirectMemorySize=" + (budget.getDirectBytes() >> 20) + "m");
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
     }
-    if (shouldPreTouch(budget.getHeapBytes(), localNodeCount, getMachineBytes())) {
-      options.add("-XX:+AlwaysPreTouch");
-    }
+    options.addAll(listHeapOptions(budget.getHeapBytes(), localNodeCount, getMachineBytes()));
     options.addAll(listInliningOptions(settings));
     if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(listCollectorOptions(budget));
+      options.addAll(listCollectorOptions(budget.getHeapBytes(), readMappingLimit()));
     }
     options.addAll(
         List.of(
@@ -74,6 +76,22 @@ final class JvmOptions {
         && Math.max(2, localNodeCount) * heapBytes <= machineBytes / 2;
   }
 
+  static List<String> listHeapOptions(long heapBytes, int localNodeCount, long machineBytes) {
+    if (shouldPreTouch(heapBytes, localNodeCount, machineBytes)) {
+      return List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
+    }
+    // ZGC allocates the pages of the initial heap even without touching them.
+    return List.of("-Xms" + (Math.min(heapBytes, LARGE_HEAP_BYTES) >> 20) + "m");
+  }
+
+  private static long readMappingLimit() {
+    try {
+      return Long.parseLong(Files.readAllLines(Path.of("/proc/sys/vm/max_map_count")).getFirst());
+    } catch (IOException notLinux) {
+      return Long.MAX_VALUE;
+    }
+  }
+
   private static long getMachineBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
@@ -91,9 +109,17 @@ final class JvmOptions {
         : List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150");
   }
 
-  private static List<String> listCollectorOptions(MemoryBudget budget) {
-    return budget.getHeapBytes() < SMALL_HEAP_BYTES
-        ? List.of("-XX:+UseSerialGC")
-        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+  /**
+   * The pauses of G1 set query p99, but ZGC needs more free heap to keep up with allocation, and up
+   * to two memory mappings per mebibyte beside those of the store's files.
+   */
+  static List<String> listCollectorOptions(long heapBytes, long mappingLimit) {
+    if (heapBytes < SMALL_HEAP_BYTES) {
+      return List.of("-XX:+UseSerialGC");
+    }
+    return heapBytes < LARGE_HEAP_BYTES || 2 * (heapBytes >> 20) + FILE_MAPPING_COUNT > mappingLimit
+        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
+        // Most kernels offer no huge pages for shared memory, which is not worth a warning.
+        : List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-Xlog:pagesize=off:stderr");
   }
 }

@@ -202,11 +202,13 @@ final class ScenarioCluster implements AutoCloseable {
     double highest = 0;
     for (int index = 0; index < nodeUrls.size(); index++) {
       String processId = Files.readString(resolveFile("node-" + index + ".pid")).strip();
-      for (String line : Files.readAllLines(Path.of("/proc", processId, "status"))) {
-        if (line.startsWith("RssAnon:")) {
-          highest = Math.max(highest, Long.parseLong(line.replaceAll("\\D", "")) / 1024.0);
-        }
-      }
+      // The heap of ZGC counts as shared memory.
+      long kibibytes =
+          Files.readAllLines(Path.of("/proc", processId, "status")).stream()
+              .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
+              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+              .sum();
+      highest = Math.max(highest, kibibytes / 1024.0);
     }
     return highest;
   }
