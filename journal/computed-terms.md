@@ -56,7 +56,8 @@ the decoding from the parallel input phase to the output.
 
 A `COUNT(DISTINCT *)` that had spilled ended 4.3 s after its timeout. The deadline was checked every 16,384 rows,
 but not while a mapped table was copied or rehashed, and the files were unmapped before the error was sent.
-Writes to a mapped file now check the deadline every 256 values, and large files are deleted on another thread.
+Writes to a mapped file now check the deadline every 16 values, and large files are deleted on another thread.
+The query now ends 0.6 to 0.8 s late, against 0.7 to 1.0 s with a check every 256 values. The rest was not traced.
 
 ## Not done
 

@@ -99,6 +99,10 @@ class QuerySizeTest {
         "SELECT * { ?a ?p ?b FILTER (STR(?a) = 'http://example.org/person7') }",
         "SELECT ?a (COUNT(*) AS ?n) { ?a :knows ?b } GROUP BY ?a HAVING (?a = :person7)",
         "SELECT * { { SELECT ?a ?c { ?a :knows ?b . ?b :knows ?c } LIMIT 3 } ?c :name ?n }",
+        "SELECT * { :person7 :knows ?a OPTIONAL { ?b :knows ?c FILTER (?a = ?b) } }",
+        "SELECT * { :person7 :knows ?a { SELECT * { ?a :name ?n } ORDER BY ?n } }",
+        "SELECT * { ?a :name ?n FILTER (?n = CONCAT('no', 'body')) }",
+        "SELECT * { ?a :knows? ?b FILTER (?a = :person7) }",
         "SELECT * { ?a :knows ?b . ?b :knows ?c . :city0 :name :city1 }"
       })
   void readsFewRows(String query) {

@@ -95,7 +95,7 @@ final class RandomSparql {
             ? ""
             : choose(
                 "FROM :g1 FROM :g2", "FROM :g1 FROM NAMED :g2", "FROM NAMED :g1 FROM NAMED :alpha");
-    return generateSelect(1 + random.nextInt(3), dataset);
+    return generateSelect(1 + random.nextInt(3), dataset, false);
   }
 
   String generateUpdate() {
@@ -128,7 +128,7 @@ final class RandomSparql {
     };
   }
 
-  private String generateSelect(int depth, String dataset) {
+  private String generateSelect(int depth, String dataset, boolean isSubquery) {
     String where = dataset + " " + generateGroup(depth);
     String key = connected ? "?a" : choose(VARIABLES);
     String other = choose(VARIABLES.stream().filter(variable -> !variable.equals(key)).toList());
@@ -150,7 +150,14 @@ final class RandomSparql {
                   freshCount++,
                   where);
       case 0 -> "SELECT DISTINCT " + key + " " + other + " " + where;
-      case 1 -> "SELECT " + key + " " + other + " " + where;
+      case 1 ->
+          "SELECT "
+              + key
+              + " "
+              + other
+              + " "
+              + where
+              + (isSubquery ? choose("", " ORDER BY " + other) : "");
       case 2 ->
           "SELECT %s %s %s GROUP BY %s %s"
               .formatted(
@@ -221,7 +228,7 @@ final class RandomSparql {
       case 4 -> "MINUS " + generateGroup(depth);
       case 5, 6 -> "FILTER(" + generateCondition(2) + ")";
       case 7 -> "GRAPH " + choose(choose(GRAPHS), "?g", "?a") + " " + generateGroup(depth);
-      case 8 -> "{ " + generateSelect(depth, "") + " }";
+      case 8 -> "{ " + generateSelect(depth, "", true) + " }";
       case 9 -> generateValues();
       case 10 -> generateBind();
       case 11 ->
@@ -231,6 +238,10 @@ final class RandomSparql {
               + generatePath(2)
               + " "
               + generateSubject()
+              + choose(
+                  "",
+                  "",
+                  " FILTER(%s = %s)".formatted(choose(VARIABLES.subList(0, 4)), generateConstant()))
               + " }";
       case 12 -> generateGroup(depth);
       default -> generateTriples();
@@ -348,7 +359,19 @@ final class RandomSparql {
     String variable = choose(VARIABLES);
     return switch (random.nextInt(depth == 0 ? 7 : 12)) {
       case 0 -> variable + choose(" < ", " > ", " >= ", " <= ") + choose(LITERALS.subList(0, 19));
-      case 1 -> variable + choose(" = ", " != ") + generateConstant();
+      case 1 ->
+          variable
+              + choose(
+                  choose(" = ", " != ") + generateConstant(),
+                  choose(" = ", " != ") + generateConstant(),
+                  choose(" = ", " < ", " >= ")
+                      + choose(
+                          "1 + 1",
+                          "3 / 2",
+                          "1 / 0",
+                          "xsd:integer('2')",
+                          "LCASE('AB')",
+                          "xsd:date('2020-01-01')"));
       case 2 -> variable + choose(" = ", " != ", " = ") + choose(VARIABLES);
       case 3 -> choose("BOUND", "!BOUND", "isIRI", "isLiteral", "isNumeric") + "(" + variable + ")";
       case 4 ->

@@ -86,7 +86,7 @@ public record ValueRanges(int position, long[] bounds) {
       Restriction restriction, long[] constants, QueryTerms terms) {
     LongArrayList pairs = new LongArrayList();
     for (Restriction.Bound bound : restriction.alternatives()) {
-      long constant = Operands.getValue(bound.operand(), constants);
+      long constant = bound.getValue(constants, terms);
       long[] candidates =
           bound.isOnText()
               ? CandidateIntervals.findByText(constant, terms)

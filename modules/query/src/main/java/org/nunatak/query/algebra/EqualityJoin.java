@@ -36,7 +36,8 @@ public record EqualityJoin(
   }
 
   /** Returns the OPTIONAL with its two sides connected, or null. */
-  @Nullable Pattern connectOptional(Pattern left, Pattern right, List<Condition> conditions) {
+  public @Nullable Pattern connectOptional(
+      Pattern left, Pattern right, List<Condition> conditions) {
     boolean isFirstLeft = left.scope().certain().containsAll(firstKey.slots());
     Formula leftKey = isFirstLeft ? firstKey : secondKey;
     Formula rightKey = isFirstLeft ? secondKey : firstKey;

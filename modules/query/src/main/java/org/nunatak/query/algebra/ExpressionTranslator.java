@@ -279,15 +279,31 @@ final class ExpressionTranslator {
     if (!left.isVariable() || symbols.isConstant(left.asVar())) {
       return null;
     }
-    if (!right.isConstant() && !(right.isVariable() && symbols.isConstant(right.asVar()))) {
+    if (!Expression.isDeterministic(right) || !isConstant(right)) {
       return null;
+    }
+    if (right.isFunction()) {
+      return new Restriction(
+          names.getSlot(left.asVar()),
+          List.of(
+              new Restriction.Bound(comparison, Operands.NONE, translateFormula(right), isOnText)));
     }
     int constant =
         symbols.getConstantOperand(
             right.isConstant() ? right.getConstant().asNode() : right.asVar());
     return new Restriction(
         names.getSlot(left.asVar()),
-        List.of(new Restriction.Bound(comparison, constant, isOnText)));
+        List.of(new Restriction.Bound(comparison, constant, null, isOnText)));
+  }
+
+  private boolean isConstant(Expr expression) {
+    return switch (expression) {
+      case ExprFunctionOp _ -> false;
+      case ExprFunction function -> function.getArgs().stream().allMatch(this::isConstant);
+      default ->
+          expression.isConstant()
+              || (expression.isVariable() && names.symbols().isConstant(expression.asVar()));
+    };
   }
 
   private static @Nullable Restriction uniteRestrictions(List<@Nullable Restriction> restrictions) {

@@ -48,7 +48,9 @@ final class FilterPushdown {
     for (Condition condition : remaining) {
       EqualityJoin join = findJoin(condition);
       Pattern connected =
-          join == null ? null : join.connectOptional(left, filteredRight, remaining);
+          join == null || join.comparesVariables()
+              ? null
+              : join.connectOptional(left, filteredRight, remaining);
       if (connected != null) {
         return connected;
       }

@@ -33,6 +33,14 @@ final class JoinFlattening {
       boolean isPlainJoin = side instanceof Join join && join.conditions().isEmpty();
       items.addAll(isPlainJoin ? ((Join) side).items() : List.of(side));
     }
+    // A join does not keep the order of a subquery.
+    items.replaceAll(item ->
+        items.size() > 1
+                && item instanceof Pattern.Slice slice
+                && slice.offset() == 0
+                && slice.limit() == Long.MAX_VALUE
+            ? slice.input()
+            : item);
     items.replaceAll(item -> item instanceof Pattern.Closure c ? removeNodeTest(c, items) : item);
     return Patterns.createJoin(items, List.of());
   }

@@ -1,10 +1,33 @@
 package org.nunatak.query.algebra;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
+import org.nunatak.expression.QueryTerms;
 
 /** A disjunction of comparisons of one variable with constants. */
 public record Restriction(int slot, List<Bound> alternatives) {
-  /** The comparison {@code variable comparison operand}, or {@code STR(variable) = operand}. */
-  public record Bound(Comparison comparison, int operand, boolean isOnText) {}
+  /**
+   * The comparison {@code variable comparison value}, or {@code STR(variable) = value}.
+   *
+   * @param operand the value, unless there is a formula
+   * @param formula computes the value from constants
+   */
+  public record Bound(
+      Comparison comparison, int operand, @Nullable Formula formula, boolean isOnText) {
+    /** Returns the canonical ID of the value, or 0 if computing it is an error. */
+    public long getValue(long[] constants, QueryTerms terms) {
+      if (formula == null) {
+        return Operands.getValue(operand, constants);
+      }
+      long[][] columns =
+          Arrays.stream(formula.operands())
+              .mapToObj(input -> new long[] {Operands.getValue(input, constants)})
+              .toArray(long[][]::new);
+      long[] result = new long[1];
+      formula.expression().evaluate(columns, 1, result, terms, true);
+      return result[0];
+    }
+  }
 }

@@ -2,6 +2,7 @@ package org.nunatak.query.operator;
 
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Lane;
@@ -17,23 +18,26 @@ import org.nunatak.term.TermKind;
  * wherever that equals only itself. Numbers and dates leave the target unbound.
  */
 public final class EqualityStep extends Step {
-  private final int sourceSlot;
+  private final int source;
   private final int targetSlot;
 
-  /** The input must bind {@code sourceSlot}, and must not bind {@code targetSlot}. */
-  public EqualityStep(int sourceSlot, int targetSlot) {
-    this.sourceSlot = sourceSlot;
+  /**
+   * {@code source} is a constant or a slot that the input binds. The input must not bind {@code
+   * targetSlot}.
+   */
+  public EqualityStep(int source, int targetSlot) {
+    this.source = source;
     this.targetSlot = targetSlot;
   }
 
   @Override
   protected Demand propagateDemand(Demand demand) {
-    return demand.addSlots(SlotSet.of(sourceSlot));
+    return demand.addSlots(SlotSet.of(source));
   }
 
   @Override
   public String describeStep(IntFunction<String> formatOperand) {
-    return "Equate " + formatOperand.apply(targetSlot) + " with " + formatOperand.apply(sourceSlot);
+    return "Equate " + formatOperand.apply(targetSlot) + " with " + formatOperand.apply(source);
   }
 
   @Override
@@ -41,7 +45,12 @@ public final class EqualityStep extends Step {
     BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
     Batch targets = lane.getExecution().createBatch();
     return batch -> {
-      long[] ids = Arrays.copyOf(batch.getColumn(sourceSlot), batch.getRowCount());
+      long[] ids = new long[batch.getRowCount()];
+      if (Operands.isVariable(source)) {
+        System.arraycopy(batch.getColumn(source), 0, ids, 0, ids.length);
+      } else {
+        Arrays.fill(ids, lane.getBindings().getConstant(source));
+      }
       Arrays.setAll(ids, row -> equalsOnlyItself(ids[row]) ? ids[row] : TermIds.UNBOUND);
       targets.setColumn(targetSlot, lane.getBindings().terms().canonicalizeIds(ids, ids.length));
       return writer.pushRows(batch, Batch.ALL_ROWS, targets, Batch.ALL_ROWS, ids.length);

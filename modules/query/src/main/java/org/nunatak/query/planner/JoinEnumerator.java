@@ -16,9 +16,12 @@ import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_SameTerm;
 import org.apache.jena.sparql.expr.ExprFunction2;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Comparison;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.IntersectStep;
@@ -185,13 +188,14 @@ final class JoinEnumerator {
     }
   }
 
-  /** Binds a variable of a triple pattern that a condition equates with a bound one, if any. */
+  /** Binds a variable of a triple pattern or path that a condition equates with a known term. */
   private @Nullable PartialPlan equateVariables(PartialPlan input, Pattern pattern) {
     for (int[] pair : equalities) {
-      if (pattern instanceof Pattern.Quad
-          && !isRelated(input, pattern)
-          && input.certain().contains(pair[0])
-          && pattern.scope().certain().contains(pair[1])) {
+      boolean isKnown =
+          Operands.isConstant(pair[0])
+              ? pattern instanceof Pattern.Closure
+              : input.certain().contains(pair[0]) && pattern instanceof Pattern.Quad;
+      if (isKnown && !isRelated(input, pattern) && pattern.scope().certain().contains(pair[1])) {
         return input
             .addStep(() -> new EqualityStep(pair[0], pair[1]), input.rowCount(), input.rowCount())
             .bindSlots(SlotSet.EMPTY, SlotSet.of(pair[1]));
@@ -201,6 +205,17 @@ final class JoinEnumerator {
   }
 
   private void collectEquality(Condition condition) {
+    if (condition instanceof Condition.Computed(_, Restriction restriction, _)
+        && restriction != null
+        && restriction.alternatives().size() == 1
+        && restriction.alternatives().getFirst()
+            instanceof
+            Restriction.Bound(Comparison comparison, int operand, Formula formula, boolean isOnText)
+        && comparison == Comparison.EQUAL
+        && formula == null
+        && !isOnText) {
+      equalities.add(new int[] {operand, restriction.slot()});
+    }
     if (condition instanceof Condition.Computed(Formula formula, _, _)
         && formula.source() instanceof ExprFunction2 function
         && (function instanceof E_Equals || function instanceof E_SameTerm)

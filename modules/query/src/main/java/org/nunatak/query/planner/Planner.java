@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Condition;
-import org.nunatak.query.algebra.EqualityJoin;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.Operands;
@@ -60,12 +59,14 @@ final class Planner {
 
   private final PartialPlan unit;
   private final AggregationPlanner aggregations;
+  private final EqualityPlanner equalities;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
 
   private Planner(Symbols symbols, CostModel costs) {
     this.symbols = symbols;
     this.costs = costs;
+    this.equalities = new EqualityPlanner(costs);
     this.aggregations = new AggregationPlanner(this, symbols);
 
     this.unit = PartialPlan.createUnit(symbols.getSlotCount());
@@ -206,8 +207,11 @@ final class Planner {
     return switch (pattern) {
       case Pattern.Quad quad -> costs.addLookup(quad, input);
       case Pattern.Join join ->
-          new JoinEnumerator(this, connectValueEqualities(join)).findPlan(input);
-      case Pattern.LeftJoin join -> addOptional(joinPattern(input, join.left()), join);
+          new JoinEnumerator(this, equalities.connectJoin(join)).findPlan(input);
+      case Pattern.LeftJoin join -> {
+        Pattern.LeftJoin connected = equalities.connectOptional(join);
+        yield addOptional(joinPattern(input, connected.left()), connected);
+      }
       case Pattern.Union union -> addUnion(input, union);
       case Pattern.Extend extend -> addExtend(joinPattern(input, extend.input()), extend);
       case Pattern.Values values ->
@@ -230,23 +234,6 @@ final class Planner {
     };
   }
 
-  /** Joins on a computed key where {@code ?a = ?b} compares values that have several terms. */
-  private Pattern.Join connectValueEqualities(Pattern.Join join) {
-    for (Condition condition : join.conditions()) {
-      if (condition instanceof Condition.Computed(Formula formula, _, EqualityJoin equality)
-          && equality != null
-          && equality.connectItems(join.items(), join.conditions())
-              instanceof Pattern.Join connected
-          && join.items().stream()
-              .noneMatch(item ->
-                  item instanceof Pattern.Quad quad
-                      && costs.bindsOnlyIdentities(quad, formula.slots()))) {
-        return connectValueEqualities(connected);
-      }
-    }
-    return join;
-  }
-
   private PartialPlan addOptional(PartialPlan input, Pattern.LeftJoin join) {
     SlotSet output = join.right().scope().possible();
     SlotSet passed =
@@ -254,8 +241,13 @@ final class Planner {
             .possible()
             .intersect(output.union(Patterns.getSlots(join.conditions())))
             .union(input.getSubstitutedSlots(join.right()));
-    PartialPlan filtered = joinPattern(input.startNested(passed, SlotSet.EMPTY), join.right());
-    for (Condition condition : join.conditions()) {
+    PartialPlan start = input.startNested(passed, SlotSet.EMPTY);
+    Pattern.Join equated = equalities.findEquatedJoin(join);
+    PartialPlan filtered =
+        equated == null
+            ? joinPattern(start, join.right())
+            : new JoinEnumerator(this, equated).findPlan(start);
+    for (Condition condition : equated == null ? join.conditions() : List.<Condition>of()) {
       filtered = conditions.addCondition(filtered, condition);
     }
     PartialPlan inner = filtered;

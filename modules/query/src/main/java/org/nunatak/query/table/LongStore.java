@@ -14,7 +14,7 @@ public final class LongStore implements AutoCloseable {
   private static final int MAX_UNACCOUNTED_LENGTH = 1024;
 
   private static final int MAX_HEAP_LENGTH = 1 << 30;
-  private static final int WRITES_PER_DEADLINE_CHECK = 256;
+  private static final int WRITES_PER_DEADLINE_CHECK = 16;
   private static final long COPIED_BYTES_PER_DEADLINE_CHECK = 4 << 20;
 
   private final QueryMemory memory;

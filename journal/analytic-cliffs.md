@@ -1,0 +1,101 @@
+# Finding and removing cliffs in analytic queries
+
+## Problem and method
+
+The engine was 4.8 times faster than Virtuoso on the shapes it was developed with, and 1.6 times on BSBM's
+business intelligence queries. Workloads that it has not seen matter more than either, so four sets of queries
+were run against both stores, and each bad ratio was traced to a general cause:
+
+- BSBM's 8 queries on 10.1 million triples, with product types of all four levels.
+- 56 queries on a skewed social and shop graph of 9.1 million triples without templated IRIs: stars, chains,
+  cycles, aggregates, string functions, negation, paths and large results.
+- 85 queries on that graph that say simple things in awkward ways.
+- 400 random connected patterns of 3 to 11 triples, each run once as a new shape.
+
+Times are medians in ms over HTTP, on one node with 8 virtual EPYC cores on a shared host. Separate runs of
+the same build differ by up to 30%. "Switched" means that the change was turned on and off at run time in one
+process, with interleaved runs. Expressions are in [computed-terms.md](computed-terms.md).
+
+## Changes
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Divide batches among threads by estimated work (switched) | BSBM, geometric mean of 14 small and medium cases | 12.5 | 8.8 |
+| | BSBM 7: NOT EXISTS for 1,000 rows | 38 | 13.5 |
+| Eager aggregation, with the change above | BSBM 4, second-level type | over 5,000 | 296 |
+| | Count of a star of three many-valued predicates | 297 | 50 |
+| Sample sort, and serialization on several threads | 500,000 rows by name | 1,340 | 195 |
+| Serialization on several threads | 500,000 rows, 199 MB of JSON | 757 | 342 |
+| Sort cutoff in the lookup | Newest 20 of 500,000, with a join | 20 | 9 |
+| Hash tables built in partitions | Anti-join of 1.4 million rows with themselves | 52 | 35 |
+| A small hash table turns the probing scan into lookups (switched) | BSBM, the 14 cases | 9.1 | 8.8 |
+| Join on a computed key | `FILTER(?x = ?y)` on 50,000 prices | over 3,000 | 45 |
+| | The same on dates | 965 | 34 |
+| Filters on group keys move below the grouping, and listed subjects are looked up | `HAVING(?p = <a>)` | 83 | 1.5 |
+| `STR(?s) = "iri"` limits the scan | On `?s ?p ?o` | 74 | 1.8 |
+| LIMIT in a subquery avoids hash tables | 10 rows of a 4-hop chain | 32 | 3.9 |
+| Search for a regular expression's required text first | `tea[a-z]+ (s\|t)`, ignoring case | 132 | 50 |
+| Drop a leading `.*` | `.*(tease\|hose).*` | over 3,000 | 180 |
+
+The largest general gain was the least expected. A seek counted as 4 rows of work where it costs over 100, and a
+batch moved to another thread only as a whole, so queries of 5 to 50 ms ran mostly on one core. Parts three times
+larger than 25,000 work units gave 10.3 instead of 8.8 ms; parts a third as large gave 9.8 instead of 10.3 in
+another series. The constant is now 12,000.
+
+Eager aggregation is a rewrite that the planner tries for each part of the join that one variable connects to the
+rest. The alternative, weights on all rows, already exists for counts, but the planner cannot see its effect and
+it does not extend to sums. The rewrite is not free of regret: a join of 300,000 rows that it reduced only threefold
+went from 10 to 15 ms, and doubling the assumed cost of a group did not prevent that.
+
+Four more cliffs were removed afterwards, and are checked by the rows that their plans read, not timed: a constant
+that a filter gives to a path (30 ms before), `OPTIONAL { .. FILTER(?a = ?b) }` on IRIs (92), ORDER BY in a joined
+subquery (105), and a comparison with a computed constant such as `xsd:dateTime("..")` (25).
+
+## Overall
+
+Commit da8a6da against these changes and all others of that time, alternately, three runs each:
+
+| Geometric mean, ms | Before | After |
+|---|---|---|
+| BSBM business intelligence with its own driver, `-w 3 -runs 4 -t 3000` | 42.3, 39.2, 31.3, with 3 timeouts | 21.8, 21.4, 18.7 |
+| The 56 queries | 59.0, 56.4, 62.2 | 32.5, 34.1, 34.5 |
+
+Three of the 56 became slower: the rewrite mentioned above, a comparison of two names (77 to 100 ms), and `MAX` of
+texts (131 to 158 ms). The last two mostly decode terms, and the lexicon's layout changed in between; the cause
+was not isolated. After three warm-up mixes BSBM's smallest queries take 8 ms with either build, against 3 to 4 ms
+in a warm process with a lighter client, which limits the gain that its driver shows.
+
+## What did not work
+
+- **Reading a subject's later predicates in its first lookup** (commit 62cbb01). A sparse seek costs about a
+  microsecond, and stars repeat it per predicate, so up to 2x was expected. Switched, latency improved by 1 to 4%,
+  which is within the noise, and BSBM Explore took 13.3 s of server CPU per 600 mixes instead of 12.7. It was removed.
+- **Building small hash tables on one thread** (switched): 8.8 against 8.5 ms in one series and 10.3 against 10.6 in
+  the next. Not kept.
+- **Helpers that wake each other**, instead of the first thread waking all: 1% (switched). Kept, since the wakeup
+  also left the queue's lock.
+
+## First executions
+
+In a warm process a new shape of 3 to 11 patterns took 1.6 ms against 0.85 ms for a known one: 30% parsing and
+translation, and 30% planning. The search for intersections was 12% and now has a cheap first test, and the beam
+is now proportional to the greedy plan's cost; those two were not measured alone. In a process that has run only
+a few hundred queries the same shapes take about 5 ms, and the first query of all 250 to 600 ms. That is class
+loading and compilation; see [jvm-options.md](jvm-options.md).
+
+## Still slow
+
+| Query | ms | Virtuoso | Cause |
+|---|---|---|---|
+| BSBM 4 on the root type | over 4,000 | over 13,000 | Each feature is still paired with each product after eager aggregation |
+| Difference of two dateTimes, 300,000 rows | 2,040 | 352 | Evaluated by Jena |
+| `NOT EXISTS` correlated only by an equality of expressions | 425 | over 3,500 | A cross product |
+
+Subqueries that repeat a join, as BSBM 5 and 8 do, evaluate it each time. One response is still
+sent at about 800 MB/s, so 50 million rows of JSON take 19 to 20 s as before.
+
+## A difference that was Jena's
+
+One random query on the large graph returned 77 rows against Jena's 36. On a smaller graph with the same query,
+Jena's reference engine agreed with ours (11 rows) and its main engine returned 5, only when MINUS followed an
+OPTIONAL. The large graph uses the main engine as its oracle, so long series can report this again.
