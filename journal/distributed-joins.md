@@ -8,12 +8,12 @@ analytic geometric mean was 437 ms on 3 machines, 1,381 ms on 12 and 1,479 ms on
 Unless stated, figures are from 12 virtual machines with 2 cores each, 100 million triples, TLS and one
 analytic client: the geometric mean of the 13 shapes over 20 s, after about a minute of warm-up. They are
 single runs of successive builds, which also contain other changes. Two runs of one build differed by
-up to 20%, and the machines by a factor of 2 in speed.
+up to 35%, and the machines by a factor of 2 in speed.
 
 ## Roofline
 
-Under analytic load a node that sent and received about 21 MB/s each way spent 30% of a core in the tunnel, the kernel
-and TLS: about 7 ns per byte at each end. A bit-packed row of two IDs is 5 bytes, so exchanging it costs
+Under analytic load one node spent 30% of a core in the tunnel, the kernel and TLS. By the sizes in the plans
+it moved about 21 MB/s each way, which is about 7 ns per byte at each end. A bit-packed row of two IDs is 5 bytes, so exchanging it costs
 70 ns, where a scan costs 8 ns and a probe 10 ns. A round trip is 3 ms, and a stage needs two. The design
 therefore has to avoid exchanges, not only spread them; on a data centre network they would cost far less.
 
@@ -36,12 +36,18 @@ as literals. The coordinator parses its own text once, and runs a query alone if
 | Hash tables computed once, then partitioned or broadcast | 359 | |
 | Scans by subject; filters on the table's side; restart after an overrun | 239 | 218 |
 | Predicate test inside the storage scan; corrected costs | 237 | 261 |
+| Exchanges count in the join order | 3.4 queries/s, against 2.7 in the row above | 2.5, against 2.6 |
+| Zones without the predicate are skipped | 3.1 queries/s | |
+| No read sampling in stages; slow nodes get fewer rows; fewer samples per scan | 195, 262 | 418, 411 |
+| The same build with `--distributed-queries never`, between those runs | 1,147 | 993, 877 |
 
+The 3-machine cluster became about twice as slow during these runs, also for a shape that runs without stages.
+The cause was not found, so only adjacent runs compare. The last three changes were not measured one by one.
 
 1. **Lookups at the owners only.** Every node built every hash table from remote pages: 12 times the
    traffic from the 3 replicas of a predicate, and the planner's bushy plans left most work on the
-   coordinator. A seek at the owner cost 250-300 ns, several times a scan and a probe.
-2. **Partitioned hash joins.** Nodes were 63% idle. A predicate's POS range is on 3 to 6 nodes however
+   coordinator. A seek at the owner cost about 300 ns, several times a scan and a probe.
+2. **Partitioned hash joins.** A sampled node was 63% idle. A predicate's POS range is on 3 to 6 nodes however
    large the cluster is, and their links were the limit. More machines could not have helped.
 3. **Scans by subject.** Reading a pattern from SPO costs about 8 times more rows, but on every node and
    with no network, and the whole star is then local. This is the part that grows with the cluster.
@@ -75,7 +81,15 @@ as literals. The coordinator parses its own text once, and runs a query alone if
 - A failed stage falls back to the coordinator, which would hide its defects. The forced tests therefore
   also assert that no attempt failed.
 
+## On real processes
+
+- Two analytic clients for 45 s, while one node was paused for 10 s and another was killed: four attempts were
+  repeated, no query failed, no answer was wrong, and the slowest took 3.8 s.
+- At 600 interactive queries/s, one of about 33,000 ran in stages. Their p99 was 45 ms alone and 76 ms beside one
+  analytic client. After that run a gap was closed: a task of under 250,000 rows escaped the core budget.
+
 ## Not built
 
 Streaming between stages, which would overlap transfer and work; filters of a table's keys sent to the
-scans; a divided path search; splitting a frequent key over several nodes.
+scans; a divided path search; splitting a frequent key over several nodes; skipping predicates where a scan
+also merges recent commits.

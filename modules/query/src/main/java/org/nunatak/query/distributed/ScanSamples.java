@@ -5,11 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Caches;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
@@ -53,7 +53,7 @@ final class ScanSamples {
   /** Returns the statements of the store, rounded so that plans do not change with each commit. */
   long getStatementCount(StatementSource source) {
     long count =
-        getCached(
+        Caches.getCached(
             statementCounts,
             IndexOrder.SPO,
             () -> source.estimateRowCount(IndexOrder.SPO, List.of(KeyInterval.ALL)));
@@ -68,7 +68,7 @@ final class ScanSamples {
             MAX_SUBJECT_KEY_COUNT / rangeCount,
             MIN_SUBJECT_KEYS_PER_RANGE,
             MAX_SUBJECT_KEYS_PER_RANGE);
-    return getCached(
+    return Caches.getCached(
         subjectKeys,
         rangeCount,
         () ->
@@ -86,7 +86,7 @@ final class ScanSamples {
             .toArray(long[][]::new);
     Span span =
         new Span(Keyspace.of(path.order()), new Prefixes(prefix, prefix.length, 1).getInterval(0));
-    return getCached(
+    return Caches.getCached(
         keysByPrefix,
         span,
         () ->
@@ -94,15 +94,5 @@ final class ScanSamples {
                 path.order(),
                 List.of(span.interval()),
                 Math.min(MAX_KEY_COUNT, KEYS_PER_RANGE * rangeMap.findRanges(span).size())));
-  }
-
-  /** Measures outside the cache's locks, since a measurement waits for other nodes. */
-  private static <K, V> V getCached(Cache<K, V> cache, K key, Supplier<V> measurement) {
-    V value = cache.getIfPresent(key);
-    if (value == null) {
-      value = measurement.get();
-      cache.put(key, value);
-    }
-    return value;
   }
 }

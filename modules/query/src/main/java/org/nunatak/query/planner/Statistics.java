@@ -8,10 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.Futures;
 import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Caches;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
@@ -125,7 +125,7 @@ public final class Statistics {
     boolean isLeftSmaller = leftCount <= rightCount;
     Column smaller = isLeftSmaller ? leftColumn : rightColumn;
     Column larger = isLeftSmaller ? rightColumn : leftColumn;
-    return getCached(
+    return Caches.getCached(
         selectivities,
         new JoinKey(smaller, larger),
         () -> {
@@ -159,7 +159,7 @@ public final class Statistics {
   double getDistinctCount(StatementSource source, TriplePattern pattern, int position) {
     long rowCount = getRowCount(source, pattern);
     Column column = new Column(pattern, getSizeClass(rowCount), position);
-    return getCached(
+    return Caches.getCached(
         distinctCounts,
         column,
         () -> {
@@ -182,7 +182,7 @@ public final class Statistics {
 
   /** Returns the sorted values of {@code column} in evenly spaced rows. */
   private long[] getSample(StatementSource source, Column column) {
-    return getCached(
+    return Caches.getCached(
         samples,
         column,
         () -> {
@@ -220,16 +220,6 @@ public final class Statistics {
 
   private static int getSizeClass(long rowCount) {
     return Long.SIZE - Long.numberOfLeadingZeros(rowCount);
-  }
-
-  /** Computes outside the cache's locks, since a measurement may wait for another node. */
-  private static <K, V> V getCached(Cache<K, V> cache, K key, Supplier<V> measurement) {
-    V value = cache.getIfPresent(key);
-    if (value == null) {
-      value = measurement.get();
-      cache.put(key, value);
-    }
-    return value;
   }
 
   /** Lifetimes are random, so that the queries that measure again do not come all at once. */
