@@ -64,6 +64,8 @@ The cause was not found, so only adjacent runs compare. The last three changes w
   fetched 6.4 million rows, and one shape took 705 ms instead of 309. In a stage it needs 20 times the seeks.
 - **Estimates.** One shape is estimated at 3,000 rows and has 1.2 million. No threshold helps, so a query
   that has processed a million rows and returned none starts again, assuming that every join is large.
+- **A fixed 2 s limit on silence.** A short query with inflated estimates ran in stages, and stalled 2.5 s when a node was
+  paused. The limit now starts at 100 ms and grows with the query's age, and a plan that proves small loses its stages.
 - **Small batches after a grouping** cost 64 sequential round trips, 300 ms, in the next lookup.
 - **A coordinator at background priority** waits behind its own node's tasks between stages. Only its
   pipeline runs in the background now. The gain was not measured alone.
@@ -84,7 +86,7 @@ The cause was not found, so only adjacent runs compare. The last three changes w
 ## On real processes
 
 - Two analytic clients for 45 s, while one node was paused for 10 s and another was killed: four attempts were
-  repeated, no query failed, no answer was wrong, and the slowest took 3.8 s.
+  repeated, no query failed, no answer was wrong, and the slowest took 3.8 s (with the fixed 2 s limit).
 - At 600 interactive queries/s, one of about 33,000 ran in stages. Their p99 was 45 ms alone and 76 ms beside one
   analytic client. After that run a gap was closed: a task of under 250,000 rows escaped the core budget.
 

@@ -159,8 +159,9 @@ final class PlanRun {
   }
 
   private void restartIfUseful() {
-    if (state.get() == State.SILENT
-        && coordinator.recordOverrun(planned)
+    if (state.get() != State.SILENT) {
+      coordinator.recordLargeRun(planned.plan());
+    } else if (coordinator.recordOverrun(planned)
         && state.compareAndSet(State.SILENT, State.RESTARTING)) {
       throw new RestartException();
     }

@@ -98,6 +98,23 @@ class DistributedQueryTest {
     assertThat(cluster.selectRows(text, QueryDataset.STORED)).isEqualTo(expected);
   }
 
+  /** The filter passes no row, which the estimates do not know. */
+  @Test
+  void overestimatedQueryRunsWithoutStagesNextTime() {
+    coordinator.setMode(DistributionMode.AUTO);
+    PreparedQuery query =
+        cluster.prepareQuery(
+            "SELECT (MAX(CONCAT(STR(?a), STR(?d))) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :knows ?d FILTER (isBlank(?a)) FILTER (isBlank(?b)) FILTER (isBlank(?c)) }");
+    assertThat(
+            cluster.<String>runRequest(
+                List.of(), request -> cluster.getEngine().analyze(query, request)))
+        .contains("Gather");
+    assertThat(
+            cluster.<String>runRequest(
+                List.of(), request -> cluster.getEngine().analyze(query, request)))
+        .doesNotContain("Gather");
+  }
+
   @Test
   void cancellationReachesEveryTask() {
     Deadline deadline = new Deadline(EngineCluster.TIMEOUT);

@@ -248,6 +248,7 @@ final class FragmentAttempt {
             run.resultsByNode.values().stream()
                 .mapToLong(TaskResult::elapsedNanos)
                 .average()
-                .orElse(0));
+                .orElse(0),
+        run.resultsByNode.values().stream().mapToLong(TaskResult::processedRowCount).sum());
   }
 }

@@ -8,42 +8,50 @@ import java.util.concurrent.TimeUnit;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 
-/** Remembers the nodes that did not answer, until they answer again. Thread-safe. */
+/** Knows for how long each node has left a probe unanswered. Thread-safe. */
 final class NodeHealth {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A node that is silent for this time gets no new stages. */
+  static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long NO_SESSION = 0;
 
-  private final Transport transport;
+  /** The times of the first and the last probe since the node's last answer. */
+  private record Silence(long firstNanos, long lastNanos) {}
 
-  /** The time of the last probe of each silent node. */
-  private final Map<Long, Long> probeNanosByNode = new ConcurrentHashMap<>();
+  private final Transport transport;
+  private final Map<Long, Silence> silencesByNode = new ConcurrentHashMap<>();
 
   NodeHealth(Transport transport) {
     this.transport = transport;
   }
 
-  /** Returns whether {@code peer} failed its last probe, and probes such a node now and then. */
+  long getSilentNanos(Peer peer) {
+    Silence silence = silencesByNode.get(peer.nodeId());
+    return silence == null ? 0 : System.nanoTime() - silence.firstNanos;
+  }
+
+  /** Returns whether {@code peer} should get no stages, and probes such a node now and then. */
   boolean isSilent(Peer peer) {
-    Long probeNanos = probeNanosByNode.get(peer.nodeId());
-    long now = System.nanoTime();
-    if (probeNanos != null
-        && now - probeNanos > PROBE_INTERVAL_NANOS
-        && probeNanosByNode.replace(peer.nodeId(), probeNanos, now)) {
+    Silence silence = silencesByNode.get(peer.nodeId());
+    if (silence != null && System.nanoTime() - silence.lastNanos > RETRY_INTERVAL_NANOS) {
       probeNode(peer, NO_SESSION);
     }
-    return probeNanos != null;
+    return getSilentNanos(peer) > MIN_SILENCE_NANOS;
   }
 
   /** Renews the lease of a session on {@code peer}, and returns whether the node answered. */
   CompletableFuture<Boolean> probeNode(Peer peer, long sessionId) {
+    long now = System.nanoTime();
+    silencesByNode.merge(
+        peer.nodeId(), new Silence(now, now), (earlier, _) -> new Silence(earlier.firstNanos, now));
     return transport
         .call(peer, StageMessages.RENEW_SESSION, sessionId, PROBE_TIMEOUT)
         .handle((_, failure) -> {
           if (failure == null) {
-            probeNanosByNode.remove(peer.nodeId());
-          } else {
-            probeNanosByNode.put(peer.nodeId(), System.nanoTime());
+            silencesByNode.remove(peer.nodeId());
           }
           return failure == null;
         });

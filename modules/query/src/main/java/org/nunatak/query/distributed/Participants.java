@@ -17,7 +17,11 @@ import org.nunatak.runtime.StoreException;
 
 /** The nodes of one attempt at a fragment. It renews their sessions and notices their failures. */
 final class Participants implements AutoCloseable {
-  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int PROBES_PER_LIMIT = 4;
+  private static final int NODES_PER_MIN_SILENCE = 16;
+
+  /** After a pause of this node, the answers that are waiting in its sockets get this long. */
+  private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Transport transport;
   private final NodeHealth health;
@@ -26,11 +30,20 @@ final class Participants implements AutoCloseable {
   private final Deadline deadline;
   private final Set<Peer> startedNodes = new LinkedHashSet<>();
   private long probeNanos = System.nanoTime();
-  private volatile @Nullable Peer silentNode;
+  private final long queryStartNanos;
+  private @Nullable Peer suspectedNode;
+  private long suspicionNanos;
+  private @Nullable Peer silentNode;
   private @Nullable Peer refusingNode;
 
   Participants(
-      Transport transport, NodeHealth health, List<Peer> nodes, long sessionId, Deadline deadline) {
+      Transport transport,
+      NodeHealth health,
+      List<Peer> nodes,
+      long sessionId,
+      Deadline deadline,
+      long queryStartNanos) {
+    this.queryStartNanos = queryStartNanos;
     this.transport = transport;
     this.health = health;
     this.nodes = nodes;
@@ -62,24 +75,37 @@ final class Participants implements AutoCloseable {
   /** Throws if the query or a node has ended, and renews the leases when they are due. */
   void checkActive() {
     deadline.checkActive();
-    Peer silent = silentNode;
-    if (silent != null) {
+    long now = System.nanoTime();
+    long limitNanos = getSilenceLimitNanos(now);
+    Peer silent =
+        startedNodes.stream()
+            .filter(peer -> health.getSilentNanos(peer) > limitNanos)
+            .findFirst()
+            .orElse(null);
+    if (silent == null || !silent.equals(suspectedNode)) {
+      suspectedNode = silent;
+      suspicionNanos = now;
+    } else if (now - suspicionNanos >= CONFIRMATION_NANOS) {
+      silentNode = silent;
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
           "node %s:%d does not answer".formatted(silent.host(), silent.port()));
     }
-    if (System.nanoTime() - probeNanos > PROBE_INTERVAL_NANOS) {
-      probeNanos = System.nanoTime();
-      for (Peer peer : startedNodes) {
-        health
-            .probeNode(peer, sessionId)
-            .thenAccept(hasAnswered -> {
-              if (!hasAnswered) {
-                silentNode = peer;
-              }
-            });
-      }
+    if (now - probeNanos > limitNanos / PROBES_PER_LIMIT) {
+      probeNanos = now;
+      startedNodes.forEach(peer -> health.probeNode(peer, sessionId));
     }
+  }
+
+  /**
+   * A repetition loses the work so far, and among many nodes some are always late. So the limit
+   * grows with the age of the query and with its nodes.
+   */
+  private long getSilenceLimitNanos(long now) {
+    long minimumNanos =
+        NodeHealth.MIN_SILENCE_NANOS * Math.ceilDiv(startedNodes.size() + 1, NODES_PER_MIN_SILENCE);
+    return Math.min(
+        NodeHealth.PROBE_TIMEOUT.toNanos(), Math.max(minimumNanos, (now - queryStartNanos) / 2));
   }
 
   /** After a failure, returns the nodes that the next attempt should not use. */

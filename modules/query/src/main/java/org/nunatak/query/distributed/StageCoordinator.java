@@ -3,7 +3,6 @@ package org.nunatak.query.distributed;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,8 +44,14 @@ public final class StageCoordinator {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int MAX_PLAN_COUNT = 1024;
 
-  /** A run whose exchanges carry fewer bytes did not need stages. */
-  private static final long MIN_OVERRUN_BYTES = 256 << 10;
+  /** A run whose stages processed fewer rows did not need them. */
+  private static final long MIN_STAGED_ROW_COUNT = 200_000;
+
+  /** How the last run of a plan on remote data differed from its estimates. */
+  private enum ObservedSize {
+    SMALL,
+    OVERRUN
+  }
 
   private final Gateway gateway;
   private final NodeHealth health;
@@ -54,8 +59,7 @@ public final class StageCoordinator {
   private final ScanSamples samples = new ScanSamples();
   private final Cache<Plan, StagedPlan> stagedPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
-  private final Set<Plan> overrunPlans =
-      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+  private final Map<Plan, ObservedSize> sizesByPlan = new MapMaker().weakKeys().makeMap();
   private final LongAdder finishedFragmentCount = new LongAdder();
   private final LongAdder failedAttemptCount = new LongAdder();
   private volatile DistributionMode mode = DistributionMode.AUTO;
@@ -85,17 +89,26 @@ public final class StageCoordinator {
    * whether the plan now has stages. It keeps them until a run proves small.
    */
   public boolean recordOverrun(PlannedQuery planned) {
-    overrunPlans.add(planned.plan());
+    if (!sizesByPlan.remove(planned.plan(), ObservedSize.SMALL)
+        || planStages(planned).fragments().isEmpty()) {
+      sizesByPlan.put(planned.plan(), ObservedSize.OVERRUN);
+    }
     return !planStages(planned).fragments().isEmpty();
+  }
+
+  /** Lets the estimates decide again for a plan that has returned rows from a large run. */
+  public void recordLargeRun(Plan plan) {
+    sizesByPlan.remove(plan, ObservedSize.SMALL);
   }
 
   /** Returns the fragments of the plan that should run on the cluster, which may be none. */
   public StagedPlan planStages(PlannedQuery planned) {
     Plan plan = planned.plan();
     boolean isForced = mode == DistributionMode.ALWAYS;
-    boolean isOverrun = !plan.inputs().isLocal() && overrunPlans.contains(plan);
+    ObservedSize size = plan.inputs().isLocal() ? null : sizesByPlan.get(plan);
+    boolean isOverrun = size == ObservedSize.OVERRUN;
     if (mode == DistributionMode.NEVER
-        || !(isForced || isOverrun || StagePlanner.isCandidate(plan))
+        || !(isForced || isOverrun || (size == null && StagePlanner.isCandidate(plan)))
         || planned.bindings().source() instanceof OverlaySource) {
       return StagedPlan.NONE;
     }
@@ -149,8 +162,10 @@ public final class StageCoordinator {
         substitutes.put(fragment.replacedStep(), fragment.remainder());
       }
     }
-    if (reports.values().stream().mapToLong(StageReport::byteCount).sum() < MIN_OVERRUN_BYTES) {
-      overrunPlans.remove(original);
+    if (!reports.isEmpty()
+        && reports.values().stream().mapToLong(StageReport::processedRowCount).sum()
+            < MIN_STAGED_ROW_COUNT) {
+      sizesByPlan.put(original, ObservedSize.SMALL);
     }
     execution.setRole(new NodeRole(substitutes, Map.of(), Map.of(), Set.of(), false));
     return reports;
@@ -164,6 +179,7 @@ public final class StageCoordinator {
       Map<Step, StageReport> reports) {
     Fragment fragment = plan.fragments().get(index);
     Set<Peer> excludedNodes = new HashSet<>();
+    long startNanos = System.nanoTime();
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       ClusterState state = gateway.getClusterState();
       List<Peer> nodes = listUsableNodes(state, excludedNodes);
@@ -187,7 +203,8 @@ public final class StageCoordinator {
               health,
               nodes,
               context.sessionId(),
-              execution.getTerms().getDeadline())) {
+              execution.getTerms().getDeadline(),
+              startNanos)) {
         try {
           reports.putAll(
               new FragmentAttempt(fragment, participants, placer, weights, context, execution)

@@ -71,7 +71,12 @@ final class StageMessages {
    * @param stepTotals the rows and nanoseconds of each step, if the query is profiled
    */
   record TaskResult(
-      long[] rowCounts, long[] wordCounts, long[] page, long[] stepTotals, long elapsedNanos) {}
+      long[] rowCounts,
+      long[] wordCounts,
+      long[] page,
+      long[] stepTotals,
+      long elapsedNanos,
+      long processedRowCount) {}
 
   /** Asks for the blocks for {@code nodeIndex} from the word {@code offset} on. */
   record PageRequest(long sessionId, int stageIndex, int nodeIndex, long offset) {}

@@ -113,12 +113,7 @@ final class StageSession {
           output::createWriter);
       output.flushWriters();
       publishOutput(request.stageIndex(), output);
-      return createResult(
-          stage,
-          request.stageIndex() == stages.size() - 1,
-          output,
-          profile,
-          query.getElapsedNanos());
+      return createResult(stage, request.stageIndex() == stages.size() - 1, output, profile, query);
     } finally {
       removeUser();
     }
@@ -204,7 +199,7 @@ final class StageSession {
       boolean isLast,
       StageOutput output,
       @Nullable Profile profile,
-      long elapsedNanos) {
+      RunningQuery query) {
     List<BlockBuffer> buffers = output.getBuffers();
     boolean isInline = isLast && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
     long[] stepTotals =
@@ -220,7 +215,8 @@ final class StageSession {
         buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray(),
         isInline ? buffers.getFirst().readPage(0) : Buffers.NO_LONGS,
         stepTotals,
-        elapsedNanos);
+        query.getElapsedNanos(),
+        query.getProcessedRowCount());
   }
 
   private synchronized void addUser() {

@@ -6,7 +6,7 @@ import org.nunatak.runtime.StoreException;
 
 /** Waits that a deadline, a cancellation or a failed node can end. */
 final class Waits {
-  private static final long CHECK_INTERVAL_MILLIS = 20;
+  private static final long CHECK_INTERVAL_MILLIS = 10;
 
   private Waits() {}
 
