@@ -39,5 +39,6 @@ failed on the separate machines.
 | `verify`, 5 nodes on the same cores | 10 pauses | 99 to 321, and twice 2,500 |
 
 The limit holds on separate machines with spare CPU. The stalls of 2.5 s were not routed reads: the
-verifier's short query ran in distributed stages, which gave up on a paused node only after 2 s. The other
+verifier's short query ran in distributed stages, which gave up on a paused node only after 2 s. Commit
+610adf0 shortens that to 150 ms; this run was not repeated. The other
 misses on the shared 8 cores were not traced.
