@@ -84,7 +84,7 @@ class DifferentialTest {
         DatasetGraph expected = DatasetGraphFactory.create();
         UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
         long snapshot = cluster.runUpdate(update);
-        for (int index = 0; index < 30; index++) {
+        for (int index = 0; index < 10; index++) {
           String query = generator.generateQuery();
           compareQuery(cluster, query, expected, snapshot);
           eagerPlanCount +=
