@@ -89,6 +89,8 @@ The cause was not found, so only adjacent runs compare. The last three changes w
   repeated, no query failed, no answer was wrong, and the slowest took 3.8 s (with the fixed 2 s limit).
 - At 600 interactive queries/s, one of about 33,000 ran in stages. Their p99 was 45 ms alone and 76 ms beside one
   analytic client. After that run a gap was closed: a task of under 250,000 rows escaped the core budget.
+- After the limit on silence was lowered, ten pauses of a node other than the leader stalled clients of other nodes for 73 to 253 ms
+  (`verify --faults pause --stall-trials 10 --triples 2000000 --intensity 0.1`, five processes on a busy machine).
 
 ## Not built
 
