@@ -11,10 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -26,6 +23,7 @@ import org.nunatak.gateway.RangeReader;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.ThreadPools;
 import org.nunatak.storage.Key;
 
 /**
@@ -110,7 +108,7 @@ final class AdminReads implements AutoCloseable {
             remaining.clear();
           }
         };
-    ThreadFactory threads = createThreadFactory("admin-worker-");
+    ThreadFactory threads = ThreadClass.BACKGROUND.createDaemonFactory("admin-worker-");
     Executor executor = task -> threads.newThread(task).start();
     waitFor(
         CompletableFuture.allOf(
@@ -134,21 +132,9 @@ final class AdminReads implements AutoCloseable {
     lookupExecutor.shutdownNow();
   }
 
-  private static ThreadFactory createThreadFactory(String namePrefix) {
-    return ThreadClass.BACKGROUND.createFactory(Thread.ofPlatform().daemon().name(namePrefix, 0));
-  }
-
   private static ExecutorService createExecutor(String namePrefix) {
     int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            createThreadFactory(namePrefix));
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return ThreadPools.createElasticPool(
+        threadCount, Duration.ofMinutes(1), ThreadClass.BACKGROUND.createDaemonFactory(namePrefix));
   }
 }

@@ -45,7 +45,7 @@ final class StatementCheck {
       quadColumns[order.getQuadColumn(column)] = keyColumns[column];
     }
     // Not read.openCursor, which would report this scan to the balancer as read load.
-    StatementCursor cursor = read.getView().openCursor(order, read.getTimestamp());
+    StatementCursor cursor = read.openUnsampledCursor(order);
     cursor.seek(span.getStart().toArray(), span.getEnd().toArray());
     Digest digest = Digest.EMPTY;
     Digest namedDigest = Digest.EMPTY;

@@ -63,7 +63,7 @@ final class StatementReader {
   }
 
   private static Segments encodeSegments(LocalRead read, Span span) {
-    StatementCursor cursor = read.getView().openCursor(IndexOrder.SPO, read.getTimestamp());
+    StatementCursor cursor = read.openUnsampledCursor(IndexOrder.SPO);
     cursor.seek(span.getStart().toArray(), span.getEnd().toArray());
     long[][] columns = new long[IndexOrder.COLUMN_COUNT][BATCH_ROW_COUNT];
     List<byte[]> segments = new ArrayList<>();

@@ -1,10 +1,8 @@
 package org.nunatak.lexicon;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.nunatak.term.Words;
 
 /**
  * A static table of up to 255 symbols of 1 to 8 bytes that compresses each term by itself, after
@@ -17,8 +15,6 @@ final class SymbolTable {
   static final int MAX_SYMBOL_LENGTH = Long.BYTES;
   static final SymbolTable EMPTY = new SymbolTable(new long[0], new byte[0]);
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int BUCKET_BITS = 11;
   private static final int DECODE_SLICE_LENGTH = 64;
 
@@ -84,7 +80,7 @@ final class SymbolTable {
         if (code == ESCAPE) {
           output[length++] = codes[index++];
         } else {
-          LONGS.set(output, length, symbols[code]);
+          Words.writeWord(output, length, symbols[code]);
           length += lengths[code];
         }
       }
@@ -137,7 +133,7 @@ final class SymbolTable {
       int remaining = end - offset;
       long word =
           offset <= bytes.length - Long.BYTES
-              ? (long) LONGS.get(bytes, offset)
+              ? Words.readWord(bytes, offset)
               : readTail(bytes, offset);
       int code = bucketCodes[getBucket(word)] & 0xff;
       while (code != ESCAPE) {

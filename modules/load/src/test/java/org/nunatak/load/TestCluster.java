@@ -22,6 +22,7 @@ import org.nunatak.load.client.LoadConnection;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.Retries;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.runtime.FileDisk;
@@ -37,6 +38,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final List<BulkWriters> writers = new ArrayList<>();
+  private final List<GraphScanner> scanners = new ArrayList<>();
   private final List<LoadService> services = new ArrayList<>();
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
   private final Set<Integer> cutOffNodes = ConcurrentHashMap.newKeySet();
@@ -52,14 +54,22 @@ public final class TestCluster implements AutoCloseable {
               cluster.getGateway(index),
               new FileDisk(directory.resolve("scratch-" + index)),
               new MemoryPool("loads", LOAD_MEMORY_BYTES)));
+      scanners.add(new GraphScanner(cluster.getGateway(index)));
       services.add(
           new LoadService(
-              writers.getLast(), Duration.ofSeconds(30), () -> !cutOffNodes.contains(nodeIndex)));
+              writers.getLast(),
+              scanners.getLast(),
+              Duration.ofSeconds(30),
+              () -> !cutOffNodes.contains(nodeIndex)));
     }
   }
 
   public BulkWriters getWriters(int index) {
     return writers.get(index);
+  }
+
+  public GraphScanner getGraphScanner(int index) {
+    return scanners.get(index);
   }
 
   public LoadService getService(int index) {
@@ -105,9 +115,7 @@ public final class TestCluster implements AutoCloseable {
             : dictionary
                 .internTerms(TermBatch.fromNodes(List.of(NodeFactory.createURI(graphIri))))[0];
     List<String> lines = new ArrayList<>();
-    services
-        .get(nodeIndex)
-        .getGraphScanner()
+    getGraphScanner(nodeIndex)
         .scanGraph(
             graphId,
             getSnapshot(nodeIndex),
@@ -124,6 +132,7 @@ public final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     services.forEach(LoadService::close);
+    scanners.forEach(GraphScanner::close);
     writers.forEach(BulkWriters::close);
     cluster.close();
   }

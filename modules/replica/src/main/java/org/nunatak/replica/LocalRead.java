@@ -16,6 +16,11 @@ public interface LocalRead extends AutoCloseable {
   /** Opens a cursor at the snapshot. Only its rows within the served spans are meaningful. */
   StatementCursor openCursor(IndexOrder order);
 
+  /** Opens a cursor like {@link #openCursor}, whose reads the balancer does not count as load. */
+  default StatementCursor openUnsampledCursor(IndexOrder order) {
+    return getView().openCursor(order, getTimestamp());
+  }
+
   /** Returns the underlying view, for estimates and version history. */
   StoreView getView();
 

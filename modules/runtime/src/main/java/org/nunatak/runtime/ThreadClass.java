@@ -91,6 +91,11 @@ public enum ThreadClass {
         });
   }
 
+  /** Returns a factory of daemon threads in this class, numbered after {@code namePrefix}. */
+  public ThreadFactory createDaemonFactory(String namePrefix) {
+    return createFactory(Thread.ofPlatform().name(namePrefix, 0).daemon());
+  }
+
   /**
    * With the idle policy, a core that runs background work counts as free when a request wakes. On
    * saturated cores that leaves a third to two thirds as many slow queries and commits. It is off

@@ -9,6 +9,7 @@ import org.nunatak.admin.AdminService;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -48,7 +49,9 @@ final class DataServices implements AutoCloseable {
     bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
     node.setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);
-    loadService = new LoadService(bulkWriters, settings.loadTimeout, node::isReady);
+    GraphScanner graphScanner = new GraphScanner(gateway);
+    closer.register(graphScanner::close);
+    loadService = new LoadService(bulkWriters, graphScanner, settings.loadTimeout, node::isReady);
     closer.register(loadService::close);
     new LoadRoutes(loadService).addTo(routes);
 

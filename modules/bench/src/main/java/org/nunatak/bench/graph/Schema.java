@@ -81,8 +81,12 @@ public final class Schema {
 
   public static final TextAttribute ASSAY_TYPE =
       defineCategory(ASSAY, "assayType", Texts.ASSAY_TYPES);
-  public static final TextAttribute ASSAY_DESCRIPTION =
-      defineSentence(ASSAY, DCT + "description", "", 10);
+
+  // No query shape names this attribute, so it needs no constant.
+  static {
+    defineSentence(ASSAY, DCT + "description", "", 10);
+  }
+
   public static final Link ASSAY_TARGET = defineLink(ASSAY, SCHEMA + "target", PROTEIN, 1, 1);
   public static final Link ASSAY_PAPER = defineLink(ASSAY, DCT + "source", PAPER, 1, 1);
 

@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.Words;
 
 /**
  * Protects a parser that buffers whole tokens and replaces invalid UTF-8 silently. It limits the
@@ -145,13 +146,13 @@ final class GuardedInput extends InputStream {
   private boolean copyPlainText(int limit) {
     int index = scannedEnd;
     for (; index <= limit - Long.BYTES; index += Long.BYTES) {
-      long word = TextScanner.readWord(buffer, index);
+      long word = Words.readWord(buffer, index);
       long mask =
-          (word & TextScanner.HIGH_BITS)
+          (word & Words.HIGH_BITS)
               | TextScanner.matchEqual(word, '\n')
               | TextScanner.matchEqual(word, '\\');
       if (mask != 0) {
-        index += TextScanner.getFirstMatch(mask);
+        index += Words.getFirstOffset(mask);
         break;
       }
     }

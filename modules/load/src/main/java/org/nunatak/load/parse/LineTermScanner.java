@@ -1,7 +1,5 @@
 package org.nunatak.load.parse;
 
-import static org.nunatak.load.parse.TextScanner.HIGH_BITS;
-import static org.nunatak.load.parse.TextScanner.LOW_BITS;
 import static org.nunatak.load.parse.TextScanner.isDigit;
 import static org.nunatak.load.parse.TextScanner.isLetter;
 import static org.nunatak.load.parse.TextScanner.isLineEnd;
@@ -13,6 +11,7 @@ import java.util.HexFormat;
 import org.apache.jena.riot.system.RiotChars;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
+import org.nunatak.term.Words;
 
 /**
  * Converts the terms of N-Triples to {@link TermBytes}, with no object per term. Each method takes
@@ -84,15 +83,15 @@ final class LineTermScanner {
   /** Returns the index of the next delimiter, backslash or non-ASCII byte. */
   private static int findIriStop(byte[] data, int start) {
     for (int index = start; ; index += Long.BYTES) {
-      long word = TextScanner.readWord(data, index);
+      long word = Words.readWord(data, index);
       // '<' and '>' differ only in bit 1.
       long mask =
-          (word & HIGH_BITS)
+          (word & Words.HIGH_BITS)
               | matchBelow(word, ' ' + 1)
-              | matchEqual(word | (2 * LOW_BITS), '>')
+              | matchEqual(word | Words.repeatByte(2), '>')
               | matchEqual(word, '\\');
       if (mask != 0) {
-        return index + TextScanner.getFirstMatch(mask);
+        return index + Words.getFirstOffset(mask);
       }
     }
   }
@@ -124,14 +123,14 @@ final class LineTermScanner {
   /** Returns the index of the next quote, backslash, byte up to CR or non-ASCII byte. */
   private static int findStringStop(byte[] data, int start) {
     for (int index = start; ; index += Long.BYTES) {
-      long word = TextScanner.readWord(data, index);
+      long word = Words.readWord(data, index);
       long mask =
-          (word & HIGH_BITS)
+          (word & Words.HIGH_BITS)
               | matchBelow(word, '\r' + 1)
               | matchEqual(word, '"')
               | matchEqual(word, '\\');
       if (mask != 0) {
-        return index + TextScanner.getFirstMatch(mask);
+        return index + Words.getFirstOffset(mask);
       }
     }
   }

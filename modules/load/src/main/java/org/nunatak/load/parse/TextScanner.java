@@ -1,37 +1,22 @@
 package org.nunatak.load.parse;
 
 import com.google.common.base.Utf8;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import org.nunatak.term.Words;
 
 /**
  * Scans UTF-8 text 8 bytes at a time. In a mask from a {@code match} method, the lowest set bit is
- * the high bit of the first matching byte; higher bits may be wrong.
+ * the high bit of the first matching byte; higher bits may be wrong, which makes it cheaper than
+ * the exact masks of {@link Words}.
  */
 final class TextScanner {
-  static final long HIGH_BITS = 0x8080808080808080L;
-  static final long LOW_BITS = 0x0101010101010101L;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   private TextScanner() {}
 
-  static long readWord(byte[] data, int index) {
-    return (long) LONGS.get(data, index);
-  }
-
   static long matchBelow(long word, int bound) {
-    return (word - LOW_BITS * bound) & ~word & HIGH_BITS;
+    return (word - Words.repeatByte(bound)) & ~word & Words.HIGH_BITS;
   }
 
   static long matchEqual(long word, int value) {
-    return matchBelow(word ^ (LOW_BITS * value), 1);
-  }
-
-  static int getFirstMatch(long mask) {
-    return Long.numberOfTrailingZeros(mask) >>> 3;
+    return matchBelow(word ^ Words.repeatByte(value), 1);
   }
 
   static boolean isLetter(int character) {
@@ -52,12 +37,12 @@ final class TextScanner {
     int index = 0;
     while (index < end) {
       if (index <= end - Long.BYTES) {
-        long mask = matchBelow(readWord(data, index), '\r' + 1);
+        long mask = matchBelow(Words.readWord(data, index), '\r' + 1);
         if (mask == 0) {
           index += Long.BYTES;
           continue;
         }
-        index += getFirstMatch(mask);
+        index += Words.getFirstOffset(mask);
       }
       byte value = data[index++];
       if (value == '\n' || (value == '\r' && (index == end || data[index] != '\n'))) {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,7 +27,6 @@ import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
-import org.nunatak.load.write.LoadThreads;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -61,9 +59,6 @@ public final class LoadService implements AutoCloseable {
   private final BooleanSupplier isNodeReady;
 
   private final GraphScanner graphScanner;
-
-  private final ExecutorService scanExecutor = LoadThreads.createPool("load-scan-", 2);
-
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("load-timer").daemon().factory());
@@ -78,12 +73,16 @@ public final class LoadService implements AutoCloseable {
    * @param timeout how long a loader may be silent before its load is aborted
    * @param isNodeReady whether the node is in contact with the cluster
    */
-  public LoadService(BulkWriters writers, Duration timeout, BooleanSupplier isNodeReady) {
+  public LoadService(
+      BulkWriters writers,
+      GraphScanner graphScanner,
+      Duration timeout,
+      BooleanSupplier isNodeReady) {
     this.isNodeReady = isNodeReady;
     this.writers = writers;
+    this.graphScanner = graphScanner;
     this.timeout = timeout;
     gateway = writers.getGateway();
-    graphScanner = new GraphScanner(gateway, scanExecutor);
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -119,10 +118,6 @@ public final class LoadService implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted in the load request " + methodName);
     }
-  }
-
-  public GraphScanner getGraphScanner() {
-    return graphScanner;
   }
 
   public List<LoadStatus> listLoads() {
@@ -231,7 +226,5 @@ public final class LoadService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
-
-    scanExecutor.shutdown();
   }
 }

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
@@ -19,7 +19,7 @@ import org.nunatak.storage.Key;
 import org.nunatak.storage.StatementCursor;
 
 /** Reads all statements of one graph from the cluster, a page at a time. */
-public final class GraphScanner {
+public final class GraphScanner implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int PAGE_ROW_COUNT = 1 << 15;
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
@@ -28,10 +28,11 @@ public final class GraphScanner {
   record Page(long[] quads, List<Span> remainingSpans) {}
 
   private final Gateway gateway;
+  private final ExecutorService executor = LoadThreads.createPool("load-scan-", 2);
   private final RangeReader.Operation<Long, Page> pageRead;
 
   /** Registers its read, so every node must create exactly one. */
-  public GraphScanner(Gateway gateway, Executor executor) {
+  public GraphScanner(Gateway gateway) {
     this.gateway = gateway;
     pageRead =
         gateway
@@ -69,7 +70,7 @@ public final class GraphScanner {
     Span span = spans.getFirst();
     IndexOrder order = span.keyspace().getOrder();
     StatementCursor cursor = read.openCursor(order);
-    cursor.seek(toArray(span.getStart()), toArray(span.getEnd()));
+    cursor.seek(span.getStart().toArray(), span.getEnd().toArray());
     long[][] columns = new long[WIDTH][PAGE_ROW_COUNT + 1];
     int rowCount = cursor.read(columns, 0, PAGE_ROW_COUNT + 1);
     List<Span> remainingSpans = new ArrayList<>(spans.subList(1, spans.size()));
@@ -94,7 +95,8 @@ public final class GraphScanner {
     return new Page(Arrays.copyOf(quads, length), remainingSpans);
   }
 
-  private static long[] toArray(Key key) {
-    return new long[] {key.first(), key.second(), key.third(), key.fourth()};
+  @Override
+  public void close() {
+    executor.shutdown();
   }
 }

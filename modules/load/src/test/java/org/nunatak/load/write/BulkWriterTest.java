@@ -51,8 +51,7 @@ class BulkWriterTest {
   private long countQuads() {
     LongAdder count = new LongAdder();
     cluster
-        .getService(0)
-        .getGraphScanner()
+        .getGraphScanner(0)
         .scanGraph(0, cluster.getSnapshot(0), quads -> count.add(quads.length / 4));
     return count.sum();
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -36,6 +37,7 @@ public final class ServerSettings {
       paramLabel = "HOST:PORT",
       split = "\\s*,\\s*",
       splitSynopsisLabel = ",",
+      showDefaultValue = Visibility.NEVER,
       description =
           "Nodes to join through, by HTTP or internal port. Without it, a node with an empty data directory creates a cluster. If all listed nodes are new, the first one does.")
   public List<String> joinAddresses = new ArrayList<>();

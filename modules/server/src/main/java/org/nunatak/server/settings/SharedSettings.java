@@ -17,6 +17,7 @@ import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.security.RemoteHostPolicy;
 import org.slf4j.event.Level;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /**
@@ -107,6 +108,7 @@ public final class SharedSettings {
       paramLabel = "ORIGIN",
       split = "\\s*,\\s*",
       splitSynopsisLabel = ",",
+      showDefaultValue = Visibility.NEVER,
       description = "Origins, such as https://app.example.org, whose web pages may use this node.")
   public List<String> allowedOrigins = new ArrayList<>();
 
@@ -115,6 +117,7 @@ public final class SharedSettings {
       paramLabel = "HOST",
       split = "\\s*,\\s*",
       splitSynopsisLabel = ",",
+      showDefaultValue = Visibility.NEVER,
       description =
           "DNS names, besides localhost and advertised-host, under which requests without credentials are served.")
   public List<String> allowedHosts = new ArrayList<>();
@@ -124,6 +127,7 @@ public final class SharedSettings {
       paramLabel = "HOST[:PORT]",
       split = "\\s*,\\s*",
       splitSynopsisLabel = ",",
+      showDefaultValue = Visibility.NEVER,
       description = "Hosts that SERVICE and LOAD may contact. Default: none.")
   public List<String> allowedRemoteHosts = new ArrayList<>();
 
@@ -241,7 +245,8 @@ public final class SharedSettings {
       paramLabel = "DURATION",
       defaultValue = "20ms",
       converter = Units.DurationConverter.class,
-      description = "Query p99 above which a node slows its loads, down to guaranteed-load-rate.")
+      description =
+          "Query p99 above which a node slows its compactions, its range moves and, down to guaranteed-load-rate, its loads.")
   public Duration queryLatencyTarget = Duration.ZERO;
 
   @Option(
