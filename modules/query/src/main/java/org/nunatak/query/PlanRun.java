@@ -40,7 +40,7 @@ final class PlanRun {
   private static final long OVERRUN_ROW_COUNT = 1_000_000;
 
   private enum State {
-    SILENT,
+    NO_ROW_RETURNED,
     RETURNING_ROWS,
     RESTARTING
   }
@@ -55,7 +55,7 @@ final class PlanRun {
   private final QueryRequest request;
   private final RunningQuery running;
   private final QueryMemory memory;
-  private final AtomicReference<State> state = new AtomicReference<>(State.SILENT);
+  private final AtomicReference<State> state = new AtomicReference<>(State.NO_ROW_RETURNED);
   private @Nullable Profile profile;
   private List<Fragment> fragments = List.of();
   private Map<Step, StageReport> reports = Map.of();
@@ -83,7 +83,7 @@ final class PlanRun {
     try {
       runOnce(sink, true);
     } catch (RestartException _) {
-      state.set(State.SILENT);
+      state.set(State.NO_ROW_RETURNED);
       profile = profile == null ? null : new Profile();
       runOnce(sink, false);
     }
@@ -128,8 +128,7 @@ final class PlanRun {
     } else if (isRemote && mayRestart) {
       execution.setOverrunAction(OVERRUN_ROW_COUNT, this::restartIfUseful);
     }
-    // Coordinating takes little work but must react at once, so only the pipeline yields to
-    // requests.
+    // Coordinating is little work but must react at once, so only the pipeline yields to requests.
     if (plan.cost() >= BACKGROUND_PLAN_COST) {
       scheduler.runInBackground(() -> runPipeline(execution, sink));
     } else {
@@ -155,14 +154,15 @@ final class PlanRun {
   }
 
   private boolean claimResult() {
-    return state.compareAndExchange(State.SILENT, State.RETURNING_ROWS) != State.RESTARTING;
+    return state.compareAndExchange(State.NO_ROW_RETURNED, State.RETURNING_ROWS)
+        != State.RESTARTING;
   }
 
   private void restartIfUseful() {
-    if (state.get() != State.SILENT) {
+    if (state.get() != State.NO_ROW_RETURNED) {
       coordinator.recordLargeRun(planned.plan());
     } else if (coordinator.recordOverrun(planned)
-        && state.compareAndSet(State.SILENT, State.RESTARTING)) {
+        && state.compareAndSet(State.NO_ROW_RETURNED, State.RESTARTING)) {
       throw new RestartException();
     }
   }

@@ -1,13 +1,12 @@
 package org.nunatak.query;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
@@ -75,9 +74,7 @@ public final class QueryEngine implements AutoCloseable {
             coreCount, memoryLimits.pool().getLimitBytes(), this::countColocatedNodes);
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
-            Math.max(1, coreCount / 2),
-            ThreadClass.BACKGROUND.createFactory(
-                Thread.ofPlatform().name("query-read-", 0).daemon()));
+            Math.max(1, coreCount / 2), ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
     this.spanOperations = new SpanOperations(gateway, bulkReadExecutor);
     this.termsFactory =
         (snapshot, deadline) ->
@@ -107,7 +104,7 @@ public final class QueryEngine implements AutoCloseable {
    * Prepares unoptimized SPARQL algebra. Each of {@code parameters} stands for a constant wherever
    * it occurs, except inside a property path or SERVICE.
    */
-  public PreparedQuery prepare(Op op, List<Var> resultVariables, List<Var> parameters) {
+  public PreparedQuery prepareQuery(Op op, List<Var> resultVariables, List<Var> parameters) {
     return new PreparedQuery(
         new QueryAlgebra(op, resultVariables, parameters),
         statistics,
@@ -115,7 +112,7 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */
-  public void execute(PreparedQuery query, QueryRequest request, ResultSink sink) {
+  public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory()) {
       new PlanRun(coordinator, scheduler, planQuery(query, request), request, running, memory)
@@ -123,15 +120,15 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  /** Returns the plan that {@link #execute} would use, with estimated row counts. */
-  public String explain(PreparedQuery query, QueryRequest request) {
+  /** Returns the plan that {@link #executeQuery} would use, with estimated row counts. */
+  public String explainQuery(PreparedQuery query, QueryRequest request) {
     PlannedQuery planned = planQuery(query, request);
     return new PlanFormatter(query.getQuery().symbols(), planned.bindings(), null, Map.of())
         .formatPlan(planned.plan(), coordinator.planStages(planned).fragments());
   }
 
   /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
-  public String analyze(PreparedQuery query, QueryRequest request) {
+  public String analyzeQuery(PreparedQuery query, QueryRequest request) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory()) {
       PlannedQuery planned = planQuery(query, request);
@@ -159,27 +156,9 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  /** Returns the queries that this node coordinates, oldest first. */
-  public List<QueryStatus> getRunningQueries() {
-    return scheduler.getQueries().stream()
-        .map(query ->
-            new QueryStatus(
-                query.getId(),
-                query.getText(),
-                TimeUnit.NANOSECONDS.toMillis(query.getElapsedNanos()),
-                query.getProcessedRowCount(),
-                query.isLong()))
-        .sorted(Comparator.comparingLong(QueryStatus::id))
-        .toList();
-  }
-
-  /** Cancels a running query, and returns false if there is none with {@code id}. */
-  public boolean cancelQuery(long id) {
-    RunningQuery query = scheduler.findQuery(id);
-    if (query != null) {
-      query.getDeadline().cancel();
-    }
-    return query != null;
+  @VisibleForTesting
+  int getRunningQueryCount() {
+    return scheduler.getQueryCount();
   }
 
   private int countColocatedNodes() {
@@ -195,7 +174,7 @@ public final class QueryEngine implements AutoCloseable {
   private RunningQuery admitQuery(QueryRequest request) {
     Deadline deadline = request.terms().getDeadline();
     deadline.checkActive();
-    return scheduler.admitQuery(request.text(), deadline);
+    return scheduler.admitQuery(deadline);
   }
 
   private QueryMemory createMemory() {

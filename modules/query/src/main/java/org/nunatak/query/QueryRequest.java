@@ -6,14 +6,12 @@ import org.nunatak.gateway.Snapshot;
 /**
  * One execution of a prepared query.
  *
- * @param text the query text, for the list of running queries
  * @param terms the dictionary of the execution, which also holds its deadline
  * @param parameterIds the ID in {@code terms} of each parameter
  * @param addedQuads the quads that the transaction has added and not yet committed
  * @param retractedQuads the quads that it has retracted; none of them is in {@code addedQuads}
  */
 public record QueryRequest(
-    String text,
     Snapshot snapshot,
     QueryTerms terms,
     long[] parameterIds,

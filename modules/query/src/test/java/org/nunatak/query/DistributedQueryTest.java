@@ -89,11 +89,11 @@ class DistributedQueryTest {
     coordinator.setMode(DistributionMode.AUTO);
     assertThat(
             cluster.<String>runRequest(
-                List.of(), request -> cluster.getEngine().explain(query, request)))
+                List.of(), request -> cluster.getEngine().explainQuery(query, request)))
         .doesNotContain("Gather");
     assertThat(
             cluster.<String>runRequest(
-                List.of(), request -> cluster.getEngine().analyze(query, request)))
+                List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))
         .contains("Gather");
     assertThat(cluster.selectRows(text, QueryDataset.STORED)).isEqualTo(expected);
   }
@@ -107,11 +107,11 @@ class DistributedQueryTest {
             "SELECT (MAX(CONCAT(STR(?a), STR(?d))) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :knows ?d FILTER (isBlank(?a)) FILTER (isBlank(?b)) FILTER (isBlank(?c)) }");
     assertThat(
             cluster.<String>runRequest(
-                List.of(), request -> cluster.getEngine().analyze(query, request)))
+                List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))
         .contains("Gather");
     assertThat(
             cluster.<String>runRequest(
-                List.of(), request -> cluster.getEngine().analyze(query, request)))
+                List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))
         .doesNotContain("Gather");
   }
 
@@ -132,7 +132,7 @@ class DistributedQueryTest {
                 deadline,
                 QueryDataset.STORED,
                 List.of(),
-                request -> cluster.getEngine().analyze(query, request)))
+                request -> cluster.getEngine().analyzeQuery(query, request)))
         .hasMessageContaining("cancelled");
     assertThat(Uninterruptibles.awaitUninterruptibly(cancelledTasks, EngineCluster.TIMEOUT))
         .isTrue();

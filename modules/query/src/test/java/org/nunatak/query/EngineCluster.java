@@ -117,7 +117,7 @@ final class EngineCluster implements AutoCloseable {
   PreparedQuery prepareQuery(String text, String... parameters) {
     Query query = parseQuery(text);
     return getEngine()
-        .prepare(
+        .prepareQuery(
             Algebra.compile(query),
             query.getProjectVars(),
             Stream.of(parameters).map(Var::alloc).toList());
@@ -132,7 +132,6 @@ final class EngineCluster implements AutoCloseable {
       QueryTerms terms = new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
       return action.apply(
           new QueryRequest(
-              "test query",
               snapshot,
               terms,
               terms.resolveNodes(parameters),
@@ -157,7 +156,7 @@ final class EngineCluster implements AutoCloseable {
         request -> {
           List<List<Node>> rows = new ArrayList<>();
           getEngine()
-              .execute(
+              .executeQuery(
                   query,
                   request,
                   (columns, rowCount) -> {
@@ -178,7 +177,7 @@ final class EngineCluster implements AutoCloseable {
 
   String analyzeQuery(String text) {
     PreparedQuery query = prepareQuery(text);
-    return runRequest(List.of(), request -> getEngine().analyze(query, request));
+    return runRequest(List.of(), request -> getEngine().analyzeQuery(query, request));
   }
 
   @Override

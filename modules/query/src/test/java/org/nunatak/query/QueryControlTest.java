@@ -58,7 +58,7 @@ class QueryControlTest {
       Collections.shuffle(patterns, new Random(seed));
       PreparedQuery query =
           cluster.prepareQuery("SELECT * { " + String.join(" . ", patterns) + " }");
-      plans.add(cluster.runRequest(List.of(), r -> cluster.getEngine().explain(query, r)));
+      plans.add(cluster.runRequest(List.of(), r -> cluster.getEngine().explainQuery(query, r)));
     }
     assertThat(plans).hasSize(1);
   }
@@ -81,7 +81,7 @@ class QueryControlTest {
         .isInstanceOf(StoreException.class)
         .hasMessageContaining("spill limit");
     assertThat(cluster.getPool().getUsedBytes()).isZero();
-    assertThat(cluster.getEngine().getRunningQueries()).isEmpty();
+    assertThat(cluster.getEngine().getRunningQueryCount()).isZero();
   }
 
   @Test
@@ -91,7 +91,9 @@ class QueryControlTest {
     cluster.runRequest(
         List.of(),
         request -> {
-          cluster.getEngine().execute(query, request, (_, n) -> rowCount.addAndGet(n) < 20_000_000);
+          cluster
+              .getEngine()
+              .executeQuery(query, request, (_, n) -> rowCount.addAndGet(n) < 20_000_000);
           return "";
         });
     assertThat(rowCount.get()).isBetween(20_000_000L, 20_000_000L + Batch.MAX_ROW_COUNT);
@@ -105,29 +107,32 @@ class QueryControlTest {
                 new Deadline(Duration.ofMillis(200)),
                 QueryDataset.STORED,
                 List.of(),
-                request -> cluster.getEngine().analyze(query, request)))
+                request -> cluster.getEngine().analyzeQuery(query, request)))
         .isInstanceOfSatisfying(
             StoreException.class,
             e -> assertThat(e.getCode()).isEqualTo(StoreException.Code.TIMEOUT));
   }
 
   @Test
-  void listedQueryCanBeCancelled() {
+  void cancellingTheDeadlineEndsARunningQuery() {
     QueryEngine engine = cluster.getEngine();
     PreparedQuery query = cluster.prepareQuery("SELECT * " + CROSS_PRODUCT);
-    ResultSink cancellingSink =
-        (_, _) -> engine.cancelQuery(engine.getRunningQueries().getFirst().id());
     assertThatThrownBy(() ->
             cluster.runRequest(
                 List.of(),
                 request -> {
-                  engine.execute(query, request, cancellingSink);
+                  ResultSink cancellingSink =
+                      (_, _) -> {
+                        assertThat(engine.getRunningQueryCount()).isOne();
+                        request.terms().getDeadline().cancel();
+                        return true;
+                      };
+                  engine.executeQuery(query, request, cancellingSink);
                   return "";
                 }))
         .isInstanceOfSatisfying(
             StoreException.class,
             e -> assertThat(e.getCode()).isEqualTo(StoreException.Code.CANCELLED));
-    assertThat(engine.cancelQuery(Long.MAX_VALUE)).isFalse();
   }
 
   @Test
@@ -150,7 +155,7 @@ class QueryControlTest {
     cluster.runRequest(
         List.of(),
         request -> {
-          cluster.getEngine().execute(query, request, sink);
+          cluster.getEngine().executeQuery(query, request, sink);
           return "";
         });
     return threads.getFirst();
@@ -159,7 +164,7 @@ class QueryControlTest {
   private static String explainFirstStep(PreparedQuery query, String... constants) {
     List<Node> parameters = Stream.of(constants).map(SocialGraph::createIri).toList();
     return cluster
-        .runRequest(parameters, request -> cluster.getEngine().explain(query, request))
+        .runRequest(parameters, request -> cluster.getEngine().explainQuery(query, request))
         .lines()
         .findFirst()
         .orElseThrow();

@@ -207,6 +207,8 @@ class HttpInterfaceTest {
         .isEqualTo(204);
     assertThat(cancelled.get().body()).contains("cancelled");
     awaitRunningQueries(0);
+    assertThat(second.sendRequest("POST", "/cancel?id=" + Long.MAX_VALUE).statusCode())
+        .isEqualTo(404);
 
     Future<HttpResponse<String>> disconnected = startEndlessQuery();
     awaitRunningQueries(1);

@@ -32,7 +32,7 @@ public final class GraphStore {
       @Nullable String graphIri, RequestOptions options, ResultFormat format, ResponseSink sink) {
     Node graph = toNode(graphIri);
     try (Snapshot snapshot = runner.openSnapshot(options)) {
-      Evaluation evaluation = runner.createEvaluation("GET graph", snapshot, options);
+      Evaluation evaluation = runner.createEvaluation(snapshot, options);
       sink.setSnapshot(snapshot.getTimestamp());
       if (graphIri != null && !evaluation.hasStatements(graph)) {
         return false;

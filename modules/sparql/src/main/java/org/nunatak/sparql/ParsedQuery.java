@@ -5,12 +5,10 @@ import org.nunatak.term.TermBatch;
 
 /** A query that is ready to run: a shape, which is usually shared, and this query's constants. */
 public final class ParsedQuery {
-  final String text;
   final QueryShape shape;
   final TermBatch parameters;
 
-  ParsedQuery(String text, QueryShape shape, TermBatch parameters) {
-    this.text = text;
+  ParsedQuery(QueryShape shape, TermBatch parameters) {
     this.shape = shape;
     this.parameters = parameters;
   }

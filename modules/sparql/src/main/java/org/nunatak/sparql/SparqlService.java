@@ -40,7 +40,7 @@ public final class SparqlService {
   public ParsedQuery parseQuery(String text, RequestOptions options) {
     ShapeCache.Match<QueryShape> match =
         Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri()));
-    return new ParsedQuery(text, match.shape(), match.parameters());
+    return new ParsedQuery(match.shape(), match.parameters());
   }
 
   /** Runs a query at one snapshot and streams its result. */
@@ -80,7 +80,7 @@ public final class SparqlService {
       ParsedQuery query, RequestOptions options, Snapshot snapshot) {
     return query.shape.bindParameters(
         runner
-            .createEvaluation(query.text, snapshot, options)
+            .createEvaluation(snapshot, options)
             .setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
         query.parameters);
   }

@@ -13,6 +13,13 @@ public record Prefixes(long[][] columns, int length, int count) {
   /** The one prefix of length 0, which every key has. */
   public static final Prefixes EMPTY_PREFIX = new Prefixes(new long[0][], 0, 1);
 
+  /** Returns the keys that start with the IDs {@code prefix}. */
+  public static KeyInterval createInterval(long[] prefix) {
+    long[][] columns = new long[prefix.length][];
+    Arrays.setAll(columns, column -> new long[] {prefix[column]});
+    return new Prefixes(columns, prefix.length, 1).getInterval(0);
+  }
+
   /** Returns the first key that has prefix {@code index}. */
   public Key getStart(int index) {
     return createKey(index, 0);

@@ -137,8 +137,7 @@ final class RowTermLoader implements AutoCloseable {
 
   /** Adds the minted subjects and literals of the first rows of {@code span}; returns their end. */
   private Key collectIds(LocalRead read, Span span, LongOpenHashSet ids) {
-    // The view's own cursor does not count as read load for the balancer.
-    StatementCursor cursor = read.getView().openCursor(IndexOrder.SPO, read.getTimestamp());
+    StatementCursor cursor = read.openUnsampledCursor(IndexOrder.SPO);
     Keys.seekInterval(cursor, span.interval());
     long[][] columns = new long[IndexOrder.COLUMN_COUNT][SCAN_BATCH_ROW_COUNT];
     for (int batchCount = 1; ; batchCount++) {

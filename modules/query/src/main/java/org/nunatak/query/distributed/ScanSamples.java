@@ -80,12 +80,9 @@ final class ScanSamples {
   /** Returns evenly spaced keys that have the prefix of {@code scan}, which has an interval. */
   List<Key> getKeys(StatementSource source, RangeMap rangeMap, ScanKeys scan) {
     AccessPath path = scan.path();
-    long[][] prefix =
-        Arrays.stream(scan.intervals().getFirst().start().toArray(), 0, path.prefixLength())
-            .mapToObj(id -> new long[] {id})
-            .toArray(long[][]::new);
-    Span span =
-        new Span(Keyspace.of(path.order()), new Prefixes(prefix, prefix.length, 1).getInterval(0));
+    long[] prefix =
+        Arrays.copyOf(scan.intervals().getFirst().start().toArray(), path.prefixLength());
+    Span span = new Span(Keyspace.of(path.order()), Prefixes.createInterval(prefix));
     return Caches.getCached(
         keysByPrefix,
         span,

@@ -25,8 +25,8 @@ import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.StageInput;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.NodeRole;
 import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.PlanPart;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.stage.ClusterShape;
@@ -167,7 +167,7 @@ public final class StageCoordinator {
             < MIN_STAGED_ROW_COUNT) {
       sizesByPlan.put(original, ObservedSize.SMALL);
     }
-    execution.setRole(new NodeRole(substitutes, Map.of(), Map.of(), Set.of(), false));
+    execution.setPlanPart(new PlanPart(substitutes, Map.of(), Map.of(), Set.of(), false));
     return reports;
   }
 

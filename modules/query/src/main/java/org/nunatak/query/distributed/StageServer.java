@@ -40,9 +40,7 @@ public final class StageServer implements AutoCloseable {
               (ByteBuffer description, StagedPlan _) -> MIN_PLAN_BYTES + description.capacity())
           .build();
   private final ExecutorService taskThreads =
-      Executors.newCachedThreadPool(
-          ThreadClass.BACKGROUND.createFactory(
-              Thread.ofPlatform().name("query-stage-", 0).daemon()));
+      Executors.newCachedThreadPool(ThreadClass.BACKGROUND.createDaemonFactory("query-stage-"));
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("query-leases").daemon().factory());

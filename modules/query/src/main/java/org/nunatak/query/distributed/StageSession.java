@@ -27,8 +27,8 @@ import org.nunatak.query.exchange.StageInput;
 import org.nunatak.query.exchange.StageOutput;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.NodeRole;
 import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.PlanPart;
 import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.execution.Step;
@@ -75,8 +75,7 @@ final class StageSession {
 
   TaskResult runTask(StagedPlan plan, TaskRequest request) {
     addUser();
-    try (RunningQuery query =
-            services.scheduler().admitQuery("stage of a distributed query", deadline);
+    try (RunningQuery query = services.scheduler().admitQuery(deadline);
         QueryMemory memory = services.memoryFactory().get()) {
       query.markLong();
       releaseOutputs(request.releasedStages());
@@ -160,8 +159,8 @@ final class StageSession {
     for (int i = 0; i < stage.scans().size(); i++) {
       scanKeys.put(stage.scans().get(i).step(), request.scanKeys().get(i));
     }
-    execution.setRole(
-        new NodeRole(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups(), true));
+    execution.setPlanPart(
+        new PlanPart(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups(), true));
     execution.enableParallelism();
     List<ExchangeStep> exchanges = stage.listInputs();
     for (int i = 0; i < exchanges.size(); i++) {

@@ -122,13 +122,8 @@ final class TaskPlacer {
   }
 
   private Routing createOwnerRouting(Exchange.ByOwner exchange) {
-    long[][] prefix =
-        exchange.prefixOperands().stream()
-            .map(operand -> new long[] {bindings.getConstant(operand)})
-            .toArray(long[][]::new);
-    Span span =
-        new Span(
-            Keyspace.of(exchange.order()), new Prefixes(prefix, prefix.length, 1).getInterval(0));
+    long[] prefix = exchange.prefixOperands().stream().mapToLong(bindings::getConstant).toArray();
+    Span span = new Span(Keyspace.of(exchange.order()), Prefixes.createInterval(prefix));
     LongArrayList starts = new LongArrayList();
     List<int[]> destinations = new ArrayList<>();
     for (Range range : rangeMap.findRanges(span)) {

@@ -14,7 +14,7 @@ import org.nunatak.storage.StoreView;
 record UnsampledRead(LocalRead read) implements LocalRead {
   @Override
   public StatementCursor openCursor(IndexOrder order) {
-    return read.getView().openCursor(order, read.getTimestamp());
+    return read.openUnsampledCursor(order);
   }
 
   @Override

@@ -22,7 +22,7 @@ public final class Execution {
   private final @Nullable Profile profile;
   private final SharedValues sharedValues = new SharedValues();
 
-  private NodeRole role = NodeRole.WHOLE_PLAN;
+  private PlanPart planPart = PlanPart.WHOLE_PLAN;
   private final AtomicReference<@Nullable Runnable> overrunAction = new AtomicReference<>();
   private long overrunRowCount = Long.MAX_VALUE;
   private volatile boolean isParallel;
@@ -51,13 +51,13 @@ public final class Execution {
     return bindings;
   }
 
-  public NodeRole getRole() {
-    return role;
+  public PlanPart getPlanPart() {
+    return planPart;
   }
 
   /** Limits the execution, which must not have started, to one node's part of the plan. */
-  public void setRole(NodeRole role) {
-    this.role = role;
+  public void setPlanPart(PlanPart planPart) {
+    this.planPart = planPart;
   }
 
   public QueryTerms getTerms() {

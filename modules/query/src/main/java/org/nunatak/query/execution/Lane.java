@@ -55,7 +55,7 @@ public final class Lane {
     Profile profile = getExecution().getProfile();
     Operator operator = next;
     double rowCost = 0;
-    for (Step step : getExecution().getRole().getSteps(pipeline).reversed()) {
+    for (Step step : getExecution().getPlanPart().getSteps(pipeline).reversed()) {
       Operator link = new Link(operator, rowCost);
       rowCost = step.getInputRowCost();
       if (profile == null) {

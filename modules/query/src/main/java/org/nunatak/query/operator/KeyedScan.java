@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Lane;
-import org.nunatak.query.execution.NodeRole;
+import org.nunatak.query.execution.PlanPart;
 import org.nunatak.query.execution.Step;
 
 /**
@@ -46,7 +46,7 @@ public final class KeyedScan {
 
   /** Builds the table, and returns its keys or null if the scan costs less. */
   long @Nullable [] findKeys(Lane lane) {
-    if (!lane.getExecution().getRole().equals(NodeRole.WHOLE_PLAN)) {
+    if (!lane.getExecution().getPlanPart().equals(PlanPart.WHOLE_PLAN)) {
       return null;
     }
     JoinTable table = join.getTable(lane);

@@ -217,7 +217,7 @@ public final class LookupStep extends Step {
           keyedScan == null && !hasSubjectRestriction
               ? null
               : lane.createLink(this, KeyedScan.SEEK_COST);
-      this.isOnOwner = lane.getExecution().getRole().ownerLookups().contains(LookupStep.this);
+      this.isOnOwner = lane.getExecution().getPlanPart().ownerLookups().contains(LookupStep.this);
     }
 
     @Override
@@ -236,7 +236,7 @@ public final class LookupStep extends Step {
     /** In a stage, every node would fetch the whole pattern from the same few replicas. */
     private long getSeekLimit(HashSwitch target) {
       boolean sharesReplicas =
-          lane.getExecution().getRole().isStage() && !lane.getBindings().source().isLocal();
+          lane.getExecution().getPlanPart().isStage() && !lane.getBindings().source().isLocal();
       return sharesReplicas ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
     }
 
@@ -254,7 +254,7 @@ public final class LookupStep extends Step {
     @Override
     public boolean acceptRows(int boundMask, Batch batch) {
       ScanKeys assignedKeys =
-          boundMask == 0 ? lane.getExecution().getRole().scanKeys().get(LookupStep.this) : null;
+          boundMask == 0 ? lane.getExecution().getPlanPart().scanKeys().get(LookupStep.this) : null;
       if (assignedKeys != null) {
         deferMorsels(
             0,

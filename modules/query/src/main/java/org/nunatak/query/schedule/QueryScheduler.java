@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -16,10 +13,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
@@ -64,9 +59,8 @@ public final class QueryScheduler implements AutoCloseable {
   private final int longQueryLimit;
   private final ExecutorService helpers;
   private final ExecutorService backgroundRunners;
-  private final Map<Long, RunningQuery> queries = new ConcurrentHashMap<>();
+  private final Set<RunningQuery> queries = ConcurrentHashMap.newKeySet();
   private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
-  private final AtomicLong lastQueryId = new AtomicLong();
   private final RateWindow shortQueries = new RateWindow();
   private volatile long lastRebalanceNanos = System.nanoTime();
 
@@ -102,27 +96,23 @@ public final class QueryScheduler implements AutoCloseable {
         60,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        ThreadClass.BACKGROUND.createFactory(Thread.ofPlatform().name(namePrefix, 0).daemon()));
+        ThreadClass.BACKGROUND.createDaemonFactory(namePrefix));
   }
 
   /** Admits a query, which the caller must close, or refuses it at once. */
-  public RunningQuery admitQuery(String text, Deadline deadline) {
-    if (queries.size() >= MAX_QUERY_COUNT) {
+  public RunningQuery admitQuery(Deadline deadline) {
+    if (getQueryCount() >= MAX_QUERY_COUNT) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
           "the node is running its limit of %d queries".formatted(MAX_QUERY_COUNT));
     }
-    RunningQuery query = new RunningQuery(this, lastQueryId.incrementAndGet(), text, deadline);
-    queries.put(query.getId(), query);
+    RunningQuery query = new RunningQuery(this, deadline);
+    queries.add(query);
     return query;
   }
 
-  public Collection<RunningQuery> getQueries() {
-    return Collections.unmodifiableCollection(queries.values());
-  }
-
-  public @Nullable RunningQuery findQuery(long id) {
-    return queries.get(id);
+  public int getQueryCount() {
+    return queries.size();
   }
 
   void admitLongQuery(RunningQuery query) {
@@ -136,7 +126,7 @@ public final class QueryScheduler implements AutoCloseable {
   }
 
   void removeQuery(RunningQuery query) {
-    queries.remove(query.getId());
+    queries.remove(query);
     if (query.isLong()) {
       longQueries.remove(query);
       rebalanceCores(System.nanoTime());
@@ -227,7 +217,7 @@ public final class QueryScheduler implements AutoCloseable {
 
   @Override
   public void close() {
-    queries.values().forEach(query -> query.getDeadline().cancel());
+    queries.forEach(query -> query.getDeadline().cancel());
     helpers.shutdown();
     backgroundRunners.shutdown();
   }

@@ -10,8 +10,6 @@ public final class RunningQuery implements AutoCloseable {
   private static final long LONG_QUERY_ROW_COUNT = 250_000;
 
   private final QueryScheduler scheduler;
-  private final long id;
-  private final String text;
   private final Deadline deadline;
   private final long startNanos = System.nanoTime();
   private final AtomicLong processedRowCount = new AtomicLong();
@@ -19,19 +17,9 @@ public final class RunningQuery implements AutoCloseable {
   private volatile long lastActiveNanos;
   private volatile boolean isRemote;
 
-  RunningQuery(QueryScheduler scheduler, long id, String text, Deadline deadline) {
+  RunningQuery(QueryScheduler scheduler, Deadline deadline) {
     this.scheduler = scheduler;
-    this.id = id;
-    this.text = text;
     this.deadline = deadline;
-  }
-
-  public long getId() {
-    return id;
-  }
-
-  public String getText() {
-    return text;
   }
 
   public Deadline getDeadline() {

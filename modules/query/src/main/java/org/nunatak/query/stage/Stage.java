@@ -46,6 +46,10 @@ public record Stage(
 
   /** Returns whether the stage runs on the coordinator alone, even if its input is empty. */
   public boolean isUndivided() {
+    return isUndivided(source, scans);
+  }
+
+  static boolean isUndivided(@Nullable ExchangeStep source, List<Scan> scans) {
     return source == null ? scans.isEmpty() : source.getExchange() instanceof Exchange.Gather;
   }
 

@@ -98,7 +98,7 @@ final class StageBuilder {
 
   /** Returns whether the current stage runs on one node. */
   boolean isUndivided() {
-    return source == null ? scans.isEmpty() : source.getExchange() instanceof Exchange.Gather;
+    return Stage.isUndivided(source, scans);
   }
 
   /**
@@ -137,8 +137,7 @@ final class StageBuilder {
     rowCount = step.getEstimatedRowCount();
     storedSlots = storedSlots.union(Steps.findStoredSlots(step));
     pathSlots = step instanceof ClosureStep path ? pathSlots.union(path.getEndSlots()) : pathSlots;
-    // An equality copies a term that may be computed, into a slot that only the next lookup
-    // verifies.
+    // An equality copies a possibly computed term into a slot that only the next lookup verifies.
     copiedSlots = step instanceof EqualityStep ? SlotSet.of(outputSlots) : SlotSet.EMPTY;
   }
 

@@ -92,7 +92,8 @@ public final class StagePlanner {
   }
 
   /**
-   * Adds a fragment if one pays, and returns the number of positions of {@code spine} that it runs.
+   * Adds a fragment if one is expected to save time, and returns the number of positions of {@code
+   * spine} that it runs.
    */
   private int planFragment(Spine spine, long rowLimit, List<Fragment> fragments) {
     List<Spine.Position> positions = spine.positions();
@@ -101,7 +102,7 @@ public final class StagePlanner {
     int length = addPositions(positions, 0, builder, modifiers);
     if (!shape.isForced()
         && (spine.stopsEarly(rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)
-            || !paysOff(builder))) {
+            || !justifiesStages(builder))) {
       return 0;
     }
     builder.addExchange(
@@ -120,7 +121,7 @@ public final class StagePlanner {
     return length;
   }
 
-  private boolean paysOff(StageBuilder builder) {
+  private boolean justifiesStages(StageBuilder builder) {
     double gatheredRowCount = builder.getRowCount();
     if (stages.isEmpty() && builder.isUndivided()) {
       return false;

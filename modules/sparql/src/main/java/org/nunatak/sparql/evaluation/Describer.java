@@ -46,7 +46,7 @@ final class Describer {
         OpUnion.create(
             OpJoin.create(values, GraphPatterns.createScan(Quad.defaultGraphNodeGenerated)),
             OpJoin.create(values, GraphPatterns.createScan(GraphPatterns.GRAPH)));
-    return engine.prepare(pattern, GraphPatterns.TRIPLE_VARIABLES, parameters);
+    return engine.prepareQuery(pattern, GraphPatterns.TRIPLE_VARIABLES, parameters);
   }
 
   void addResource(long id) {

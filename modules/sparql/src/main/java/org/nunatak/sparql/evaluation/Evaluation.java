@@ -22,7 +22,6 @@ public final class Evaluation {
   private static final long[] NO_IDS = new long[0];
 
   private final QueryEngine engine;
-  private final String text;
   private final Snapshot snapshot;
   private final QueryTerms terms;
   private final ServiceHandler serviceHandler;
@@ -32,13 +31,8 @@ public final class Evaluation {
   private long[] retractedQuads = NO_IDS;
 
   Evaluation(
-      QueryEngine engine,
-      String text,
-      Snapshot snapshot,
-      QueryTerms terms,
-      ServiceHandler serviceHandler) {
+      QueryEngine engine, Snapshot snapshot, QueryTerms terms, ServiceHandler serviceHandler) {
     this.engine = engine;
-    this.text = text;
     this.snapshot = snapshot;
     this.terms = terms;
     this.serviceHandler = serviceHandler;
@@ -75,13 +69,14 @@ public final class Evaluation {
 
   /** Plans and runs a pattern that has no parameters. */
   public void runPattern(Op pattern, List<Var> variables, ResultSink sink) {
-    runPlan(engine.prepare(pattern, variables, List.of()), sink);
+    runPlan(engine.prepareQuery(pattern, variables, List.of()), sink);
   }
 
   /** Returns whether {@code graph} has a statement. */
   public boolean hasStatements(Node graph) {
     return hasSolution(
-        engine.prepare(new OpSlice(GraphPatterns.createScan(graph), 0, 1), List.of(), List.of()));
+        engine.prepareQuery(
+            new OpSlice(GraphPatterns.createScan(graph), 0, 1), List.of(), List.of()));
   }
 
   public boolean hasSolution(PreparedQuery plan) {
@@ -96,15 +91,17 @@ public final class Evaluation {
   }
 
   public void runPlan(PreparedQuery plan, ResultSink sink) {
-    engine.execute(plan, createRequest(), sink);
+    engine.executeQuery(plan, createRequest(), sink);
   }
 
   String explainPlan(PreparedQuery plan, boolean analyze) {
-    return analyze ? engine.analyze(plan, createRequest()) : engine.explain(plan, createRequest());
+    return analyze
+        ? engine.analyzeQuery(plan, createRequest())
+        : engine.explainQuery(plan, createRequest());
   }
 
   private QueryRequest createRequest() {
     return new QueryRequest(
-        text, snapshot, terms, parameterIds, dataset, addedQuads, retractedQuads, serviceHandler);
+        snapshot, terms, parameterIds, dataset, addedQuads, retractedQuads, serviceHandler);
   }
 }

@@ -6,9 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,6 +27,7 @@ import org.nunatak.gateway.Snapshot;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.ThreadPools;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermIds;
@@ -58,15 +57,11 @@ final class LexiconFilters {
   LexiconFilters(Gateway gateway) {
     this.gateway = gateway;
     int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
+    Executor executor =
+        ThreadPools.createElasticPool(
             threadCount,
-            threadCount,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            Duration.ofSeconds(10),
             Thread.ofPlatform().name("lexicon-filter-", 0).daemon().factory());
-    executor.allowCoreThreadTimeOut(true);
     operation =
         gateway
             .getRangeReader()

@@ -60,15 +60,15 @@ public final class QueryRunner {
         dictionary, snapshot.getTimestamp(), deadline, lexiconFilters.findTester(snapshot));
   }
 
-  /** Returns an evaluation on the stored dataset. {@code text} names it in status reports. */
-  public Evaluation createEvaluation(String text, Snapshot snapshot, RequestOptions options) {
-    return createEvaluation(text, snapshot, options, gateway.getDictionary());
+  /** Returns an evaluation on the stored dataset. */
+  public Evaluation createEvaluation(Snapshot snapshot, RequestOptions options) {
+    return createEvaluation(snapshot, options, gateway.getDictionary());
   }
 
   public Evaluation createEvaluation(
-      String text, Snapshot snapshot, RequestOptions options, TermDictionary dictionary) {
+      Snapshot snapshot, RequestOptions options, TermDictionary dictionary) {
     QueryTerms terms = createTerms(snapshot, options.deadline(), dictionary);
     return new Evaluation(
-        engine, text, snapshot, terms, new ServiceCaller(remoteClient, options.deadline()));
+        engine, snapshot, terms, new ServiceCaller(remoteClient, options.deadline()));
   }
 }

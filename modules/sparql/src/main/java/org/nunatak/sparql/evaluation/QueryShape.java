@@ -49,7 +49,7 @@ public final class QueryShape {
             : QuadTemplate.findVariables(syntax.templateNodes(), syntax.parameters());
     Op pattern = projection != null ? projection.getPattern() : syntax.pattern();
     plan =
-        engine.prepare(
+        engine.prepareQuery(
             form == QueryForm.ASK ? new OpSlice(pattern, 0, 1) : pattern,
             variables,
             syntax.parameters());

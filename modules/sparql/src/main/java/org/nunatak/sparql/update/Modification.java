@@ -27,7 +27,7 @@ record Modification(PreparedQuery plan, QuadTemplate deleted, QuadTemplate inser
         QuadTemplate.findVariables(
             Stream.concat(deletedNodes.stream(), insertedNodes.stream()).toList(), parameters);
     return new Modification(
-        engine.prepare(pattern, variables, parameters),
+        engine.prepareQuery(pattern, variables, parameters),
         new QuadTemplate(deletedNodes, IndexOrder.COLUMN_COUNT, variables, parameters),
         new QuadTemplate(insertedNodes, IndexOrder.COLUMN_COUNT, variables, parameters));
   }

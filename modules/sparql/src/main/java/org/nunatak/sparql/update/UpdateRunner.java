@@ -39,7 +39,7 @@ public final class UpdateRunner {
         ShapeCache.createForQueries(syntax ->
             runner
                 .getEngine()
-                .prepare(new OpSlice(syntax.pattern(), 0, 1), List.of(), syntax.parameters()));
+                .prepareQuery(new OpSlice(syntax.pattern(), 0, 1), List.of(), syntax.parameters()));
     shapeCache =
         ShapeCache.createForUpdates(syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
   }
@@ -57,8 +57,7 @@ public final class UpdateRunner {
   }
 
   private CompletableFuture<Long> startCommit(String text, RequestOptions options) {
-    try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, text, options)) {
+    try (UpdateTransaction transaction = new UpdateTransaction(runner, bulkWriters, options)) {
       DataUpdate data = DataUpdate.parseRequest(text);
       if (data != null && data.condition() == null) {
         return transaction.commitData(data);
@@ -106,8 +105,7 @@ public final class UpdateRunner {
   public GraphChange writeGraph(
       Node graph, boolean replaces, List<RdfDocument> documents, RequestOptions options) {
     String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
-    try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, "write graph", options)) {
+    try (UpdateTransaction transaction = new UpdateTransaction(runner, bulkWriters, options)) {
       transaction.beginOperation(false, false);
       boolean existed = graphIri == null || transaction.hasStatements(graph);
       if (replaces && existed) {

@@ -38,7 +38,6 @@ final class UpdateTransaction implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
   private final QueryRunner runner;
-  private final String text;
   private final RequestOptions options;
   private final ChangeSet changes;
   private final DocumentEncoder documentEncoder;
@@ -49,10 +48,8 @@ final class UpdateTransaction implements AutoCloseable {
 
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
-  UpdateTransaction(
-      QueryRunner runner, BulkWriters bulkWriters, String text, RequestOptions options) {
+  UpdateTransaction(QueryRunner runner, BulkWriters bulkWriters, RequestOptions options) {
     this.runner = runner;
-    this.text = text;
     this.options = options;
     changes = new ChangeSet(bulkWriters);
     documentEncoder = bulkWriters.getDocumentEncoder();
@@ -226,7 +223,7 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private Evaluation createEvaluation() {
-    return changes.applyOverlay(runner.createEvaluation(text, getSnapshot(), options, dictionary));
+    return changes.applyOverlay(runner.createEvaluation(getSnapshot(), options, dictionary));
   }
 
   private Snapshot getSnapshot() {

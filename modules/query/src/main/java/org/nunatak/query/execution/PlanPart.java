@@ -14,15 +14,15 @@ import java.util.Set;
  * @param ownerLookups the lookups whose input has been sent to the nodes that store its keys
  * @param isStage whether other nodes run the same steps on other rows
  */
-public record NodeRole(
+public record PlanPart(
     Map<Step, Pipeline> substitutes,
     Map<Step, Step> replacements,
     Map<Step, ScanKeys> scanKeys,
     Set<Step> ownerLookups,
     boolean isStage) {
-  /** The role of a node that runs the whole plan. */
-  public static final NodeRole WHOLE_PLAN =
-      new NodeRole(Map.of(), Map.of(), Map.of(), Set.of(), false);
+  /** The part of a node that runs a query alone. */
+  public static final PlanPart WHOLE_PLAN =
+      new PlanPart(Map.of(), Map.of(), Map.of(), Set.of(), false);
 
   /** Returns the steps that this node runs for {@code planned}. */
   List<Step> getSteps(Pipeline planned) {

@@ -1,0 +1,2 @@
+/** The data directory of a node, and its small text files. */
+package org.nunatak.server.files;

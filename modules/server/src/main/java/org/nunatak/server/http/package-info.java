@@ -1,0 +1,2 @@
+/** Listening, routing, access control, and the streams of requests and responses. */
+package org.nunatak.server.http;

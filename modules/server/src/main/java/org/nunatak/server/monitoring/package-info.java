@@ -1,0 +1,2 @@
+/** Status, running requests, metrics and logs. */
+package org.nunatak.server.monitoring;

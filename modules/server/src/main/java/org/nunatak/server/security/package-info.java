@@ -1,0 +1,2 @@
+/** Certificates, users and the remote hosts that a node may contact. */
+package org.nunatak.server.security;

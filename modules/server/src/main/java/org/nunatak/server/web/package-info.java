@@ -1,0 +1,2 @@
+/** The routes of the query editor and the dashboard. */
+package org.nunatak.server.web;
