@@ -47,7 +47,7 @@ Options that we reasoned about and did not build:
 - *Concatenating the orders,* so that SPO is on a fifth of the nodes. SPO takes about three quarters of
   the reads, so the work balancer would spread it again at once. Each order is spread by itself instead.
 
-Replacing a single failed node mixes groups, and nothing regroups them afterwards.
+Replacing a single failed node mixed groups, until [regrouping](#replica-groups-after-a-repair) was added.
 
 ## Local copies
 

@@ -47,3 +47,4 @@ for old terms.
 
 **Pull, not push.** Nodes fetch the log with a held request. That batches under load, applies
 backpressure without extra messages, and leaves the server with no state but a cached filter.
+Large clusters use [relays and streams](relays.md) on top of that.

@@ -11,6 +11,7 @@ A tree of evaluators with one reusable register each (`Value`). A register holds
 Jena value only on demand; the first row that needs text decodes the rest of its column in one lookup. Rare
 functions and operand types go to Jena. A fully vectorized tree, one array per node, was not built: it has to
 compute both branches of `IF` and `||` or carry a selection per node, and it stores every intermediate string.
+Numbers later got column kernels in front of the tree; see [computed-terms.md](computed-terms.md).
 
 ## Steps
 

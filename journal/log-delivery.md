@@ -10,7 +10,7 @@ and 2,000 commits/s, it would have taken about half of that thread, and all of i
 
 | Option | Verdict |
 |---|---|
-| Relays, one per 32 nodes, as in the design | Spreads the cost without lowering it, and adds a hop and a failure mode. Not built |
+| Relays, one per 32 nodes, as in the design | Spreads the cost without lowering it, and adds a hop and a failure mode. Not built for this problem; [relays](relays.md) came later, to reduce messages |
 | Route each record once by the range map at its position, into one payload per node | Cheapest, but is right only if the voter's map equals the subscriber's filter. Not built |
 | Decode once, and look each key up once in a range map. A subscriber keeps a bit set of the ranges that overlap its spans, and tests exactly only the keys in those (chosen) | Right for any range map, so it needs no agreement between the two sides |
 

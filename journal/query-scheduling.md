@@ -38,8 +38,9 @@ The same load with 500 commits/s, two 20 s runs each, before heaps were pre-touc
 | Parallel | 43, 63 | 71, 104 | 14, 11 |
 | ZGC | 79, 76 | 174, 182 | 7, 9 |
 
-G1 stays. ZGC was expected to win on p99 and was the worst. Hash tables were 48% of the allocation of analytic queries, so their arrays are pooled; that change
-was not measured by itself.
+ZGC was expected to win on p99 and was the worst, so G1 stayed; large heaps moved to ZGC
+[later](jvm-options.md#zgc-for-large-heaps). Hash tables were 48% of the allocation of analytic queries, so their
+arrays are pooled; that change was not measured by itself.
 
 ## Costly plans leave the request's thread
 

@@ -69,8 +69,8 @@ armed earlier stopped the leader of three voters just before a second voter was 
 rolled-back voter waited 2 s for the leader, and then formed a majority with the lagging third. That is
 two failed voters of three, and no voter could know better; see raft-library.md. The schedule now
 counts pending stops as failures. Likewise, the stall check is skipped while a node has a flipped bit
-that it has not yet read, after one seed in which that node halted during the check. Both changes were
-reviewed independently, by reading.
+that it has not yet read, after one seed in which that node halted during the check. A model that had
+written neither change checked both, by reading.
 
 The stall check ran in 8,161 of the 9,996 passing seeds of a later run; the others had fewer than three nodes or a flipped
 bit. One seed raised a false alarm in `DurableAcknowledgements`: a leader that had been paused for 10 s
@@ -94,6 +94,6 @@ Splitting a compaction into a planning task and an installing task would expose 
 
 Seeds 0 to 9,999 ran on commit 2e310b2, split over three machines, and one failed: in seed 9058
 `MinorityRefusal` saw a commit on a node that it took for cut off. A machine added during that
-partition could reach both sides. Added machines now join the other side, and the seed passes. An
-independent reading of that change found the checker as strict as before.
+partition could reach both sides. Added machines now join the other side, and the seed passes. A
+second model read that change and found the checker as strict as before.
 All 10,000 seeds then ran again on commit b1a7b98, split over eight machines, and passed.
