@@ -18,10 +18,6 @@ public interface Accumulator {
    */
   long[] getResults(int groupCount, boolean needsStoreIds);
 
-  default long[] getResults(int groupCount) {
-    return getResults(groupCount, true);
-  }
-
   /**
    * Returns values that {@link #add} of another accumulator combines with further partial results.
    */

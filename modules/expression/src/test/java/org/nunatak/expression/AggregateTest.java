@@ -41,7 +41,7 @@ class AggregateTest {
       partial.add(new int[] {0}, new long[] {id}, 1);
       total.merge(partial, new int[] {1});
     }
-    assertThat(total.getResults(2))
+    assertThat(total.getResults(2, true))
         .containsExactly(resolveTerm(expectedIfEmpty), resolveTerm(expected));
   }
 

@@ -60,10 +60,6 @@ public final class ByteWriter {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
-  public int getSize() {
-    return size;
-  }
-
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }

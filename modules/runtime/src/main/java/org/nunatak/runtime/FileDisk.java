@@ -26,10 +26,6 @@ public final class FileDisk implements Disk {
     }
   }
 
-  public Path getPath() {
-    return directory;
-  }
-
   @Override
   public FileDisk openDirectory(String name) {
     return new FileDisk(resolveName(name));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -22,25 +21,16 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void servesWaitingReservationsInOrder() {
+  void reservesOnlyWhatFitsUntilItIsReleased() {
     MemoryPool pool = new MemoryPool("test", 10);
-    MemoryPool.Reservation first = pool.reserve(8).join();
-    CompletableFuture<MemoryPool.Reservation> cancelled = pool.reserve(10);
-    CompletableFuture<MemoryPool.Reservation> large = pool.reserve(9);
-    CompletableFuture<MemoryPool.Reservation> small = pool.reserve(2);
+    assertThat(pool.tryReserve(11)).isFalse();
+    assertThat(pool.tryReserve(8)).isTrue();
     assertThat(pool.tryReserve(3)).isFalse();
-    cancelled.cancel(false);
-    first.close();
-    first.close();
-    assertThat(small).isNotDone();
-    large.join().close();
-    assertThat(small).isCompleted();
-    assertThat(pool.getUsedBytes()).isEqualTo(2);
-  }
 
-  @Test
-  void refusesAReservationThatCanNeverFit() {
-    assertThatThrownBy(() -> new MemoryPool("loads", 10).reserve(11).join())
-        .hasMessageContaining("loads memory limit of 10 bytes");
+    pool.release(8);
+
+    assertThat(pool.tryReserve(2)).isTrue();
+    assertThat(pool.getUsedBytes()).isEqualTo(2);
+    assertThatThrownBy(() -> pool.release(3)).hasMessage("released 3 of 2 used bytes of test");
   }
 }

@@ -1,8 +1,6 @@
 package org.nunatak.simulator;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +39,6 @@ public final class Simulation {
   private final long seed;
   private final SplittableRandom random;
   private final SimulatedNetwork network;
-  private final List<SimulatedNode> nodes = new ArrayList<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>((left, right) ->
           left.timeNanos != right.timeNanos
@@ -62,12 +59,7 @@ public final class Simulation {
   public SimulatedNode addNode(String host) {
     SimulatedNode node = new SimulatedNode(this, host, PORT);
     network.addNode(node);
-    nodes.add(node);
     return node;
-  }
-
-  public List<SimulatedNode> getNodes() {
-    return List.copyOf(nodes);
   }
 
   public SimulatedNetwork getNetwork() {
@@ -76,10 +68,6 @@ public final class Simulation {
 
   public RandomGenerator getRandom() {
     return random;
-  }
-
-  public long getSeed() {
-    return seed;
   }
 
   /** Returns the virtual time since the start, which no clock fault affects. */

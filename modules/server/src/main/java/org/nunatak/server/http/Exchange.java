@@ -76,10 +76,6 @@ public final class Exchange {
         + request.path();
   }
 
-  public @Nullable String getHeader(String name) {
-    return request.getHeader(name);
-  }
-
   /** Returns the parameters of the query string. */
   public Parameters getParameters() {
     if (parameters == null) {
