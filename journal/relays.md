@@ -46,7 +46,7 @@ phase of that cycle.
 | Idle, or beside 300 commits/s for streams | 19 to 21 | 18 to 21 |
 | Beside 4,000 queries/s and 1,500 commits/s | 37 to 41 | 23 to 32 |
 
-The ranges are over three or four nodes. The second build also raised the priority of protocol threads
+Each cell spans the medians seen from three or four nodes. The second build also raised the priority of protocol threads
 and delayed the second snapshot probe, so the gain is not that of streams alone.
 
 ## Snapshots
