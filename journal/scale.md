@@ -32,15 +32,38 @@ closed-loop clients from 8,300/s to 10,100/s (384 clients), and cut their median
 That is far from linear. What remains is the number of sequential round trips per query, and joins and
 aggregates that run on the gateway.
 
-## Relays were not built
+## Pacing in place of relays
 
-The plan was one relay per 32 nodes for the log, progress reports and snapshot requests. Pacing was
-tried first because it is 20 lines: each node sends one fetch per interval, and the interval grows
-with the cluster. At 30 us per node, 100 nodes on one machine saturated the voters, so it is 60 us.
+Pacing was tried before relays because it is 20 lines: each node sends one fetch per interval, and the
+interval grows with the cluster. At 30 us per node, 100 nodes on one machine saturated the voters, so it
+became 60 us. The guess that this would do for 200 nodes was wrong on this network; see [relays.md](relays.md).
 
-The guess that pacing would do for 200 nodes was wrong on this network. With 201 nodes the leader's
-control thread ran at 62%, a TCP connection to that machine took up to 20 ms, and 600 clients
-reached only 1,470 commits/s. Aggregating progress reports is the next step.
+| 201 machines | Pacing (e2d5fe1) | Relays (1a25a8e) |
+|---|---|---|
+| Load of 2 billion triples, million/s | 11.0 | 14.4 |
+| 4,000 queries/s and 2,000 commits/s offered: query p50; worst 10 s p99, ms | 115; 307 | 39; 128 |
+| Commits/s then | 1,470, with 600 clients | 1,698, with 150 clients |
+| The leader's control thread | 62% | 52% |
+| With analytic clients and a load: query p99; commits/s | 6.6 s; 860, load at 4.1 million/s | 766 ms; 642, load at 0.6 million/s |
+
+The builds also differ in remote reads, staged queries, commits and loading, so no row is the gain of relays
+alone. The load of 200 million triples on 48 machines went from 61 s to 43 and 46 s when each loader stopped
+opening sessions on many nodes.
+
+## The working day on 201 machines still misses
+
+There was time for one run, so the causes below are correlations.
+
+| Observation | Reading |
+|---|---|
+| Without analytics and a load, nodes used 0.5 cores and their tunnels 0.6. With them, 0.6 and 1.2, and query p50 doubled | The added work is bytes in the tunnels, where lanes give no priority. The load ran at the same rate during the faults, when p50 was 42 to 46 ms and the analytic clients spent most time in the query that stays on one node. So exchanges between stages are the likely cause |
+| The balancer planned about 700 replica changes, 250 splits and 250 merges a minute for six minutes, and went from 801 to over 2,000 ranges | With 20 queries/s per node, sampled work is probably too noisy for thresholds of 1.2 and 0.4 times the mean. Not fixed, and its cost was not measured |
+| One analytic shape took over 120 s on its coordinator, against 254 ms at 200 million triples on 48 machines | The coordinator's threads were busy and the other nodes idle, so it did not run in stages. Not fixed. Four such queries were still running during the measurement without a load |
+| Query p99 was 0.9 s for four seconds after a zone came back, and 0.5 s after one node restarted | Unconfirmed: 67 nodes open TLS connections to 134 others at once, on threads that also carry reads |
+| Two elections in the first 6 s of the load on cold nodes | As in the earlier run; nothing failed |
+
+A second measurement without a load, at 2.6 billion triples, gave p50 34 ms and a worst p99 of 86 ms on two drivers, each
+with 632 of 667 commits/s. The third driver was itself up to 32 ms late in sending, and saw p99 750 ms.
 
 ## Also found
 
