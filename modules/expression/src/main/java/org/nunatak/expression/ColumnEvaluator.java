@@ -66,11 +66,16 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
     long[] columnIds = frame.columns[column];
     LongArrayList ids = new LongArrayList(decodedEnd - frame.position);
     long previousId = TermIds.UNBOUND;
+    long localByteCount = 0;
     for (int position = frame.position; position < decodedEnd; position++) {
       long id = columnIds[frame.getRow(position)];
       if (id != previousId && id != TermIds.UNBOUND && !Value.isSelfContained(id)) {
         ids.add(id);
         previousId = id;
+        localByteCount += frame.getTerms().getLocalLength(id);
+        if (localByteCount >= QueryTerms.PART_BYTE_LIMIT) {
+          decodedEnd = position + 1;
+        }
       }
       termIndexes[position] = ids.size() - 1;
     }

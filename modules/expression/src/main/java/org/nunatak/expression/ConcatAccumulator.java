@@ -29,9 +29,12 @@ final class ConcatAccumulator implements Accumulator {
 
   @Override
   public void add(int[] groups, long[] values, int count) {
-    TermBatch batch = terms.getTerms(values, count);
-    for (int index = 0; index < count; index++) {
-      int offset = reserveGroup(groups[index]);
+    terms.decodeParts(values, count, (batch, firstRow) -> addTerms(groups, firstRow, batch));
+  }
+
+  private void addTerms(int[] groups, int firstRow, TermBatch batch) {
+    for (int index = 0; index < batch.getCount(); index++) {
+      int offset = reserveGroup(groups[firstRow + index]);
       if (batch.isUnbound(index)) {
         lists[offset] = FAILED;
       } else {

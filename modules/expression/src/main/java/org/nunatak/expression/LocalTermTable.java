@@ -7,8 +7,8 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * One hash partition of the distinct terms that a query has named or computed, with their IDs. An
- * entry is an address in a {@link TextLog}. Only {@link #readTerm} may run without this object's
- * lock.
+ * entry is an address in a {@link TextLog}. Only {@link #readTerm} and {@link #getLength} may run
+ * without this object's lock.
  */
 final class LocalTermTable {
   private static final long ADDRESS_MASK = (1L << TextLog.ADDRESS_BITS) - 1;
@@ -58,6 +58,10 @@ final class LocalTermTable {
 
   void setId(long entry, long id) {
     terms.setLink(entry, id);
+  }
+
+  int getLength(long entry) {
+    return terms.getLength(entry);
   }
 
   /** Copies the bytes of {@code entry} to the array of {@code target}, or to a longer one. */

@@ -115,6 +115,11 @@ final class LocalTerms {
     getTable(id).readTerm(getEntry(id), target);
   }
 
+  /** Returns the length of the table entry {@code id}, or 0 for any other ID. */
+  int getLength(long id) {
+    return TermIds.getTag(id) == TermIds.TAG_LOCAL ? getTable(id).getLength(getEntry(id)) : 0;
+  }
+
   private LocalTermTable getTable(long id) {
     return getPartition((int) (TermIds.getLocalIndex(id) >> 1) & (PARTITION_COUNT - 1));
   }

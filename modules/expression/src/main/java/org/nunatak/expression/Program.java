@@ -187,7 +187,7 @@ final class Program {
 
   private static void addTerm(Value value, TermBatchBuilder terms) {
     value.addTo(terms);
-    QueryTerms.checkBatchSize(terms);
+    QueryTerms.checkBatchSize(terms.getSizeInBytes());
   }
 
   private void moveTo(int position) {

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -21,6 +22,9 @@ public final class QueryTerms {
   private static final long BATCH_BYTE_LIMIT =
       Math.clamp(
           Runtime.getRuntime().maxMemory() / 16, StringFunctions.LENGTH_LIMIT + 1024, 512 << 20);
+
+  /** Computed terms can exceed the heap, so a batch of them is decoded in parts of this size. */
+  static final int PART_BYTE_LIMIT = 1 << 20;
 
   /** Smaller blocks are not accounted, so that small queries touch no shared counter. */
   private static final int MAX_UNACCOUNTED_BYTES = 2048;
@@ -55,8 +59,8 @@ public final class QueryTerms {
   }
 
   /** Fails if the terms of one batch of rows take too much of the heap. */
-  static void checkBatchSize(TermBatchBuilder terms) {
-    if (terms.getSizeInBytes() > BATCH_BYTE_LIMIT) {
+  static void checkBatchSize(long byteCount) {
+    if (byteCount > BATCH_BYTE_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           "the terms computed for one batch of rows exceed the limit of %d MiB"
@@ -121,7 +125,12 @@ public final class QueryTerms {
     if (otherIds == null) {
       return ids;
     }
-    long[] resolvedIds = resolveTerms(getTerms(otherIds, count));
+    long[] resolvedIds = new long[count];
+    decodeParts(
+        otherIds,
+        count,
+        (part, start) ->
+            System.arraycopy(resolveTerms(part), 0, resolvedIds, start, part.getCount()));
     Arrays.setAll(
         resolvedIds,
         index -> resolvedIds[index] != TermIds.UNBOUND ? resolvedIds[index] : ids[index]);
@@ -153,6 +162,22 @@ public final class QueryTerms {
         : mergeLocalTerms(ids, dictionary.getTerms(storeIds, count));
   }
 
+  /** Passes the terms of the first {@code count} IDs in parts, each with its start index. */
+  void decodeParts(long[] ids, int count, ObjIntConsumer<TermBatch> consumer) {
+    for (int start = 0, end = 0; start < count; start = end) {
+      for (long byteCount = 0; end < count && byteCount < PART_BYTE_LIMIT; end++) {
+        byteCount += getLocalLength(ids[end]);
+      }
+      long[] partIds = start == 0 ? ids : Arrays.copyOfRange(ids, start, end);
+      consumer.accept(getTerms(partIds, end - start), start);
+    }
+  }
+
+  /** Returns the bytes that this query stores for the term {@code id}, without decoding it. */
+  public int getLocalLength(long id) {
+    return table.getLength(id);
+  }
+
   /** Returns the term of the bound {@code id}. Prefer {@link #getTerms} for several IDs. */
   public Node getNode(long id) {
     return getTerms(new long[] {id}, 1).getNode(0);
@@ -172,7 +197,12 @@ public final class QueryTerms {
 
   private TermBatch mergeLocalTerms(long[] ids, TermBatch storeTerms) {
     int count = storeTerms.getCount();
-    TermBatchBuilder merged = new TermBatchBuilder(count, storeTerms.getStart(count) + 32 * count);
+    long byteCount = storeTerms.getStart(count);
+    for (int index = 0; index < count; index++) {
+      byteCount += getLocalLength(ids[index]);
+    }
+    checkBatchSize(byteCount);
+    TermBatchBuilder merged = new TermBatchBuilder(count, (int) byteCount + 32 * count);
     Text text = new Text();
     Value number = new Value();
     for (int index = 0; index < count; index++) {
@@ -181,7 +211,6 @@ public final class QueryTerms {
       } else if (TermIds.isLocal(ids[index])) {
         table.readTerm(ids[index], text);
         merged.addTerm(text.data, 0, text.end);
-        checkBatchSize(merged);
       } else {
         merged.addTerm(storeTerms, index);
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,15 @@ class LargeResultTest {
                 .toGraph()
                 .size())
         .isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void graphHasEqualComputedTermsOnce() {
+    String query =
+        "CONSTRUCT { :s :q ?t, ?u, ?a } { ?a :p ?x . ?b :p ?y FILTER(?a = :s1 && ?y > 0)"
+            + " BIND(?y / (3 * ?y) AS ?t) BIND(IRI(STR(?a)) AS ?u) }";
+    byte[] body = cluster.runQuery(query, ResultFormat.N_TRIPLES, TestCluster.createOptions());
+    assertThat(new String(body, StandardCharsets.UTF_8)).hasLineCount(2);
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -32,6 +33,9 @@ final class BlockCodec {
   private static final int COLUMN_HEADER_WORD_COUNT = 3;
   private static final int MIN_SAVED_BITS = 4;
 
+  /** A block is held whole on the heap of its sender and of its receiver. */
+  private static final int MAX_COLUMN_TERM_BYTES = 1 << 20;
+
   private final RowFormat format;
   private final QueryTerms terms;
   private long[] words = Buffers.NO_LONGS;
@@ -49,14 +53,24 @@ final class BlockCodec {
     return (int) header;
   }
 
-  /** Returns a buffer that starts with the block. It overwrites IDs in {@code columns}. */
+  /**
+   * Returns a buffer that starts with the block, and overwrites IDs in {@code columns}. If the
+   * terms are too large for one block, it throws {@code LIMIT_EXCEEDED} and overwrites none.
+   */
   long[] encodeBlock(long[][] columns, int rowCount) {
+    long[][] values = columns.clone();
+    byte[][] termBytes = new byte[columns.length][];
+    for (int column = 0; column < columns.length; column++) {
+      termBytes[column] = NO_BYTES;
+      if (format.computedSlots().contains(format.slots()[column])) {
+        values[column] = Arrays.copyOf(columns[column], rowCount);
+        termBytes[column] = extractTerms(column, values[column], rowCount);
+      }
+    }
     words = Buffers.ensureLength(words, 1);
     int end = 1;
     for (int column = 0; column < columns.length; column++) {
-      end =
-          encodeColumn(
-              columns[column], rowCount, extractTerms(column, columns[column], rowCount), end);
+      end = encodeColumn(values[column], rowCount, termBytes[column], end);
     }
     words[0] = (long) end << 32 | rowCount;
     return words;
@@ -176,11 +190,7 @@ final class BlockCodec {
 
   /** Replaces the IDs that must travel as terms by indexes, and returns those terms. */
   private byte[] extractTerms(int column, long[] ids, int rowCount) {
-    int slot = format.slots()[column];
-    if (!format.computedSlots().contains(slot)) {
-      return NO_BYTES;
-    }
-    boolean isCompared = format.comparedSlots().contains(slot);
+    boolean isCompared = format.comparedSlots().contains(format.slots()[column]);
     Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap();
     LongArrayList distinctIds = new LongArrayList();
     for (int row = 0; row < rowCount; row++) {
@@ -194,9 +204,23 @@ final class BlockCodec {
         ids[row] = TermIds.createId(TermIds.TAG_LOCAL, index);
       }
     }
-    return distinctIds.isEmpty()
-        ? NO_BYTES
-        : TERM_CODEC.encode(terms.getTerms(distinctIds.elements(), distinctIds.size()));
+    if (distinctIds.isEmpty()) {
+      return NO_BYTES;
+    }
+    // The size of stored terms is known only after they have been read.
+    checkTermSize(distinctIds.longStream().map(terms::getLocalLength).sum());
+    TermBatch columnTerms = terms.getTerms(distinctIds.elements(), distinctIds.size());
+    checkTermSize(columnTerms.getStart(columnTerms.getCount()));
+    return TERM_CODEC.encode(columnTerms);
+  }
+
+  private static void checkTermSize(long byteCount) {
+    if (byteCount > MAX_COLUMN_TERM_BYTES) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "terms of %d bytes exceed the limit of %d bytes for a block between stages"
+              .formatted(byteCount, MAX_COLUMN_TERM_BYTES));
+    }
   }
 
   private void insertTerms(

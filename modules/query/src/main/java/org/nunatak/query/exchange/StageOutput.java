@@ -12,6 +12,7 @@ import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.StoreException;
 
 /** The rows that one node has produced in a stage, divided by the node that needs them. */
 public final class StageOutput implements AutoCloseable {
@@ -137,10 +138,29 @@ public final class StageOutput implements AutoCloseable {
 
     void flushRows(int destination) {
       if (pendingCounts[destination] > 0) {
-        long[] block = codec.encodeBlock(pendingColumns[destination], pendingCounts[destination]);
-        buffers.get(destination).appendBlocks(block, BlockCodec.getWordCount(block[0]));
+        writeRows(
+            buffers.get(destination), pendingColumns[destination], pendingCounts[destination]);
         pendingCounts[destination] = 0;
       }
+    }
+
+    /** Rows that exceed one block are written in halves. A single such row fails the stage. */
+    private void writeRows(BlockBuffer target, long[][] columns, int rowCount) {
+      long[] block;
+      try {
+        block = codec.encodeBlock(columns, rowCount);
+      } catch (StoreException failure) {
+        if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || rowCount == 1) {
+          throw failure;
+        }
+        int half = rowCount / 2;
+        long[][] laterRows = new long[columns.length][];
+        Arrays.setAll(laterRows, column -> Arrays.copyOfRange(columns[column], half, rowCount));
+        writeRows(target, columns, half);
+        writeRows(target, laterRows, rowCount - half);
+        return;
+      }
+      target.appendBlocks(block, BlockCodec.getWordCount(block[0]));
     }
   }
 }

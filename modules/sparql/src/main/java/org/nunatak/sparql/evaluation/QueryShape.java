@@ -13,6 +13,7 @@ import org.apache.jena.sparql.core.Var;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.ResultSink;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
@@ -128,10 +129,17 @@ public final class QueryShape {
     return (evaluation, format, sink) -> {
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);
       TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
+      ResultSink instantiator =
+          template.createInstantiator(evaluation, terms, new GraphOutput(writer, terms));
       evaluation.runPlan(
           plan,
-          writer.parallelizeSink(
-              template.createInstantiator(evaluation, terms, new GraphOutput(writer, terms))));
+          writer.parallelizeSink((columns, rowCount) -> {
+            // Repeated triples are recognized by their IDs.
+            long[][] ids = new long[columns.length][];
+            Arrays.setAll(
+                ids, column -> evaluation.getTerms().canonicalizeIds(columns[column], rowCount));
+            return instantiator.acceptRows(ids, rowCount);
+          }));
       writer.finishResult();
     };
   }
