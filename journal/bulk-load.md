@@ -93,7 +93,15 @@ searches 20%, merging staged segments on the replicas 13%, writing lexicon segme
 | A new term was searched in every run five times: by the loader's node before and after minting, and by each replica. The first search now tells the others where to start | Searches fell from 20% to 14% of the profile, and CPU time from 372 to 350 s; one run each |
 | Each loader opened up to 16 sessions, and each session stages a file per range. A loader now opens its share of the nodes, and small nodes have 16 parser threads | 48 loaders on 48 machines, 200 million triples: 61 s before, 43 s after, one run each, with other changes in between |
 
-Not built: merging once and copying the result to the other replicas, which would save about 9%; a branch-free symbol encoder,
+I expected 8 s from the first change. On 16 idle cores, the three together gave 48.1 s (45.7-50.3) against 50.4 s (47.1-52.0) in an
+earlier series, and other changes had added work in between, such as checksums on every read. The ratio is still 2.5.
+
+Thread times of a later run on a busy machine show why. Merging now fills the cores, but parsing, three quarters of the time, uses 10 to 11.
+By its rate, a worker waits about 0.4 s for each batch of terms. That points to queueing behind three serial stages of each replica, not to
+too few batches in flight: the apply loop (30-50% busy), the write-ahead log's writer (10-40%) and the lexicon's one flushing thread (50-60%). Even with
+all cores busy the load would take 37 s, so reaching 3 times needs less CPU time too.
+
+Not built: flushing lexicon shards in parallel; merging once and copying the result to the other replicas, which would save about 9%; a branch-free symbol encoder,
 estimated at 3%.
 
 ## What went wrong

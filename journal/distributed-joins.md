@@ -97,3 +97,10 @@ The cause was not found, so only adjacent runs compare. The last three changes w
 Streaming between stages, which would overlap transfer and work; filters of a table's keys sent to the
 scans; a divided path search; splitting a frequent key over several nodes; skipping predicates where a scan
 also merges recent commits.
+
+## A grouping that lost its stages at 2 billion triples
+
+On 201 machines, a histogram over a grouped subquery ran on one node and timed out, although it took 254 ms at
+200 million triples. No attempt had failed, so the planner had refused. The estimate for a computed key is one
+group per input row, and beyond 20 million gathered rows the planner prefers to stream from the coordinator. That limit
+no longer applies to partial groups. A test reproduces the refusal with a similar query; the large run was not repeated.

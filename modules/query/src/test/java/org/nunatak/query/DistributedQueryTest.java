@@ -72,6 +72,24 @@ class DistributedQueryTest {
         .containsPattern("Scan .* rows [1-9]\\d*, time");
   }
 
+  /** Nothing is known about a computed key, so each of 100 million rows may be a group. */
+  @Test
+  void groupingByAComputedKeyHasStagesAlthoughALargeResultHasNone() {
+    coordinator.setMode(DistributionMode.AUTO);
+    String pattern =
+        "{ ?a :livesIn ?b . ?c :livesIn ?d . ?c :name ?e FILTER (?a != ?c)"
+            + " BIND (STRLEN(CONCAT(STR(?b), STR(?d), ?e)) AS ?key) }";
+    assertThat(explainQuery("SELECT ?key (COUNT(*) AS ?n) " + pattern + " GROUP BY ?key"))
+        .contains("PartialGroup");
+    assertThat(explainQuery("SELECT ?key " + pattern)).doesNotContain("Gather");
+  }
+
+  private static String explainQuery(String text) {
+    PreparedQuery query = cluster.prepareQuery(text);
+    return cluster.runRequest(
+        List.of(), request -> cluster.getEngine().explainQuery(query, request));
+  }
+
   /** Each filter lowers the estimates, but passes every row. */
   @Test
   void underestimatedQueryStartsAgainInStages() {

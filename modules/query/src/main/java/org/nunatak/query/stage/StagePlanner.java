@@ -102,7 +102,7 @@ public final class StagePlanner {
     int length = addPositions(positions, 0, builder, modifiers);
     if (!shape.isForced()
         && (spine.stopsEarly(rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)
-            || !justifiesStages(builder))) {
+            || !justifiesStages(builder, modifiers))) {
       return 0;
     }
     builder.addExchange(
@@ -121,12 +121,13 @@ public final class StagePlanner {
     return length;
   }
 
-  private boolean justifiesStages(StageBuilder builder) {
+  private boolean justifiesStages(StageBuilder builder, ModifierPlacer modifiers) {
     double gatheredRowCount = builder.getRowCount();
     if (stages.isEmpty() && builder.isUndivided()) {
       return false;
     }
-    return gatheredRowCount <= MAX_GATHERED_ROW_COUNT
+    // Groups cannot stream anyway, and their estimate is the input size for a computed key.
+    return (gatheredRowCount <= MAX_GATHERED_ROW_COUNT || modifiers.hasPartialGroups())
         && (shape.basis() == ClusterShape.Basis.OVERRUN
             || work - GATHER_COST * gatheredRowCount
                 >= (isLocal ? MIN_LOCAL_WORK : MIN_REMOTE_WORK));
