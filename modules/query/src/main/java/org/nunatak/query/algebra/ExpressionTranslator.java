@@ -127,7 +127,6 @@ final class ExpressionTranslator {
     return new Formula(
         source,
         Expression.compile(source, variables::indexOf),
-        variables,
         operands,
         List.copyOf(tests.values()),
         slots,

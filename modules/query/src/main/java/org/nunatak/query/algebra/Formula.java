@@ -1,7 +1,6 @@
 package org.nunatak.query.algebra;
 
 import java.util.List;
-import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
 import org.nunatak.expression.Expression;
 import org.nunatak.query.table.SlotSet;
@@ -10,8 +9,7 @@ import org.nunatak.query.table.SlotSet;
  * A compiled expression.
  *
  * @param source the expression with each EXISTS replaced by a variable
- * @param variables the variable of each input column of {@code expression}
- * @param operands the operand of each input column
+ * @param operands the operand of each input column of {@code expression}
  * @param tests the pattern tests whose result slots the expression reads
  * @param slots the slots that the expression and its tests read
  * @param rowCost the estimated work per row, in scanned rows
@@ -19,7 +17,6 @@ import org.nunatak.query.table.SlotSet;
 public record Formula(
     Expr source,
     Expression expression,
-    List<Var> variables,
     int[] operands,
     List<PatternTest> tests,
     SlotSet slots,
