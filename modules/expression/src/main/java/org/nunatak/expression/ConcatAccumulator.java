@@ -88,13 +88,18 @@ final class ConcatAccumulator implements Accumulator {
   }
 
   private void addResult(long firstAddress, TermBatchBuilder results) {
-    int start = results.getSizeInBytes() + 1;
+    // The length is checked first, since a buffer that grows to the limit can exhaust a small heap.
+    long length = -separator.length;
+    for (long address = firstAddress; address > 0; address = log.getLink(address)) {
+      length += separator.length + (long) log.getLength(address);
+    }
+    StringFunctions.checkLength(length);
+    results.reserveBytes(1 + (int) Math.max(0, length));
     if (firstAddress != FAILED) {
       results.appendByte(TermBytes.STRING);
     }
     for (long address = firstAddress; address > 0; address = log.getLink(address)) {
       results.appendBytes(separator, 0, address == firstAddress ? 0 : separator.length);
-      StringFunctions.checkLength((long) results.getSizeInBytes() - start + log.getLength(address));
       log.readRecord(address, part);
       part.appendTo(results);
     }

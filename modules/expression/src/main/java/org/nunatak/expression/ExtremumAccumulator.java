@@ -31,7 +31,15 @@ final class ExtremumAccumulator implements Accumulator {
       addIfStored(comparedIds, values[index]);
       addIfStored(comparedIds, extrema[groups[index]]);
     }
-    order.prefetch(comparedIds.toLongArray(), comparedIds.size());
+    long[] ids = comparedIds.toLongArray();
+    try (var _ = SortKeyPermit.acquirePermit(terms, ids, ids.length)) {
+      order.prefetch(ids, ids.length);
+      updateExtrema(groups, values, count);
+      order.clear();
+    }
+  }
+
+  private void updateExtrema(int[] groups, long[] values, int count) {
     for (int index = 0; index < count; index++) {
       long value = values[index];
       long extremum = extrema[groups[index]];
@@ -42,7 +50,6 @@ final class ExtremumAccumulator implements Accumulator {
         extrema[groups[index]] = value;
       }
     }
-    order.clear();
   }
 
   @Override

@@ -88,25 +88,36 @@ final class Program {
       moveTo(position);
       Value value = root.evaluate();
       long id = value == null ? TermIds.UNBOUND : value.getId();
+      ids[position] = id;
       if (value != null && (needsStoreIds ? !QueryTerms.isCanonical(id) : id == TermIds.UNBOUND)) {
         addTerm(value, computedTerms);
         computedPositions.add(position);
+        if (computedTerms.getSizeInBytes() >= QueryTerms.PART_BYTE_LIMIT) {
+          assignIds(computedTerms, computedPositions, ids, needsStoreIds);
+        }
       }
-      ids[position] = id;
     }
     if (!computedPositions.isEmpty()) {
-      TermBatch batch = computedTerms.buildView();
-      long[] computedIds =
-          needsStoreIds
-              ? frame.getTerms().resolveTerms(batch)
-              : frame.getTerms().registerTerms(batch);
-      for (int index = 0; index < computedIds.length; index++) {
-        ids[computedPositions.getInt(index)] = computedIds[index];
-      }
+      assignIds(computedTerms, computedPositions, ids, needsStoreIds);
     }
     for (int row = 0; distinct != null && row < count; row++) {
       results[row] = ids[distinct.representativeIndexes()[row]];
     }
+  }
+
+  /** Stores the IDs of {@code terms} at {@code positions} in {@code ids}, and clears both lists. */
+  private void assignIds(
+      TermBatchBuilder terms, IntArrayList positions, long[] ids, boolean needsStoreIds) {
+    TermBatch batch = terms.buildView();
+    long[] computedIds =
+        needsStoreIds
+            ? frame.getTerms().resolveTerms(batch)
+            : frame.getTerms().registerTerms(batch);
+    for (int index = 0; index < computedIds.length; index++) {
+      ids[positions.getInt(index)] = computedIds[index];
+    }
+    terms.clear();
+    positions.clear();
   }
 
   TermBatch evaluateTerms() {

@@ -173,8 +173,16 @@ public final class QueryTerms {
     }
   }
 
-  /** Returns the bytes that this query stores for the term {@code id}, without decoding it. */
-  public int getLocalLength(long id) {
+  /** Returns the bytes that this query stores for the first {@code count} IDs, without decoding. */
+  public long countLocalBytes(long[] ids, int count) {
+    long byteCount = 0;
+    for (int index = 0; index < count; index++) {
+      byteCount += getLocalLength(ids[index]);
+    }
+    return byteCount;
+  }
+
+  int getLocalLength(long id) {
     return table.getLength(id);
   }
 
@@ -197,10 +205,7 @@ public final class QueryTerms {
 
   private TermBatch mergeLocalTerms(long[] ids, TermBatch storeTerms) {
     int count = storeTerms.getCount();
-    long byteCount = storeTerms.getStart(count);
-    for (int index = 0; index < count; index++) {
-      byteCount += getLocalLength(ids[index]);
-    }
+    long byteCount = storeTerms.getStart(count) + countLocalBytes(ids, count);
     checkBatchSize(byteCount);
     TermBatchBuilder merged = new TermBatchBuilder(count, (int) byteCount + 32 * count);
     Text text = new Text();

@@ -8,7 +8,6 @@ import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineDoubles;
 import org.nunatak.term.InlineIntegers;
-import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /** The total order of ORDER BY on IDs. Equal values compare as equal. Not thread-safe. */
@@ -34,15 +33,22 @@ public final class TermOrder {
       long[] storedIds = Arrays.copyOfRange(ids, start, Math.min(count, start + DECODE_BATCH_SIZE));
       Arrays.setAll(
           storedIds, index -> Value.isSelfContained(storedIds[index]) ? 0 : storedIds[index]);
-      TermBatch batch = terms.getTerms(storedIds, storedIds.length);
-      for (int index = 0; index < storedIds.length; index++) {
-        long id = ids[start + index];
-        keys[start + index] =
-            id == TermIds.UNBOUND
-                ? SortKeys.UNBOUND_KEY
-                : SortKeys.createKey(
-                    batch.isUnbound(index) ? value.setId(id) : value.setTerm(id, batch, index));
-      }
+      int batchStart = start;
+      terms.decodeParts(
+          storedIds,
+          storedIds.length,
+          (part, partStart) -> {
+            for (int index = 0, row = batchStart + partStart;
+                index < part.getCount();
+                index++, row++) {
+              long id = ids[row];
+              keys[row] =
+                  id == TermIds.UNBOUND
+                      ? SortKeys.UNBOUND_KEY
+                      : SortKeys.createKey(
+                          part.isUnbound(index) ? value.setId(id) : value.setTerm(id, part, index));
+            }
+          });
     }
     return keys;
   }
@@ -64,8 +70,10 @@ public final class TermOrder {
         values[distinctCount++] = ids[row];
       }
     }
-    int[] distinctRanks = KeyRanks.rankKeys(createKeys(terms, values, distinctCount));
-    Arrays.setAll(indexes, row -> distinctRanks[indexes[row]]);
+    try (var _ = SortKeyPermit.acquirePermit(terms, values, distinctCount)) {
+      int[] distinctRanks = KeyRanks.rankKeys(createKeys(terms, values, distinctCount));
+      Arrays.setAll(indexes, row -> distinctRanks[indexes[row]]);
+    }
     return indexes;
   }
 
@@ -80,10 +88,13 @@ public final class TermOrder {
       }
     }
     if (undecidedIds.size() > 1) {
-      byte[][] keys = createKeys(terms, undecidedIds.elements(), undecidedIds.size());
-      for (int index = 0, key = 1; index < ids.length; index++) {
-        if (orders[index] == UNDECIDED) {
-          orders[index] = Integer.signum(Arrays.compareUnsigned(keys[key++], keys[0]));
+      try (var _ =
+          SortKeyPermit.acquirePermit(terms, undecidedIds.elements(), undecidedIds.size())) {
+        byte[][] keys = createKeys(terms, undecidedIds.elements(), undecidedIds.size());
+        for (int index = 0, key = 1; index < ids.length; index++) {
+          if (orders[index] == UNDECIDED) {
+            orders[index] = Integer.signum(Arrays.compareUnsigned(keys[key++], keys[0]));
+          }
         }
       }
     }

@@ -63,6 +63,21 @@ class LargeComputedTermTest {
     assertThat(countFailedAttempts()).isEqualTo(failedAttemptCount + 1);
   }
 
+  @Test
+  void largeKeysAreOrdered() {
+    String key = "CONCAT(%s, %s)".formatted(TEXT, TEXT);
+    assertThat(
+            cluster.selectLines(
+                "SELECT (?x * 100 + ?y AS ?n) { %s } ORDER BY %s".formatted(PAIRS, key)))
+        .isEqualTo(
+            IntStream.range(0, VALUE_COUNT * VALUE_COUNT).mapToObj(String::valueOf).toList());
+    assertThat(
+            cluster.selectLines(
+                "SELECT (xsd:integer(SUBSTR(MAX(%s), 1007)) AS ?suffix) { %s }"
+                    .formatted(key, PAIRS)))
+        .containsExactly("199199");
+  }
+
   private static long countFailedAttempts() {
     return cluster.getCoordinators().stream()
         .mapToLong(StageCoordinator::getFailedAttemptCount)

@@ -133,7 +133,8 @@ public final class TermBatchBuilder {
     return new TermBatch(data, Arrays.copyOf(offsets, count + 1));
   }
 
-  private void reserveBytes(int byteCount) {
+  /** Makes room for {@code byteCount} further bytes. */
+  public void reserveBytes(int byteCount) {
     if (byteCount > data.length - size) {
       data = Arrays.copyOf(data, Math.max(Math.addExact(size, byteCount), data.length * 2));
     }

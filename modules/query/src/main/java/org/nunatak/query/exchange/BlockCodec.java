@@ -208,7 +208,7 @@ final class BlockCodec {
       return NO_BYTES;
     }
     // The size of stored terms is known only after they have been read.
-    checkTermSize(distinctIds.longStream().map(terms::getLocalLength).sum());
+    checkTermSize(terms.countLocalBytes(distinctIds.elements(), distinctIds.size()));
     TermBatch columnTerms = terms.getTerms(distinctIds.elements(), distinctIds.size());
     checkTermSize(columnTerms.getStart(columnTerms.getCount()));
     return TERM_CODEC.encode(columnTerms);

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.expression.SortKeyPermit;
 import org.nunatak.expression.TermOrder;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.table.Buffers;
@@ -52,16 +53,18 @@ final class Splitters {
     for (int key = 0; key < keys.size() && tiedCount > 0; key++) {
       long[] ids = new long[tiedCount];
       Buffers.gatherValues(columns[key], tiedRows, tiedCount, ids, 0);
-      byte[][] rowKeys = TermOrder.createKeys(terms, ids, tiedCount);
-      tiedCount = 0;
-      for (int i = 0; i < rowKeys.length; i++) {
-        int row = tiedRows[i];
-        int start = findSplitter(key, rowKeys[i], starts[row], ends[row], 0);
-        boolean isTied = start < ends[row] && Arrays.equals(splitterKeys[key][start], rowKeys[i]);
-        starts[row] = start;
-        ends[row] = isTied ? findSplitter(key, rowKeys[i], start, ends[row], 1) : start;
-        tiedRows[tiedCount] = row;
-        tiedCount += isTied ? 1 : 0;
+      try (var _ = SortKeyPermit.acquirePermit(terms, ids, tiedCount)) {
+        byte[][] rowKeys = TermOrder.createKeys(terms, ids, tiedCount);
+        tiedCount = 0;
+        for (int i = 0; i < rowKeys.length; i++) {
+          int row = tiedRows[i];
+          int start = findSplitter(key, rowKeys[i], starts[row], ends[row], 0);
+          boolean isTied = start < ends[row] && Arrays.equals(splitterKeys[key][start], rowKeys[i]);
+          starts[row] = start;
+          ends[row] = isTied ? findSplitter(key, rowKeys[i], start, ends[row], 1) : start;
+          tiedRows[tiedCount] = row;
+          tiedCount += isTied ? 1 : 0;
+        }
       }
     }
     Arrays.setAll(starts, row -> 2 * starts[row] + (ends[row] > starts[row] ? 1 : 0));
