@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ public final class QueryTerms {
   /** Computed terms can exceed the heap, so a batch of them is decoded in parts of this size. */
   static final int PART_BYTE_LIMIT = 1 << 20;
 
+  private static final int MIN_SAMPLE_SIZE = 16;
+
   /** Smaller blocks are not accounted, so that small queries touch no shared counter. */
   private static final int MAX_UNACCOUNTED_BYTES = 2048;
 
@@ -35,6 +38,7 @@ public final class QueryTerms {
   private final PortableFilter.@Nullable RemoteTester remoteTester;
   private final LocalTerms table = new LocalTerms(this::allocateBlock);
   private volatile TermMemory memory = TermMemory.Block::allocateOnHeap;
+  private final AtomicLong sortedTermLength = new AtomicLong();
   private @Nullable Instant now;
 
   public QueryTerms(TermDictionary dictionary, long snapshot, Deadline deadline) {
@@ -189,6 +193,19 @@ public final class QueryTerms {
   /** Returns the term of the bound {@code id}. Prefer {@link #getTerms} for several IDs. */
   public Node getNode(long id) {
     return getTerms(new long[] {id}, 1).getNode(0);
+  }
+
+  /** Records the mean length of {@code batch}, unless it has too few terms to be a sample. */
+  void recordSortedTerms(TermBatch batch) {
+    int count = batch.getCount();
+    if (count >= MIN_SAMPLE_SIZE) {
+      sortedTermLength.accumulateAndGet(batch.getStart(count) / count, Math::max);
+    }
+  }
+
+  /** Returns the largest mean length that {@link #recordSortedTerms} has recorded, or 0. */
+  long getSortedTermLength() {
+    return sortedTermLength.get();
   }
 
   PortableFilter.@Nullable RemoteTester getRemoteTester() {

@@ -38,6 +38,7 @@ public final class TermOrder {
           storedIds,
           storedIds.length,
           (part, partStart) -> {
+            terms.recordSortedTerms(part);
             for (int index = 0, row = batchStart + partStart;
                 index < part.getCount();
                 index++, row++) {
