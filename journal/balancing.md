@@ -231,3 +231,13 @@ it returns, so the target cannot be met while commits mint terms and each term k
 
 That run's commit p99 was 4.8 s: the backlog of the start lasted 37 s, and after the first minute the
 10 s windows had 8 to 135 ms. The cold start is not fixed (see [JVM options](jvm-options.md)).
+
+## Bursts in a large cluster
+
+On 201 machines the balancer never came to rest ([scale.md](scale.md)). Thresholds are relative to the mean
+work of a node, which is 0.5% of the total there, so one heavy query can lift a range above them in the 4 s
+average. In the model with 201 nodes, one burst per second of ten times that mean, on a random key, caused 205
+actions in 90 s. With the median of the last five one-second samples as the input of the average, it causes
+fewer than 10. The price is a reaction about 2 s later; one run of `scenario hot-class` on 8 cores ended at 1.15
+times the mean. That bursts were the whole cause on real machines is a
+guess: that run was not repeated.

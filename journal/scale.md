@@ -52,13 +52,13 @@ opening sessions on many nodes.
 
 ## The working day on 201 machines still misses
 
-There was time for one run, so the causes below are correlations.
+There was one run, so the causes below are correlations.
 
 | Observation | Reading |
 |---|---|
 | Without analytics and a load, nodes used 0.5 cores and their tunnels 0.6. With them, 0.6 and 1.2, and query p50 doubled | The added work is bytes in the tunnels, where lanes give no priority. The load ran at the same rate during the faults, when p50 was 42 to 46 ms and the analytic clients spent most time in the query that stays on one node. So exchanges between stages are the likely cause |
-| The balancer planned about 700 replica changes, 250 splits and 250 merges a minute for six minutes, and went from 801 to over 2,000 ranges | With 20 queries/s per node, sampled work is probably too noisy for thresholds of 1.2 and 0.4 times the mean. Not fixed, and its cost was not measured |
-| One analytic shape took over 120 s on its coordinator, against 254 ms at 200 million triples on 48 machines | The coordinator's threads were busy and the other nodes idle, so it did not run in stages. Not fixed. Four such queries were still running during the measurement without a load |
+| The balancer planned about 700 replica changes, 250 splits and 250 merges a minute for six minutes, and went from 801 to over 2,000 ranges | A node does 0.5% of the work, so one heavy query can make a range hot. The balancer now disregards bursts ([balancing.md](balancing.md)). Its cost was not measured, and the run was not repeated |
+| One analytic shape took over 120 s on its coordinator, against 254 ms at 200 million triples on 48 machines | The coordinator's threads were busy and the other nodes idle, so it did not run in stages. The planner has changed since ([distributed-joins.md](distributed-joins.md)); the run was not repeated. Four such queries were still running during the measurement without a load |
 | Query p99 was 0.9 s for four seconds after a zone came back, and 0.5 s after one node restarted | Unconfirmed: 67 nodes open TLS connections to 134 others at once, on threads that also carry reads |
 | Two elections in the first 6 s of the load on cold nodes | As in the earlier run; nothing failed |
 

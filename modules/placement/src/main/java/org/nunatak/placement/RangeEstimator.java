@@ -37,7 +37,8 @@ final class RangeEstimator {
     estimates.forEach((span, estimate) -> {
       List<RangeStatistics> reports = reportsBySpan.get(span);
       if (reports != null) {
-        applyReports(estimate, reports, weight);
+        applyReports(estimate, reports);
+        estimate.readWork += weight * (estimate.sampleSustainedWork(nowNanos) - estimate.readWork);
       }
     });
     return List.copyOf(estimates.values());
@@ -82,8 +83,7 @@ final class RangeEstimator {
     return reportsBySpan;
   }
 
-  private static void applyReports(
-      RangeEstimate estimate, List<RangeStatistics> reports, double weight) {
+  private static void applyReports(RangeEstimate estimate, List<RangeStatistics> reports) {
     // Replicas differ in how recently they compacted, so the median is steadier than any one.
     reports.sort(Comparator.comparingLong(RangeStatistics::byteCount));
     RangeStatistics median = reports.get((reports.size() - 1) / 2);
@@ -98,7 +98,7 @@ final class RangeEstimator {
       highestWork = Math.max(highestWork, report.readWorkPerSecond());
     }
     estimate.latestReadWork = totalWork;
-    estimate.readWork += weight * (totalWork - estimate.readWork);
+
     List<Key> samples = new ArrayList<>();
     for (RangeStatistics report : reports) {
       if (report.readWorkPerSecond() >= SAMPLED_WORK_FRACTION * highestWork) {

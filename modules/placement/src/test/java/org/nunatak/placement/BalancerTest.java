@@ -7,6 +7,8 @@ import com.google.common.collect.ImmutableList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -249,6 +251,30 @@ class BalancerTest {
         .allMatch(range -> range.nonVoters().isEmpty())
         .hasSizeLessThanOrEqualTo(rangeCount + 1);
     assertQuiescent(cluster);
+  }
+
+  @Test
+  void ignoresBurstsOfReadWorkInALargeCluster() {
+    int nodeCount = 201;
+    double totalWork = 200_000;
+    ModelCluster cluster = createFilledCluster(nodeCount, 3);
+    addUniformWork(cluster, totalWork);
+    cluster.runFor(Duration.ofMinutes(2));
+    long actionCount = cluster.actionCount;
+    Random random = new Random(1);
+    NavigableMap<Key, Double> workByKey = cluster.workByKey.get(Keyspace.SPO);
+    List<Key> keys = List.copyOf(workByKey.keySet());
+
+    // Each second, one query does ten times the mean work of a node on a random key.
+    double burstWork = 10 * totalWork / nodeCount;
+    for (int second = 0; second < 90; second++) {
+      Key key = keys.get(random.nextInt(keys.size()));
+      workByKey.merge(key, burstWork, Double::sum);
+      cluster.runFor(Duration.ofSeconds(1));
+      workByKey.merge(key, -burstWork, Double::sum);
+    }
+
+    assertThat(cluster.actionCount - actionCount).isLessThan(10);
   }
 
   @Test
