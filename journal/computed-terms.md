@@ -52,6 +52,11 @@ mapped files past its limit. A batch is deduplicated before any lock is taken. `
 strings as a linked list in such a log. Storing only IDs and decoding at the end would be smaller, but would move
 the decoding from the parallel input phase to the output.
 
+Spilling alone did not bound the heap. Each thread of a sort held the keys of a whole partition, and `BIND` and
+`GROUP_CONCAT` grew buffers of up to 64 MiB, which ended nodes with small heaps. Terms are now decoded and stored in
+parts of 1 MiB, and one thread at a time may hold large sort keys (`SortKeyPermit`). The price is that such sorts
+create their keys serially.
+
 ## The late deadline
 
 A `COUNT(DISTINCT *)` that had spilled ended 4.3 s after its timeout. The deadline was checked every 16,384 rows,
