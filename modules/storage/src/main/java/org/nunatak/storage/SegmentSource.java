@@ -169,7 +169,8 @@ final class SegmentSource extends RowSource {
   }
 
   /**
-   * Reads as {@link #readUnbuffered} does, but only the rows that have {@code value} in the second column.
+   * Reads as {@link #readUnbuffered} does, but only the rows that have {@code value} in the second
+   * column.
    */
   int readSelected(long value, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
     if (values.length < BLOCK_ROW_COUNT) {
