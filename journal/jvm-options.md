@@ -120,4 +120,5 @@ Only giving up C2 helps, and that costs a quarter of the peak rate for good, so 
 that joins a cluster gets reads gradually instead; see [balancing](balancing.md).
 
 For the command line, `query 'ASK {}'` took 0.49-0.54 s. An AOT cache gave 0.57-0.67 s and a dynamic CDS
-archive 0.52-0.54 s, on a busy machine. Half of the time is picocli, whose old class files neither stores.
+archive 0.52-0.54 s, on a busy machine. By the times of class loading, about half is picocli. The CDS dump skips its old class
+files; the AOT cache probably does too.

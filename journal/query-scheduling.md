@@ -45,7 +45,8 @@ arrays are pooled; that change was not measured by itself.
 ## Costly plans leave the request's thread
 
 Only a long query's helpers had background priority. With a share of about one core per query there are no helpers, so a
-profile of the working day showed analytic work on the carriers of requests: 27% of a node's CPU time.
+profile of the working day showed analytic work on the carriers of requests: about 27% of a node's CPU time, inferred
+from the carriers' 46% less the 19% with a request handler on the stack.
 
 | Option | Verdict |
 |---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Many dumps are one large Turtle or TriG file. Jena parses about 0.5 million triples/s on one core, so such a
-file loaded at a third of the rate of the same data as N-Triples, whatever the size of the cluster.
+file loaded at under half the rate of the same data as N-Triples on 8 cores, and more cores could not help.
 
 ## Options
 
