@@ -44,6 +44,9 @@ public final class BenchCommand implements Callable<Integer> {
   private static final ImmutableList<String> STREAM_NAMES =
       ImmutableList.of("interactive", "analytic", "commits", "load");
 
+  private static final double NETWORK_REQUESTS_PER_SECOND = 200;
+  private static final int MIN_NETWORK_CLIENT_COUNT = 16;
+
   @Spec private @Nullable CommandSpec specification;
 
   @Option(
@@ -171,6 +174,18 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--brief", description = "Omits the figures of each shape.")
   private boolean brief;
 
+  @Option(
+      names = "--timeline",
+      description =
+          "Prints each second's latencies, beside those of 200 empty requests per second, which show the network's own.")
+  private boolean printsTimeline;
+
+  @Option(
+      names = "--traffic",
+      description =
+          "Reports the rounds and calls between nodes, from /metrics of the query endpoints.")
+  private boolean reportsTraffic;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the figures as JSON.")
   private @Nullable Path jsonFile;
 
@@ -184,6 +199,9 @@ public final class BenchCommand implements Callable<Integer> {
       report = WorkloadDriver.runWorkload(createWorkload(), new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
+    if (printsTimeline) {
+      report.printTimeline(command.commandLine().getOut());
     }
     report.printText(command.commandLine().getOut(), !brief);
     if (jsonFile != null) {
@@ -219,7 +237,19 @@ public final class BenchCommand implements Callable<Integer> {
             : null,
         isSelected("load", !loadUrls.isEmpty() || loadCommand != null)
             ? new LoadSettings(loadUrls, loadCommand, loadRate)
-            : null);
+            : null,
+        printsTimeline
+            ? new StreamSettings(
+                resolveOnEndpoints("/health"),
+                Math.max(MIN_NETWORK_CLIENT_COUNT, queryUrls.size()),
+                NETWORK_REQUESTS_PER_SECOND,
+                List.of())
+            : null,
+        reportsTraffic ? resolveOnEndpoints("/metrics") : List.of());
+  }
+
+  private List<URI> resolveOnEndpoints(String path) {
+    return queryUrls.stream().map(url -> url.resolve(path)).distinct().toList();
   }
 
   private @Nullable StreamSettings createQueryStream(

@@ -47,6 +47,10 @@ final class ReadEndpoint<Q, R> {
     context.transport().register(wireMethod, Runnable::run, this::handleRequest);
   }
 
+  String getName() {
+    return method.name();
+  }
+
   boolean isBulk() {
     return method.isBulk();
   }

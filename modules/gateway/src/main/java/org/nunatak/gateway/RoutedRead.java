@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -101,10 +102,12 @@ final class RoutedRead<Q, R> {
       List<Span> spans, Set<Long> excludedNodeIds) {
     List<CompletableFuture<List<RangeReader.Part<R>>>> results = new ArrayList<>();
     try {
-      chooser
-          .assignSpans(spans, snapshot, excludedNodeIds)
-          .forEach(
-              (peer, group) -> results.add(new GroupRead(peer, group, excludedNodeIds).start()));
+      Map<Peer, List<Span>> spansByPeer = chooser.assignSpans(spans, snapshot, excludedNodeIds);
+      RoundTrace.recordRound(
+          endpoint.getName(),
+          spansByPeer.size() - (spansByPeer.containsKey(context.self()) ? 1 : 0));
+      spansByPeer.forEach(
+          (peer, group) -> results.add(new GroupRead(peer, group, excludedNodeIds).start()));
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }

@@ -29,22 +29,33 @@ public final class NettyTransport implements Transport, AutoCloseable {
    *
    * @param port the port to listen on, or 0 for a free one
    * @param queueLimitBytes the bound on all outbound queues, beyond which requests are refused
+   * @param addedRoundTrip the delay that is added to each call, half of it at each end
    */
-  public record Options(String bindHost, int port, long queueLimitBytes, @Nullable MutualTls tls) {
+  public record Options(
+      String bindHost,
+      int port,
+      long queueLimitBytes,
+      @Nullable MutualTls tls,
+      Duration addedRoundTrip) {
     private static final long MIN_QUEUE_LIMIT_BYTES = 64 << 20;
 
     public static Options of(String bindHost, int port) {
-      return new Options(bindHost, port, MIN_QUEUE_LIMIT_BYTES, null);
+      return new Options(bindHost, port, MIN_QUEUE_LIMIT_BYTES, null, Duration.ZERO);
     }
 
     /** Raises the bound on the outbound queues to the network share of {@code budget}. */
     public Options withBudget(MemoryBudget budget) {
       long shareBytes = budget.getPool(MemoryBudget.Share.NETWORK).getLimitBytes();
-      return new Options(bindHost, port, Math.max(MIN_QUEUE_LIMIT_BYTES, shareBytes), tls);
+      return new Options(
+          bindHost, port, Math.max(MIN_QUEUE_LIMIT_BYTES, shareBytes), tls, addedRoundTrip);
     }
 
     public Options withTls(@Nullable MutualTls newTls) {
-      return new Options(bindHost, port, queueLimitBytes, newTls);
+      return new Options(bindHost, port, queueLimitBytes, newTls, addedRoundTrip);
+    }
+
+    public Options withAddedRoundTrip(Duration roundTrip) {
+      return new Options(bindHost, port, queueLimitBytes, tls, roundTrip);
     }
   }
 
@@ -52,6 +63,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private final Dispatcher dispatcher = new Dispatcher();
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final TrafficCounters counters;
   private final QueueBudget queueBudget;
   private final Sockets sockets;
   private final PendingCalls pendingCalls;
@@ -60,6 +72,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Starts listening. Throws {@link UncheckedIOException} if the address cannot be bound. */
   public NettyTransport(Options options) {
+    this(options, new TrafficCounters((_, _) -> {}));
+  }
+
+  /** Like the other form, and records the requests in {@code counters}. */
+  public NettyTransport(Options options, TrafficCounters counters) {
+    this.counters = counters;
     queueBudget = new QueueBudget(options.queueLimitBytes());
     pendingCalls = new PendingCalls(threads.getGroup(Lane.INTERACTIVE).next());
     try {
@@ -112,6 +130,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return CompletableFuture.failedFuture(
           new StoreException(Code.LIMIT_EXCEEDED, Frame.describeExcess(payload.length)));
     }
+    counters.recordRequest(method, payload.length);
     CompletableFuture<R> result = new CompletableFuture<>();
     OutboundConnection connection = getConnection(peer, method);
     long callId = pendingCalls.addCall(method, peer, result, connection, timeout);
@@ -131,6 +150,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         "%s has %s bytes",
         method.name(),
         payload.length);
+    counters.recordRequest(method, payload.length);
     getConnection(peer, method)
         .sendRequest(
             new Frame(

@@ -39,6 +39,7 @@ final class Sockets implements AutoCloseable {
 
   private final NetworkThreads threads;
   private final @Nullable MutualTls tls;
+  private final Duration inboundDelay;
   private final ServerSocketChannel listener;
   private final InetSocketAddress address;
   private final Thread acceptor;
@@ -59,6 +60,7 @@ final class Sockets implements AutoCloseable {
       throws IOException {
     this.threads = threads;
     tls = options.tls();
+    inboundDelay = options.addedRoundTrip().dividedBy(2);
     listener = ServerSocketChannel.open();
     try {
       listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
@@ -150,10 +152,14 @@ final class Sockets implements AutoCloseable {
     }
   }
 
-  private static DirectSocketChannel createChannel(SocketChannel socket) throws IOException {
+  private DirectSocketChannel createChannel(SocketChannel socket) throws IOException {
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
     socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-    return new DirectSocketChannel(socket);
+    DirectSocketChannel channel = new DirectSocketChannel(socket);
+    if (inboundDelay.isPositive()) {
+      channel.pipeline().addLast(new InboundDelay(inboundDelay));
+    }
+    return channel;
   }
 
   private static int encodePreamble(Lane lane) {

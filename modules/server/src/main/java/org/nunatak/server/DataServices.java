@@ -19,6 +19,7 @@ import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatusReport;
+import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.protocol.GraphStoreRoutes;
 import org.nunatak.server.protocol.SparqlRoutes;
 import org.nunatak.server.settings.SharedSettings;
@@ -79,6 +80,7 @@ final class DataServices implements AutoCloseable {
             new SparqlSettings(
                 settings.getRemoteHostPolicy()::isAllowed,
                 dataDirectory.createScratchDirectory("download")));
+    sparqlService.setTraceListener(new TrafficMetrics(registry)::recordQuery);
     new SparqlRoutes(
             sparqlService, runningRequests, settings, bulkWriters.getThrottle()::recordQueryLatency)
         .addTo(routes);

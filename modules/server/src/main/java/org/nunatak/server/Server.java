@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,6 +39,7 @@ import org.nunatak.server.monitoring.NodeMetrics;
 import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatusService;
+import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.security.NodeCredentials;
 import org.nunatak.server.security.PemFiles;
 import org.nunatak.server.security.UserFile;
@@ -126,7 +128,10 @@ public final class Server implements AutoCloseable {
         new NettyTransport(
             NettyTransport.Options.of(shared.host, settings.getInternalPort())
                 .withBudget(budget)
-                .withTls(credentials == null ? null : credentials.readMutualTls()));
+                .withTls(credentials == null ? null : credentials.readMutualTls())
+                .withAddedRoundTrip(
+                    Objects.requireNonNullElse(shared.addedRoundTrip, Duration.ZERO)),
+            TrafficMetrics.createCounters(registry));
     closer.register(transport::close);
     return NodeFactory.start(environment, transport, createNodeSettings())
         .thenAcceptAsync(

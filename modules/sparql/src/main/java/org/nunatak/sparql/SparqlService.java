@@ -3,7 +3,9 @@ package org.nunatak.sparql;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.RoundTrace;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.query.QueryEngine;
@@ -26,6 +28,7 @@ public final class SparqlService {
   private final ShapeCache<QuerySyntax, QueryShape> queryCache;
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
+  private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
   public SparqlService(
       Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
@@ -34,6 +37,11 @@ public final class SparqlService {
     queryCache = ShapeCache.createForQueries(syntax -> new QueryShape(syntax, engine));
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient);
     graphStore = new GraphStore(runner, updateRunner);
+  }
+
+  /** Sets the receiver of the rounds of each query that succeeds. */
+  public void setTraceListener(Consumer<RoundTrace> listener) {
+    traceListener = listener;
   }
 
   /** Parses a query. An error names its line and column. */
@@ -47,10 +55,17 @@ public final class SparqlService {
   public void executeQuery(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
+    RoundTrace trace = new RoundTrace();
+    trace.traceRequest(() -> writeResult(query, options, format, sink));
+    traceListener.accept(trace);
+  }
+
+  private boolean writeResult(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     try (Snapshot snapshot =
         runner.openSnapshot(options, query.shape.selectResolvedParameters(query.parameters))) {
       sink.setSnapshot(snapshot.getTimestamp());
-      Nesting.guardStack(() -> {
+      return Nesting.guardStack(() -> {
         query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
         return true;
       });
@@ -60,7 +75,11 @@ public final class SparqlService {
   /** Returns the plan of a query; with {@code analyze}, runs it and adds the actual figures. */
   public String explainQuery(ParsedQuery query, RequestOptions options, boolean analyze) {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
-      return query.shape.explainPlan(createEvaluation(query, options, snapshot), analyze);
+      RoundTrace trace = new RoundTrace();
+      String plan =
+          trace.traceRequest(
+              () -> query.shape.explainPlan(createEvaluation(query, options, snapshot), analyze));
+      return analyze ? plan + trace.formatSummary() : plan;
     }
   }
 

@@ -76,7 +76,9 @@ final class BackgroundWorkload {
                     sparqlUrls, scaleCount(4, intensity), 0, Shape.createAnalyticShapes()),
                 new StreamSettings(
                     sparqlUrls, scaleCount(150, intensity), 2_000 * intensity, List.of()),
-                loadRate == 0 ? null : new LoadSettings(dataUrls, null, loadRate)));
+                loadRate == 0 ? null : new LoadSettings(dataUrls, null, loadRate),
+                null,
+                List.of()));
     Thread.startVirtualThread(workload.report);
     return workload;
   }

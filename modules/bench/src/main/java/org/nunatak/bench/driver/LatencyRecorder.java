@@ -90,7 +90,8 @@ final class LatencyRecorder {
         unsentCount,
         sendDelayP99,
         shapeLatencies,
-        seconds.stream().map(histogram -> histogram.getValueAtPercentile(99) / 1e3).toList());
+        seconds.stream().map(histogram -> histogram.getValueAtPercentile(99) / 1e3).toList(),
+        seconds.stream().map(histogram -> histogram.getValueAtPercentile(50) / 1e3).toList());
   }
 
   private static Report.Latency summarizeHistograms(List<Histogram> histograms) {

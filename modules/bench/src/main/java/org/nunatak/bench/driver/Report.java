@@ -1,12 +1,14 @@
 package org.nunatak.bench.driver;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of one run. Latencies are in milliseconds, from the scheduled send time. */
@@ -16,6 +18,7 @@ public record Report(
     double driverCoreCount,
     Map<String, StreamSummary> streams,
     @Nullable LoadSummary load,
+    @Nullable Traffic traffic,
     long wrongAnswerCount,
     long errorCount,
     List<String> problems) {
@@ -31,6 +34,7 @@ public record Report(
    * @param unsentCount scheduled requests that no client was free to send; they count as failed
    * @param sendDelayP99 how late the driver sent requests although a client was idle
    * @param p99BySecond the p99 of the requests scheduled in each second
+   * @param p50BySecond their median
    */
   public record StreamSummary(
       double requestsPerSecond,
@@ -42,7 +46,20 @@ public record Report(
       long unsentCount,
       double sendDelayP99,
       Map<String, Latency> shapes,
-      List<Double> p99BySecond) {}
+      List<Double> p99BySecond,
+      List<Double> p50BySecond) {}
+
+  /**
+   * The messages between nodes.
+   *
+   * @param requestsPerSecond calls and one-way messages, by method
+   * @param roundsPerQuery the rounds of reads that a query waited for, by method
+   * @param fractionsByMaximumRounds the fraction of the queries with at most that many rounds
+   */
+  public record Traffic(
+      Map<String, Double> requestsPerSecond,
+      Map<String, Double> roundsPerQuery,
+      Map<Integer, Double> fractionsByMaximumRounds) {}
 
   /** The completed loads, including those of the warm-up. */
   public record LoadSummary(int loadCount, long tripleCount, double triplesPerSecond) {}
@@ -80,10 +97,47 @@ public record Report(
           load.tripleCount(),
           load.loadCount());
     }
+    if (traffic != null) {
+      printValues(
+          output, "requests between nodes per second", "%s %.0f", traffic.requestsPerSecond());
+      printValues(output, "read rounds per query", "%s %.3f", traffic.roundsPerQuery());
+      printValues(
+          output,
+          "fraction of queries by read rounds",
+          "up to %d: %.3f",
+          traffic.fractionsByMaximumRounds());
+    }
     output.printf(Locale.ROOT, "driver: %.1f cores%n", driverCoreCount);
     problems.forEach(output::println);
     output.printf("%d wrong answers, %d errors%n", wrongAnswerCount, errorCount);
     output.flush();
+  }
+
+  /** Prints the p50 and p99 of each stream for each second. */
+  public void printTimeline(PrintWriter output) {
+    output.print("second");
+    streams.keySet().forEach(name -> output.printf(" %21s", name + " p50, p99"));
+    output.println();
+    for (int second = 0; second < durationSeconds; second++) {
+      output.printf("%6d", second);
+      for (StreamSummary stream : streams.values()) {
+        output.printf(
+            Locale.ROOT,
+            " %12.1f %8.1f",
+            Iterables.get(stream.p50BySecond(), second, 0.0),
+            Iterables.get(stream.p99BySecond(), second, 0.0));
+      }
+      output.println();
+    }
+    output.println();
+  }
+
+  private static void printValues(
+      PrintWriter output, String title, String entryFormat, Map<?, Double> values) {
+    output.println(
+        values.entrySet().stream()
+            .map(entry -> String.format(Locale.ROOT, entryFormat, entry.getKey(), entry.getValue()))
+            .collect(Collectors.joining(", ", title + ": ", "")));
   }
 
   private static void printLatency(PrintWriter output, String name, Latency latency) {

@@ -14,6 +14,7 @@ import org.nunatak.bench.http.ConnectionSettings;
  * @param shard the proteins that this driver commits to, if several drivers run at once
  * @param deltaTripleCount the size of each delta, or 0 for the generator's default
  * @param hasExternalLoads whether another process loads the following deltas during the run
+ * @param metricsUrls the nodes whose traffic is reported
  */
 public record Workload(
     List<URI> queryUrls,
@@ -28,4 +29,6 @@ public record Workload(
     @Nullable StreamSettings interactive,
     @Nullable StreamSettings analytic,
     @Nullable StreamSettings commits,
-    @Nullable LoadSettings load) {}
+    @Nullable LoadSettings load,
+    @Nullable StreamSettings network,
+    List<URI> metricsUrls) {}

@@ -45,6 +45,15 @@ public final class WorkloadDriver {
       streams.put(
           "commits", new CommitStream(context, workload.commits(), workload.shard().count()));
     }
+    if (workload.network() != null) {
+      streams.put("network", new NetworkStream(context, workload.network()));
+    }
+    CompletableFuture<Report.@Nullable Traffic> traffic =
+        workload.metricsUrls().isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.supplyAsync(
+                new TrafficReader(context, workload.metricsUrls())::measureTraffic,
+                Thread::startVirtualThread);
     long startCpuNanos = getProcessCpuNanos();
     Report.LoadSummary loadSummary = runStreams(workload, context, streams.values());
     double driverCoreCount =
@@ -66,6 +75,7 @@ public final class WorkloadDriver {
         driverCoreCount,
         summaries,
         loadSummary,
+        traffic.join(),
         problems.getWrongAnswerCount(),
         problems.getErrorCount(),
         problems.getExamples());

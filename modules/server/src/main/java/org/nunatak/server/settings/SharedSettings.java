@@ -298,6 +298,14 @@ public final class SharedSettings {
           "Number of nodes above which the log, progress reports and snapshot requests pass through relays.")
   public int relayThreshold;
 
+  @Option(
+      names = "--added-round-trip",
+      paramLabel = "DURATION",
+      converter = Units.DurationConverter.class,
+      description =
+          "For experiments: delay that is added to each round trip between nodes, so that a local cluster behaves like one across zones.")
+  public @Nullable Duration addedRoundTrip;
+
   public ClusterSettings toClusterSettings() {
     return new ClusterSettings(
         replicationFactor,
