@@ -23,7 +23,7 @@ class StoredLayoutTest {
       List.of(
           "admin.BackupFrame",
           "admin.BackupManifest",
-          "cluster.LogRecord",
+          "cluster.LogPayload",
           "lexicon.SegmentSet$Manifest",
           "log.Entry",
           "log.LogFiles$StateFile",

@@ -10,14 +10,17 @@ public final class LeaderMethods {
   /** The arguments of {@link #PREPARE_LOAD}. Repetitions have the same {@code requestId}. */
   public record LoadSamples(long loadId, long requestId, List<KeySample> samples) {}
 
+  /** The arguments of {@link #FIND_OUTCOME}. */
+  public record OutcomeQuery(TransactionId id, RequestBinding binding) {}
+
   /** The reports that a relay has received since its last message. */
   public record GroupProgress(List<ProgressReport> reports) {}
 
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
       RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);
 
-  public static final RpcMethod<TransactionId, Submission.Result> FIND_OUTCOME =
-      RpcMethod.ofControl("leader.findOutcome", TransactionId.class, Submission.Result.class);
+  public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
+      RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);
 
   /** Orders a batch of terms and returns its committed position. */
   public static final RpcMethod<TermBatch, Long> INTERN =

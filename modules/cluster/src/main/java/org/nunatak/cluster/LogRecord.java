@@ -2,13 +2,14 @@ package org.nunatak.cluster;
 
 import java.util.Arrays;
 import java.util.List;
-import org.nunatak.runtime.Codec;
-import org.nunatak.runtime.Codecs;
 import org.nunatak.term.TermBatch;
 
-/** The payload of a log entry. Its position in the log is its timestamp. */
-public sealed interface LogRecord {
-  Codec<LogRecord> CODEC = Codecs.of(LogRecord.class);
+/** The content of a log entry. Its position in the log is its timestamp. */
+public sealed interface LogRecord extends LogPayload {
+  /** Returns the record in an encoded {@link LogPayload}. */
+  static LogRecord decode(byte[] payload) {
+    return CODEC.decode(payload).getRecord();
+  }
 
   /** A record that is the outcome of a submission, and appears at most once per ID. */
   sealed interface Outcome extends LogRecord {

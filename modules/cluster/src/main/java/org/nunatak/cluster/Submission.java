@@ -7,6 +7,7 @@ import org.nunatak.term.TermBatch;
 /**
  * A request to order a record at most once.
  *
+ * @param binding present if the record has the ID of an idempotency key
  * @param firstAttemptPosition a position that precedes every earlier attempt with the same ID
  * @param validatedPosition the position up to which the record's retractions collide with nothing,
  *     or at which its terms were staged
@@ -14,6 +15,7 @@ import org.nunatak.term.TermBatch;
  */
 public record Submission(
     LogRecord.Outcome record,
+    @Nullable RequestBinding binding,
     long firstAttemptPosition,
     long validatedPosition,
     @Nullable Condition condition) {
@@ -43,8 +45,12 @@ public record Submission(
   /** The sequencer's answer. */
   public sealed interface Result {}
 
-  /** The first outcome for the ID is the record at {@code timestamp}, which is now durable. */
-  public record Committed(long timestamp) implements Result {}
+  /**
+   * The first outcome for the ID is the record at {@code timestamp}, which is now durable.
+   *
+   * @param binding what the log has with that record
+   */
+  public record Committed(long timestamp, @Nullable RequestBinding binding) implements Result {}
 
   /** The first outcome for the ID is an abort. */
   public record Aborted(String message) implements Result {}

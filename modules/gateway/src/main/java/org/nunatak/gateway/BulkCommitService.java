@@ -13,6 +13,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LeaderMethods;
@@ -111,7 +112,7 @@ final class BulkCommitService implements BulkCommits {
       long loadId,
       List<Receipt> receipts,
       @Nullable RetractionCheck check,
-      @Nullable String idempotencyKey) {
+      @Nullable IdempotencyKey idempotencyKey) {
     Map<Long, LongArrayList> segmentIdsByNode = new TreeMap<>();
     for (Receipt receipt : receipts) {
       for (long nodeId : receipt.nodeIds()) {
@@ -120,7 +121,8 @@ final class BulkCommitService implements BulkCommits {
     }
     // Without a client key, the load itself identifies the commit, so any node can repeat the call.
     TransactionId id =
-        context.createTransactionId(idempotencyKey != null ? idempotencyKey : "\0load " + loadId);
+        TransactionId.ofIdempotencyKey(
+            idempotencyKey != null ? idempotencyKey.value() : "\0load " + loadId);
     return selectNodes(
             List.copyOf(segmentIdsByNode.keySet()),
             nodeId -> {
@@ -133,6 +135,7 @@ final class BulkCommitService implements BulkCommits {
           return committer.commit(
               new Committer.Request(
                   record,
+                  idempotencyKey == null ? null : idempotencyKey.binding(),
                   check == null ? 0 : check.baseSnapshot(),
                   check == null ? null : check.scope(),
                   (after, through) -> findCollisions(record, after, through)),

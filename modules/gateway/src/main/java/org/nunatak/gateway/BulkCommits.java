@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Span;
 
@@ -49,7 +50,7 @@ public interface BulkCommits {
       long loadId,
       List<Receipt> receipts,
       @Nullable RetractionCheck check,
-      @Nullable String idempotencyKey);
+      @Nullable IdempotencyKey idempotencyKey);
 
   /** Aborts the load, unless it is published. */
   CompletableFuture<Void> abort(long loadId);

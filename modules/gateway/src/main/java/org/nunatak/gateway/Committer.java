@@ -3,15 +3,17 @@ package org.nunatak.gateway;
 import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.runtime.StoreException;
@@ -36,6 +38,7 @@ final class Committer {
    */
   record Request(
       LogRecord.Outcome record,
+      @Nullable RequestBinding binding,
       long baseSnapshot,
       @Nullable ChangeScope scope,
       Validator validator) {}
@@ -61,14 +64,18 @@ final class Committer {
         request, request.baseSnapshot(), position, context.loop().getNanoTime(), timeout);
   }
 
-  CompletableFuture<OptionalLong> findOutcome(TransactionId id, Duration timeout) {
+  CompletableFuture<Optional<Submission.Committed>> findOutcome(
+      IdempotencyKey key, Duration timeout) {
     return context
         .leader()
-        .call(LeaderMethods.FIND_OUTCOME, id, timeout)
+        .call(
+            LeaderMethods.FIND_OUTCOME,
+            new LeaderMethods.OutcomeQuery(context.createTransactionId(key), key.binding()),
+            timeout)
         .thenApply(result ->
             result instanceof Submission.Absent
-                ? OptionalLong.empty()
-                : OptionalLong.of(getTimestamp(result)));
+                ? Optional.empty()
+                : Optional.of(getCommit(result)));
   }
 
   private CompletableFuture<Long> submit(
@@ -78,7 +85,7 @@ final class Committer {
     Submission.Fence fence = scope == null ? null : new Submission.Fence(scope, pause.toMillis());
     return context
         .leader()
-        .submit(request.record(), validatedPosition, fence, timeout)
+        .submit(request.record(), request.binding(), validatedPosition, fence, timeout)
         .thenCompose(result ->
             result instanceof Submission.ValidationRequired(long position)
                 ? validate(request, validatedPosition, position, startNanos, timeout)
@@ -113,7 +120,9 @@ final class Committer {
               "the retracted statement %s was changed after snapshot %d"
                   .formatted(formatStatement(terms), request.baseSnapshot());
           return id.isClientKey()
-              ? context.leader().submit(new LogRecord.Abort(id, message), 0, null, timeout)
+              ? context
+                  .leader()
+                  .submit(new LogRecord.Abort(id, message), request.binding(), 0, null, timeout)
               : CompletableFuture.<Submission.Result>completedFuture(
                   new Submission.Aborted(message));
         })
@@ -122,12 +131,16 @@ final class Committer {
 
   /** Returns the timestamp of a final {@code result}, or throws its abort. */
   long getTimestamp(Submission.Result result) {
+    return getCommit(result).timestamp();
+  }
+
+  private Submission.Committed getCommit(Submission.Result result) {
     if (result instanceof Submission.Aborted(String message)) {
       throw new StoreException(StoreException.Code.CONFLICT, message);
     }
-    long timestamp = ((Submission.Committed) result).timestamp();
-    context.leaderTracker().observeSnapshot(timestamp);
-    return timestamp;
+    Submission.Committed commit = (Submission.Committed) result;
+    context.leaderTracker().observeSnapshot(commit.timestamp());
+    return commit;
   }
 
   private static String formatStatement(TermBatch terms) {

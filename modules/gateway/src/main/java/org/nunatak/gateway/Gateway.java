@@ -1,9 +1,11 @@
 package org.nunatak.gateway;
 
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.IdempotencyKey;
+import org.nunatak.cluster.Submission;
 import org.nunatak.rpc.Transport;
 import org.nunatak.term.TermDictionary;
 
@@ -25,10 +27,11 @@ public interface Gateway {
   CompletableFuture<Long> commit(Transaction transaction, Duration timeout);
 
   /**
-   * Returns the timestamp of the commit with {@code idempotencyKey}, if there is one. Fails with
-   * {@code CONFLICT} if the key's outcome is an abort.
+   * Returns the commit with {@code idempotencyKey}, if there is one. Fails with {@code CONFLICT} if
+   * the key's outcome is an abort, and with {@code KEY_REUSED} if it is that of another request.
    */
-  CompletableFuture<OptionalLong> findOutcome(String idempotencyKey, Duration timeout);
+  CompletableFuture<Optional<Submission.Committed>> findOutcome(
+      IdempotencyKey idempotencyKey, Duration timeout);
 
   /** Returns the blocking dictionary. */
   TermDictionary getDictionary();

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.replica.Replica;
@@ -41,9 +42,9 @@ record GatewayContext(
         : Futures.waitAtMost(loop, replica.waitForApplied(position), LOCAL_APPLY_TIMEOUT);
   }
 
-  TransactionId createTransactionId(@Nullable String idempotencyKey) {
+  TransactionId createTransactionId(@Nullable IdempotencyKey idempotencyKey) {
     return idempotencyKey == null
         ? TransactionId.createRandom(environment.getRandom())
-        : TransactionId.ofIdempotencyKey(idempotencyKey);
+        : TransactionId.ofIdempotencyKey(idempotencyKey.value());
   }
 }

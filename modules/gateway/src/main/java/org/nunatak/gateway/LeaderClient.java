@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -61,13 +62,15 @@ public final class LeaderClient {
   /** Submits a record. Fails with {@code UNAVAILABLE} only if it certainly was not ordered. */
   CompletableFuture<Submission.Result> submit(
       LogRecord.Outcome record,
+      @Nullable RequestBinding binding,
       long validatedPosition,
       Submission.@Nullable Condition condition,
       Duration timeout) {
     return start(
         new Call<>(
             LeaderMethods.SUBMIT,
-            firstPosition -> new Submission(record, firstPosition, validatedPosition, condition),
+            firstPosition ->
+                new Submission(record, binding, firstPosition, validatedPosition, condition),
             true,
             timeout,
             ATTEMPT_TIMEOUT));

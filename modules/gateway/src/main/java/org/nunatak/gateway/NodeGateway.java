@@ -1,11 +1,12 @@
 package org.nunatak.gateway;
 
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
-import org.nunatak.cluster.TransactionId;
+import org.nunatak.cluster.Submission;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -71,8 +72,9 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
-  public CompletableFuture<OptionalLong> findOutcome(String idempotencyKey, Duration timeout) {
-    return committer.findOutcome(TransactionId.ofIdempotencyKey(idempotencyKey), timeout);
+  public CompletableFuture<Optional<Submission.Committed>> findOutcome(
+      IdempotencyKey idempotencyKey, Duration timeout) {
+    return committer.findOutcome(idempotencyKey, timeout);
   }
 
   @Override

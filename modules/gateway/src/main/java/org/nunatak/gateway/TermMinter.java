@@ -180,7 +180,7 @@ final class TermMinter {
             id, SpanSet.of(Lists.transform(spans, LogRecord.StagedSpan::span)).getSpans());
     return context
         .leader()
-        .submit(reference, basePosition, new Submission.StagedOn(spans), TIMEOUT)
+        .submit(reference, null, basePosition, new Submission.StagedOn(spans), TIMEOUT)
         .thenCompose(result ->
             result instanceof Submission.ValidationRequired(long position)
                 ? retry.apply(position)

@@ -1,6 +1,7 @@
 package org.nunatak.gateway;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -13,7 +14,7 @@ import org.nunatak.term.TermBatch;
  * @param terms the terms for which the quads hold {@link Placeholders}; they may repeat
  */
 public record Transaction(
-    @Nullable String idempotencyKey,
+    @Nullable IdempotencyKey idempotencyKey,
     long baseSnapshot,
     long[] adds,
     long[] retractions,
@@ -30,7 +31,7 @@ public record Transaction(
 
   /** Creates a transaction without placeholders. */
   public Transaction(
-      @Nullable String idempotencyKey, long baseSnapshot, long[] adds, long[] retractions) {
+      @Nullable IdempotencyKey idempotencyKey, long baseSnapshot, long[] adds, long[] retractions) {
     this(idempotencyKey, baseSnapshot, adds, retractions, TermBatch.EMPTY);
   }
 }

@@ -6,8 +6,10 @@ import static com.google.common.base.Preconditions.checkState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Placeholders;
+import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.storage.IndexOrder;
@@ -59,6 +61,7 @@ final class TransactionService {
   /** The attempts of one transaction. */
   private final class RunningCommit {
     private final TransactionId id;
+    private final @Nullable RequestBinding binding;
     private final long baseSnapshot;
 
     /** The terms for which {@link #adds} and {@link #retractions} hold placeholders. */
@@ -74,7 +77,9 @@ final class TransactionService {
         TermEncoder.PartialEncoding encoding,
         long startNanos,
         Duration timeout) {
-      id = context.createTransactionId(transaction.idempotencyKey());
+      IdempotencyKey key = transaction.idempotencyKey();
+      id = context.createTransactionId(key);
+      binding = key == null ? null : key.binding();
       baseSnapshot = transaction.baseSnapshot();
       unknownTerms = encoding.unknownTerms();
       adds = Placeholders.resolve(transaction.adds(), encoding.ids());
@@ -99,7 +104,7 @@ final class TransactionService {
               : baseSnapshot;
       return context
           .leader()
-          .submit(record, validatedPosition, newTerms, getRemainingTime())
+          .submit(record, binding, validatedPosition, newTerms, getRemainingTime())
           .thenCompose(result ->
               switch (result) {
                 case Submission.LookupRequired(long position) -> lookUpAndSubmit(position);
@@ -134,7 +139,7 @@ final class TransactionService {
           (after, through) ->
               collisionFinder.findCollisions(record.retractions(), after, through, timeout);
       return committer.validateAndCommit(
-          new Committer.Request(record, afterTimestamp, null, validator),
+          new Committer.Request(record, binding, afterTimestamp, null, validator),
           position,
           getRemainingTime());
     }

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.Submission;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.gateway.Transaction;
@@ -30,6 +32,7 @@ import org.nunatak.term.TermBatch;
 class LocalClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int CLUSTER_SIZE = 5;
+  private static final IdempotencyKey KEY = new IdempotencyKey("key", 1);
   private static final long[] NONE = new long[0];
 
   @TempDir Path directory;
@@ -78,13 +81,13 @@ class LocalClusterTest {
     long first = commit(0, new Transaction(null, 0, quad, NONE));
     long second = commit(1, new Transaction(null, first, quad, NONE));
 
-    Transaction stale = new Transaction("key", first, NONE, quad);
+    Transaction stale = new Transaction(KEY, first, NONE, quad);
     assertThatThrownBy(() -> commit(2, stale))
         .isInstanceOfSatisfying(
             StoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.CONFLICT))
         .hasMessageContaining("<http://example.org/subject> <http://example.org/label> \"a\"");
-    assertThatThrownBy(() -> commit(3, new Transaction("key", second, NONE, quad)))
+    assertThatThrownBy(() -> commit(3, new Transaction(KEY, second, NONE, quad)))
         .hasMessageContaining("was changed after snapshot " + first);
     assertThat(commit(4, new Transaction(null, second, NONE, quad))).isGreaterThan(second);
   }
@@ -92,25 +95,28 @@ class LocalClusterTest {
   @Test
   void aQuadThatIsRetractedAndAddedIsPresent() {
     long[] quad = internQuad("d");
-    long timestamp = commit(0, new Transaction("key", 0, quad, quad));
+    long timestamp = commit(0, new Transaction(KEY, 0, quad, quad));
 
     assertThat(countReplicasWith(quad)).isEqualTo(3);
-    assertThat(Futures.await(cluster.getGateway(1).findOutcome("key", TIMEOUT)))
-        .hasValue(timestamp);
-    assertThat(Futures.await(cluster.getGateway(1).findOutcome("other", TIMEOUT))).isEmpty();
+    assertThat(Futures.await(cluster.getGateway(1).findOutcome(KEY, TIMEOUT)))
+        .hasValue(new Submission.Committed(timestamp, KEY.binding()));
+    assertThat(
+            Futures.await(
+                cluster.getGateway(1).findOutcome(new IdempotencyKey("other", 1), TIMEOUT)))
+        .isEmpty();
   }
 
   @Test
   void commitsAndTheirKeysSurviveARestartOfAllNodes() {
     long[] quad = internQuad("b");
-    long timestamp = commit(0, new Transaction("key", 0, quad, NONE));
+    long timestamp = commit(0, new Transaction(KEY, 0, quad, NONE));
 
     IntStream.range(0, CLUSTER_SIZE).forEach(cluster::stopNode);
     IntStream.range(0, CLUSTER_SIZE).forEach(cluster::startNode);
     cluster.waitUntilSettled();
 
     assertThat(internQuad("b")).isEqualTo(quad);
-    assertThat(commit(3, new Transaction("key", 0, quad, NONE))).isEqualTo(timestamp);
+    assertThat(commit(3, new Transaction(KEY, 0, quad, NONE))).isEqualTo(timestamp);
     assertThat(countReplicasWith(quad)).isEqualTo(3);
   }
 

@@ -73,7 +73,7 @@ final class RecordApplier {
     switch (advance) {
       case LogFetch.Batch batch -> {
         for (LogFetch.Entry entry : batch.entries()) {
-          applyRecord(LogRecord.CODEC.decode(entry.payload()), entry.position());
+          applyRecord(LogRecord.decode(entry.payload()), entry.position());
         }
         flushVersions();
       }

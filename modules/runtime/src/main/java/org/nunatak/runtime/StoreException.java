@@ -23,7 +23,9 @@ public final class StoreException extends RuntimeException {
     /** The request was cancelled. */
     CANCELLED,
     /** A defect. */
-    INTERNAL
+    INTERNAL,
+    /** The idempotency key belongs to a different request. Nothing was applied. */
+    KEY_REUSED
   }
 
   private final Code code;

@@ -21,6 +21,7 @@ final class AcknowledgementTracker {
   private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(2);
 
   private static final class Pending {
+    final Submission.Committed result;
     final long position;
     final List<Range> ranges;
     final long lastEpoch;
@@ -28,8 +29,9 @@ final class AcknowledgementTracker {
     final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
     int durableRangeCount;
 
-    Pending(long position, List<Range> ranges, long lastEpoch, long startNanos) {
-      this.position = position;
+    Pending(Submission.Committed result, List<Range> ranges, long lastEpoch, long startNanos) {
+      this.result = result;
+      position = result.timestamp();
       this.ranges = ranges;
       this.lastEpoch = lastEpoch;
       this.startNanos = startNanos;
@@ -60,14 +62,15 @@ final class AcknowledgementTracker {
     return pending.size() >= PENDING_LIMIT;
   }
 
-  /** Waits for the record at {@code position}, which touches {@code ranges} of the latest map. */
-  CompletableFuture<Submission.Result> waitForDurability(long position, List<Range> ranges) {
+  /** Waits for the record of {@code result}, which touches {@code ranges} of the latest map. */
+  CompletableFuture<Submission.Result> waitForDurability(
+      Submission.Committed result, List<Range> ranges) {
     Pending entry =
         new Pending(
-            position, ranges, nodes.getState().getRangeMap().getLastEpoch(), nodes.getNanoTime());
+            result, ranges, nodes.getState().getRangeMap().getLastEpoch(), nodes.getNanoTime());
     pending.add(entry);
     // Only a repeated submission can be durable already.
-    if (position <= committedLog.getHead().position()) {
+    if (entry.position <= committedLog.getHead().position()) {
       acknowledgeDurable();
     }
     return entry.future;
@@ -122,7 +125,7 @@ final class AcknowledgementTracker {
       }
     }
     advanceSnapshot(entry.position);
-    entry.future.complete(new Submission.Committed(entry.position));
+    entry.future.complete(entry.result);
     return true;
   }
 }

@@ -40,7 +40,7 @@ final class CommittedLog {
       if (entry.payload().length == 0) {
         continue;
       }
-      LogRecord record = LogRecord.CODEC.decode(entry.payload());
+      LogRecord record = LogRecord.decode(entry.payload());
       state = state.apply(record, position);
       recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
       if (record instanceof LogRecord.Outcome outcome) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LogPayload;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.PositionWaiters;
 import org.nunatak.cluster.TransactionId;
@@ -45,9 +46,10 @@ final class LogAppender {
     return lastPosition;
   }
 
-  /** Appends {@code record} and returns its position. */
-  long append(LogRecord record) {
-    byte[] payload = LogRecord.CODEC.encode(record);
+  /** Appends {@code content} and returns its position. */
+  long append(LogPayload content) {
+    LogRecord record = content.getRecord();
+    byte[] payload = LogPayload.CODEC.encode(content);
     lastPosition = log.append(payload);
     state = state.apply(record, lastPosition);
     TransactionId id = record instanceof LogRecord.Outcome outcome ? outcome.id() : null;

@@ -40,7 +40,7 @@ final class RecentRecords {
     Slot slot = slots.get(getIndex(entry.position()));
     return slot != null && slot.position() == entry.position()
         ? slot.record()
-        : new IndexedRecord(LogRecord.CODEC.decode(entry.payload()), rangeMap);
+        : new IndexedRecord(LogRecord.decode(entry.payload()), rangeMap);
   }
 
   private static int getIndex(long position) {

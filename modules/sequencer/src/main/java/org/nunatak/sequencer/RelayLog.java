@@ -36,8 +36,7 @@ final class RelayLog implements ServedLog {
     RangeMap rangeMap = getState().getRangeMap();
     for (LogEntry entry : entries) {
       if (entry.payload().length > 0) {
-        records.addRecord(
-            entry, new IndexedRecord(LogRecord.CODEC.decode(entry.payload()), rangeMap));
+        records.addRecord(entry, new IndexedRecord(LogRecord.decode(entry.payload()), rangeMap));
       }
     }
     storeEntries(entries);

@@ -135,7 +135,8 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
-    register(LeaderMethods.FIND_OUTCOME, (leader, id) -> leader.getAdmission().findOutcome(id));
+    register(
+        LeaderMethods.FIND_OUTCOME, (leader, query) -> leader.getAdmission().findOutcome(query));
     register(
         LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().getTerms().intern(terms));
     register(

@@ -8,8 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LogPayload;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.runtime.StoreException;
@@ -40,12 +43,16 @@ final class WriteAdmission {
     return terms;
   }
 
-  CompletableFuture<Submission.Result> findOutcome(TransactionId id) {
-    return findOutcomeOrElse(id, () -> CompletableFuture.completedFuture(new Submission.Absent()));
+  CompletableFuture<Submission.Result> findOutcome(LeaderMethods.OutcomeQuery query) {
+    return findOutcomeOrElse(
+        query.id(),
+        query.binding(),
+        () -> CompletableFuture.completedFuture(new Submission.Absent()));
   }
 
   CompletableFuture<Submission.Result> submit(Submission submission) {
-    return findOutcomeOrElse(submission.record().id(), () -> admit(submission));
+    return findOutcomeOrElse(
+        submission.record().id(), submission.binding(), () -> admit(submission));
   }
 
   void close(StoreException failure) {
@@ -55,22 +62,37 @@ final class WriteAdmission {
   }
 
   private CompletableFuture<Submission.Result> findOutcomeOrElse(
-      TransactionId id, Supplier<CompletableFuture<Submission.Result>> ifAbsent) {
+      TransactionId id,
+      @Nullable RequestBinding binding,
+      Supplier<CompletableFuture<Submission.Result>> ifAbsent) {
     Long uncommittedPosition = context.appender().findUncommitted(id);
     if (uncommittedPosition != null) {
       return context
           .appender()
           .waitForCommit(uncommittedPosition)
-          .thenCompose(_ -> findOutcomeOrElse(id, ifAbsent));
+          .thenCompose(_ -> findOutcomeOrElse(id, binding, ifAbsent));
     }
     long position = context.committedLog().getOutcomes().findPosition(id);
-    if (position != 0
-        && LogRecord.CODEC.decode(context.log().read(position, 0).getFirst().payload())
-            instanceof LogRecord.Outcome first
-        && first.id().equals(id)) {
-      return awaitOutcome(first, position);
+    LogPayload first =
+        position == 0
+            ? null
+            : LogPayload.CODEC.decode(context.log().read(position, 0).getFirst().payload());
+    if (first == null
+        || !(first.getRecord() instanceof LogRecord.Outcome outcome && outcome.id().equals(id))) {
+      return ifAbsent.get();
     }
-    return ifAbsent.get();
+    // Earlier releases logged no binding, so their outcomes answer any request with the key.
+    RequestBinding firstBinding =
+        first instanceof LogPayload.BoundOutcome bound ? bound.binding() : null;
+    if (binding != null
+        && firstBinding != null
+        && binding.requestDigest() != firstBinding.requestDigest()) {
+      throw new StoreException(
+          StoreException.Code.KEY_REUSED,
+          "the Idempotency-Key was used for a different request at timestamp %d; use a new key"
+              .formatted(position));
+    }
+    return awaitOutcome(outcome, firstBinding, position);
   }
 
   private CompletableFuture<Submission.Result> admit(Submission submission) {
@@ -87,6 +109,7 @@ final class WriteAdmission {
               admit(
                   new Submission(
                       ((LogRecord.Commit) record).resolvePlaceholders(ids),
+                      submission.binding(),
                       submission.firstAttemptPosition(),
                       submission.validatedPosition(),
                       null)));
@@ -109,7 +132,11 @@ final class WriteAdmission {
           .waitForCommit(context.appender().getLastPosition())
           .thenApply(Submission.ValidationRequired::new);
     }
-    long position = context.appender().append(record);
+    RequestBinding binding = submission.binding();
+    long position =
+        context
+            .appender()
+            .append(binding == null ? record : new LogPayload.BoundOutcome(record, binding));
     if (record instanceof LogRecord.Commit commit) {
       conflicts.addChanges(commit.adds(), position);
       conflicts.addChanges(commit.retractions(), position);
@@ -119,7 +146,7 @@ final class WriteAdmission {
       terms.addStagedBatch(staged, position);
     }
     endPause(record.id(), pausesById.get(record.id()));
-    return awaitOutcome(record, position);
+    return awaitOutcome(record, binding, position);
   }
 
   /** Returns whether nothing after the validated position affects the record's condition. */
@@ -161,7 +188,7 @@ final class WriteAdmission {
   }
 
   private CompletableFuture<Submission.Result> awaitOutcome(
-      LogRecord.Outcome record, long position) {
+      LogRecord.Outcome record, @Nullable RequestBinding binding, long position) {
     return switch (record) {
       case LogRecord.Abort abort ->
           context
@@ -169,10 +196,14 @@ final class WriteAdmission {
               .waitForCommit(position)
               .thenApply(_ -> new Submission.Aborted(abort.message()));
       case LogRecord.InternStaged _ ->
-          context.appender().waitForCommit(position).thenApply(Submission.Committed::new);
+          context
+              .appender()
+              .waitForCommit(position)
+              .thenApply(_ -> new Submission.Committed(position, binding));
       case LogRecord.Commit _, LogRecord.Publish _ ->
           acknowledgements.waitForDurability(
-              position, TouchedRanges.find(record, context.getState().getRangeMap()));
+              new Submission.Committed(position, binding),
+              TouchedRanges.find(record, context.getState().getRangeMap()));
     };
   }
 

@@ -3,6 +3,7 @@ package org.nunatak.simulation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
@@ -44,6 +45,10 @@ record Change(
     return record instanceof LogRecord.Commit commit
         ? Quads.toKeys(commit.adds()).stream().skip(adds.size()).mapToLong(Key::third).toArray()
         : new long[0];
+  }
+
+  IdempotencyKey createKey() {
+    return new IdempotencyKey(getMarker().toString(), getMarker().third());
   }
 
   Key getMarker() {

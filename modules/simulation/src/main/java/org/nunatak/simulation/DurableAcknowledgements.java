@@ -57,7 +57,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
   @Override
   public void onResponse(TappedTransport leader, Object request, Object response) {
     if (!(request instanceof Submission submission
-        && response instanceof Submission.Committed(long timestamp))) {
+        && response instanceof Submission.Committed(long timestamp, var _))) {
       return;
     }
     Change change = context.history().findChange(submission.record());
@@ -205,7 +205,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     List<LogEntry> entries = StoredLog.readEntries(directory, appliedPosition + 1, timestamp);
     return entries.size() == timestamp - appliedPosition
         && entries.getLast().payload().length > 0
-        && LogRecord.CODEC.decode(entries.getLast().payload()) instanceof LogRecord.Outcome outcome
+        && LogRecord.decode(entries.getLast().payload()) instanceof LogRecord.Outcome outcome
         && outcome.id().equals(id);
   }
 }

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.nunatak.cluster.ChangeScope;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Range;
@@ -138,7 +139,7 @@ final class Loaders {
         change.retractions().isEmpty()
             ? null
             : new BulkCommits.RetractionCheck(change.baseSnapshot(), scope);
-    String key = random.nextBoolean() ? change.getMarker().toString() : null;
+    IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
     return writers
         .submitChange(
             pickSession(session),

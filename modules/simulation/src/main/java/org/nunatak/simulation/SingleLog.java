@@ -86,7 +86,7 @@ final class SingleLog {
           batch.entries().stream()
               .filter(entry -> entry.position() > history.getPosition())
               .forEach(entry ->
-                  history.applyRecord(LogRecord.CODEC.decode(entry.payload()), entry.position()));
+                  history.applyRecord(LogRecord.decode(entry.payload()), entry.position()));
       case LogFetch.Reset reset when history.getPosition() == 0 ->
           history.start(ClusterState.of(reset.metadata()), reset.position());
       case LogFetch.Reset _ -> {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.Placeholders;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Transaction;
@@ -104,7 +105,7 @@ final class Writers {
     long[] placeholders =
         IntStream.range(0, change.terms().getCount()).mapToLong(Placeholders::create).toArray();
     context.history().registerCommit(change);
-    String key = random.nextBoolean() ? change.getMarker().toString() : null;
+    IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
     Transaction transaction =
         new Transaction(
             key,

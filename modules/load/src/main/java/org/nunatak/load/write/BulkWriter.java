@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.gateway.BulkCommits;
@@ -88,7 +89,7 @@ public final class BulkWriter implements AutoCloseable {
    *
    * @throws StoreException {@code CONFLICT} if a retracted quad changed after {@code baseSnapshot}
    */
-  public long commit(long baseSnapshot, @Nullable String idempotencyKey) {
+  public long commit(long baseSnapshot, @Nullable IdempotencyKey idempotencyKey) {
     List<KeySample> samples = finishSorting();
     BulkCommits commits = node.getGateway().getBulkCommits();
     long loadId = Futures.await(commits.begin());

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.load.TestCluster;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.InlineIntegers;
@@ -40,7 +41,7 @@ class BulkWriterTest {
         .toArray();
   }
 
-  private long commit(long[] adds, long[] retractions, long baseSnapshot, String key) {
+  private long commit(long[] adds, long[] retractions, long baseSnapshot, IdempotencyKey key) {
     try (BulkWriter writer = cluster.getWriters(0).createWriter()) {
       writer.addQuads(adds, adds.length / 4);
       writer.retractQuads(retractions, retractions.length / 4);
@@ -91,8 +92,12 @@ class BulkWriterTest {
 
   @Test
   void anIdempotencyKeyCommitsOnce() {
-    long timestamp = commit(createQuads(0, 100), new long[0], 0, "key");
-    assertThat(commit(createQuads(0, 200), new long[0], 0, "key")).isEqualTo(timestamp);
+    IdempotencyKey key = new IdempotencyKey("key", 1);
+    long timestamp = commit(createQuads(0, 100), new long[0], 0, key);
+    assertThat(commit(createQuads(0, 200), new long[0], 0, key)).isEqualTo(timestamp);
+    assertThatThrownBy(
+            () -> commit(createQuads(0, 200), new long[0], 0, new IdempotencyKey("key", 2)))
+        .hasMessageContaining("different request");
     assertThat(countQuads()).isEqualTo(100);
   }
 }

@@ -229,6 +229,7 @@ public final class Dispatcher {
           case CONFLICT -> 409;
           case SNAPSHOT_COLLECTED -> 410;
           case LIMIT_EXCEEDED -> 413;
+          case KEY_REUSED -> 422;
           case UNAVAILABLE, WRONG_NODE -> 503;
           // A cancelled update may already have been ordered.
           case TIMEOUT, CANCELLED -> 504;

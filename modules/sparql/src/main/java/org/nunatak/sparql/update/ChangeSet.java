@@ -7,11 +7,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.IdempotencyKey;
+import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Transaction;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.storage.IndexOrder;
 
@@ -94,19 +95,19 @@ final class ChangeSet implements AutoCloseable {
   }
 
   /** Commits the changes and returns the commit timestamp. Blocks only for a bulk commit. */
-  CompletableFuture<Long> commitChanges(long baseSnapshot, RequestOptions options) {
-    options.deadline().checkActive();
+  CompletableFuture<Long> commitChanges(
+      long baseSnapshot, @Nullable IdempotencyKey key, Deadline deadline) {
+    deadline.checkActive();
     long[] addedIds = toIds(adds.keySet());
     long[] retractedIds = toIds(retractions);
     if (bulkWriter == null && adds.size() + retractions.size() <= Transaction.QUAD_LIMIT) {
-      Transaction transaction =
-          new Transaction(options.idempotencyKey(), baseSnapshot, addedIds, retractedIds);
-      return bulkWriters.getGateway().commit(transaction, options.deadline().getRemaining());
+      Transaction transaction = new Transaction(key, baseSnapshot, addedIds, retractedIds);
+      return bulkWriters.getGateway().commit(transaction, deadline.getRemaining());
     }
     BulkWriter writer = getBulkWriter();
     writer.addQuads(addedIds, adds.size());
     writer.retractQuads(retractedIds, retractions.size());
-    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, options.idempotencyKey()));
+    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key));
   }
 
   @Override

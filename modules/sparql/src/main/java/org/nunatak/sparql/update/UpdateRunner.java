@@ -3,11 +3,15 @@ package org.nunatak.sparql.update;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.IdempotencyKey;
+import org.nunatak.cluster.RequestBinding;
+import org.nunatak.cluster.Submission;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -46,18 +50,21 @@ public final class UpdateRunner {
 
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
+    RequestDigest digest = new RequestDigest("update", text, options);
     CompletableFuture<Long> commit;
     try {
-      commit = startCommit(text, options);
+      commit = startCommit(text, options, digest);
     } catch (StoreException failure) {
       commit = CompletableFuture.failedFuture(failure);
     }
     return commit.exceptionallyCompose(
-        failure -> findFirstOutcome(StoreException.from(failure), options));
+        failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options));
   }
 
-  private CompletableFuture<Long> startCommit(String text, RequestOptions options) {
-    try (UpdateTransaction transaction = new UpdateTransaction(runner, bulkWriters, options)) {
+  private CompletableFuture<Long> startCommit(
+      String text, RequestOptions options, RequestDigest digest) {
+    try (UpdateTransaction transaction =
+        new UpdateTransaction(runner, bulkWriters, options, digest)) {
       DataUpdate data = DataUpdate.parseRequest(text);
       if (data != null && data.condition() == null) {
         return transaction.commitData(data);
@@ -86,8 +93,8 @@ public final class UpdateRunner {
   }
 
   /** A retried MOVE, CREATE or LOAD can fail although, or because, its first attempt committed. */
-  private CompletableFuture<Long> findFirstOutcome(StoreException failure, RequestOptions options) {
-    String key = options.idempotencyKey();
+  private CompletableFuture<Long> findFirstOutcome(
+      StoreException failure, @Nullable IdempotencyKey key, RequestOptions options) {
     boolean failedBeforeCommit =
         switch (failure.getCode()) {
           case INVALID_INPUT, LIMIT_EXCEEDED, SNAPSHOT_COLLECTED -> true;
@@ -97,7 +104,7 @@ public final class UpdateRunner {
         ? runner
             .getGateway()
             .findOutcome(key, options.deadline().getRemaining())
-            .thenApply(outcome -> outcome.orElseThrow(() -> failure))
+            .thenApply(outcome -> outcome.orElseThrow(() -> failure).timestamp())
         : CompletableFuture.failedFuture(failure);
   }
 
@@ -105,9 +112,14 @@ public final class UpdateRunner {
   public GraphChange writeGraph(
       Node graph, boolean replaces, List<RdfDocument> documents, RequestOptions options) {
     String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
-    try (UpdateTransaction transaction = new UpdateTransaction(runner, bulkWriters, options)) {
+    RequestDigest digest =
+        new RequestDigest(
+            replaces ? "replace" : "append", Objects.requireNonNullElse(graphIri, ""), options);
+    try (UpdateTransaction transaction =
+        new UpdateTransaction(runner, bulkWriters, options, digest)) {
       transaction.beginOperation(false, false);
       boolean existed = graphIri == null || transaction.hasStatements(graph);
+      digest.setGraphExisted(existed);
       if (replaces && existed) {
         transaction.clearGraph(graph);
       }
@@ -118,10 +130,27 @@ public final class UpdateRunner {
               StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
         }
         String baseIri = graphIri != null ? graphIri : options.baseIri();
-        transaction.addDocument(
-            document.content(), RdfSource.of("request body", format, baseIri, graphIri));
+        RdfSource source = RdfSource.of("request body", format, baseIri, graphIri);
+        digest.readDocument(document, content -> transaction.addDocument(content, source));
       }
-      return new GraphChange(Futures.await(transaction.commitChanges()), existed);
+      long timestamp = Futures.await(transaction.commitChanges());
+      IdempotencyKey key = digest.getKey();
+      return new GraphChange(
+          timestamp, key == null ? existed : findFirstBinding(key, options).graphExisted());
+    }
+  }
+
+  /** A retry sees the graph as its first attempt left it, so the log must supply the status. */
+  private RequestBinding findFirstBinding(IdempotencyKey key, RequestOptions options) {
+    try {
+      return Futures.await(runner.getGateway().findOutcome(key, options.deadline().getRemaining()))
+          .map(Submission.Committed::binding)
+          .orElse(key.binding());
+    } catch (StoreException failure) {
+      // Any other code would tell the client that nothing was applied.
+      throw new StoreException(
+          StoreException.Code.TIMEOUT,
+          "the write is committed, but its status is unknown: " + failure.getMessage());
     }
   }
 }

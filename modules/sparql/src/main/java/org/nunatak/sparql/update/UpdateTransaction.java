@@ -39,6 +39,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   private final QueryRunner runner;
   private final RequestOptions options;
+  private final RequestDigest digest;
   private final ChangeSet changes;
   private final DocumentEncoder documentEncoder;
   private final TermDictionary dictionary;
@@ -48,7 +49,9 @@ final class UpdateTransaction implements AutoCloseable {
 
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
-  UpdateTransaction(QueryRunner runner, BulkWriters bulkWriters, RequestOptions options) {
+  UpdateTransaction(
+      QueryRunner runner, BulkWriters bulkWriters, RequestOptions options, RequestDigest digest) {
+    this.digest = digest;
     this.runner = runner;
     this.options = options;
     changes = new ChangeSet(bulkWriters);
@@ -98,7 +101,7 @@ final class UpdateTransaction implements AutoCloseable {
     boolean hasBase =
         snapshot != null || (options.snapshot().isPresent() && !retractions.isEmpty());
     return new Transaction(
-        options.idempotencyKey(),
+        digest.getKey(),
         hasBase ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
         adds.toLongArray(),
         retractions.toLongArray(),
@@ -204,7 +207,10 @@ final class UpdateTransaction implements AutoCloseable {
   /** Returns the commit timestamp. The transaction may be closed before the future completes. */
   CompletableFuture<Long> commitChanges() {
     return keepSnapshotDuring(
-        changes.commitChanges(snapshot == null ? 0 : getSnapshot().getTimestamp(), options));
+        changes.commitChanges(
+            snapshot == null ? 0 : getSnapshot().getTimestamp(),
+            digest.getKey(),
+            options.deadline()));
   }
 
   @Override
