@@ -1,10 +1,13 @@
 package org.nunatak.server;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.BackupManifest;
+import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.RestoreReport;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.server.http.Exchange;
@@ -13,19 +16,20 @@ import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 
 /** The consistency check, export, backup, restore and the change feed. */
-record AdminRoutes(AdminService service) {
+record AdminRoutes(AdminService service, GraphExporter graphExporter) {
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
   void addTo(Routes routes) {
-    routes.add("POST", "/check", Role.ADMIN, this::checkSnapshot);
-    routes.add("GET", "/export", Role.READ, this::exportStatements);
-    routes.add("POST", "/backup", Role.ADMIN, this::sendBackup);
+    routes.add("POST", "/check", Role.ADMIN, this::checkSnapshot, "snapshot", "replica-timeout");
+    routes.add("GET", "/export", Role.READ, this::exportStatements, "snapshot", "graph", "default");
+    routes.add("POST", "/backup", Role.ADMIN, this::sendBackup, "snapshot");
     routes.add("GET", "/restore", Role.ADMIN, this::checkRestorable);
     routes.add("POST", "/restore", Role.ADMIN, this::restoreBackup);
-    routes.add("GET", "/changes", Role.READ, this::sendChanges);
+    routes.add("GET", "/changes", Role.READ, this::sendChanges, "after", "snapshot");
   }
 
   private void checkSnapshot(Exchange exchange) throws IOException {
+    exchange.requireEmptyBody();
     Duration replicaTimeout =
         exchange.getParameters().getSeconds("replica-timeout").orElse(DEFAULT_REPLICA_TIMEOUT);
     try (Snapshot snapshot = openSnapshot(exchange)) {
@@ -34,8 +38,15 @@ record AdminRoutes(AdminService service) {
   }
 
   private void exportStatements(Exchange exchange) {
+    List<String> graphIris = exchange.getParameters().getAll("graph");
+    boolean includesDefaultGraph = exchange.getParameters().getFlag("default");
     try (Snapshot snapshot = openSnapshot(exchange)) {
-      service.exportStatements(snapshot, exchange.openResponseBody("application/n-quads"));
+      OutputStream body = exchange.openResponseBody("application/n-quads");
+      if (exchange.getParameters().get("default") == null && graphIris.isEmpty()) {
+        service.exportStatements(snapshot, body);
+      } else {
+        graphExporter.exportGraphs(snapshot, includesDefaultGraph, graphIris, body);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import org.nunatak.admin.AdminService;
+import org.nunatak.admin.GraphExporter;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
@@ -88,7 +89,8 @@ final class DataServices implements AutoCloseable {
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);
-    new AdminRoutes(adminService).addTo(routes);
+    new AdminRoutes(adminService, new GraphExporter(gateway.getDictionary(), graphScanner))
+        .addTo(routes);
   }
 
   List<StatusReport.LoadReport> listLoads() {

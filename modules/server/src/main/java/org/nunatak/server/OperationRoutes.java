@@ -15,11 +15,11 @@ record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRe
   private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   void addTo(Routes routes) {
-    routes.add("GET", "/health", Role.NONE, this::checkHealth);
+    routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
     routes.add("GET", "/status", Role.READ, this::sendStatus);
     routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
-    routes.add("POST", "/cancel", Role.READ, this::cancelRequest);
-    routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode);
+    routes.add("POST", "/cancel", Role.READ, this::cancelRequest, "id");
+    routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode, "id");
   }
 
   private void checkHealth(Exchange exchange) throws IOException {

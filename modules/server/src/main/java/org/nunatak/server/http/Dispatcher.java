@@ -73,6 +73,7 @@ public final class Dispatcher {
         .putHeader(CONTENT_TYPE_OPTIONS, NO_SNIFF)
         .putHeader(HttpHeaders.VARY, VARYING_HEADERS);
     try {
+      checkFraming(request);
       accessPolicy.checkOrigin(request);
       Routes.Route route = findRoute(request);
       if (route != null) {
@@ -80,6 +81,16 @@ public final class Dispatcher {
       }
     } catch (HttpException e) {
       sendError(request.response(), e);
+    }
+  }
+
+  /** After a refusal, the start of the connection's next request is unknown. */
+  private static void checkFraming(HttpServerRequest request) {
+    try {
+      RequestFraming.checkHeaders(request);
+    } catch (HttpException e) {
+      HttpListener.closeAfterResponse(request);
+      throw e;
     }
   }
 
@@ -123,7 +134,7 @@ public final class Dispatcher {
     Context context = requireNonNull(Vertx.currentContext());
     RequestBody body = new RequestBody(request, context);
     Exchange exchange = new Exchange(request, body, principal, bodyPool);
-    long contentLength = Exchange.getContentLength(request);
+    long contentLength = RequestFraming.getContentLength(request);
     boolean prefetched = contentLength >= 0 && contentLength <= Exchange.SMALL_BODY_BYTES;
     request.response().closeHandler(_ -> exchange.markDisconnected());
     request.exceptionHandler(_ -> exchange.markDisconnected());
@@ -156,6 +167,12 @@ public final class Dispatcher {
   private void runHandler(
       HttpServerRequest request, Routes.Route route, Exchange exchange, Context context) {
     try {
+      if (!route.parameterNames().contains(Routes.ANY_PARAMETER)) {
+        exchange.getParameters().checkNames(route.parameterNames());
+      }
+      if (route.method().equals("GET") || route.method().equals("DELETE")) {
+        exchange.requireEmptyBody();
+      }
       route.handler().handle(exchange);
     } catch (Throwable failure) {
       finishRequest(exchange, () -> sendFailure(request, route, exchange, failure));

@@ -132,8 +132,17 @@ public final class Exchange {
     return offer;
   }
 
+  /** Refuses the request with 400 if it has a body, which its route would ignore. */
+  public void requireEmptyBody() throws IOException {
+    if (RequestFraming.getContentLength(request) != 0 && requestBody.read() >= 0) {
+      throw new HttpException(
+          400, "%s %s takes no body; parameters go in the URL".formatted(getMethod(), getPath()));
+    }
+  }
+
   /** Opens the body, decompressed. A truncated body throws rather than ending early. */
   public InputStream openRequestBody() throws IOException {
+    RequestFraming.requireBodyLength(request);
     String coding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
     if (coding == null || coding.equalsIgnoreCase("identity")) {
       return requestBody;
@@ -150,7 +159,7 @@ public final class Exchange {
    */
   public byte[] readBytes(int byteLimit) throws IOException {
     long effectiveLimit = Math.min(byteLimit, bodyPool.getLimitBytes());
-    long contentLength = getContentLength(request);
+    long contentLength = RequestFraming.getContentLength(request);
     try (InputStream body = openRequestBody()) {
       if (contentLength >= 0 && body instanceof RequestBody) {
         reserveBodyBytes(contentLength, effectiveLimit);
@@ -171,7 +180,10 @@ public final class Exchange {
 
   private void reserveBodyBytes(long totalBytes, long byteLimit) {
     if (totalBytes > byteLimit) {
-      throw new HttpException(413, "the request body exceeds the limit of " + byteLimit + " bytes");
+      throw new HttpException(
+          413,
+          "the request body exceeds the limit of %d bytes (max-request-size, and a sixteenth of the heap)"
+              .formatted(byteLimit));
     }
     if (totalBytes > SMALL_BODY_BYTES) {
       if (!bodyPool.tryReserve(totalBytes - reservedBodyBytes)) {
@@ -283,14 +295,5 @@ public final class Exchange {
   void markDisconnected() {
     requestBody.markDisconnected();
     disconnection.complete(null);
-  }
-
-  /** Returns the declared length of the body, or -1 if it is chunked. */
-  static long getContentLength(HttpServerRequest request) {
-    if (request.headers().contains(HttpHeaders.TRANSFER_ENCODING)) {
-      return -1;
-    }
-    String header = request.getHeader(HttpHeaders.CONTENT_LENGTH);
-    return header == null ? 0 : Long.parseLong(header);
   }
 }

@@ -6,6 +6,7 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -100,6 +101,14 @@ public final class HttpListener {
         .toList()
         .forEach(shutdown -> shutdown.await());
     vertx.close().await();
+  }
+
+  /** Closes the connection once the response to {@code request} is written. */
+  static void closeAfterResponse(HttpServerRequest request) {
+    request
+        .response()
+        .putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+        .bodyEndHandler(_ -> request.connection().close());
   }
 
   /** Ends a response so that the client sees an error. */

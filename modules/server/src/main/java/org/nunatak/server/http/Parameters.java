@@ -1,5 +1,6 @@
 package org.nunatak.server.http;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
@@ -11,11 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a query string and of a URL-encoded form. */
 public final class Parameters {
   private static final int PARAMETER_COUNT_LIMIT = 10_000;
+
+  /** Accepted everywhere: a deadline, and the cache-busting value that jQuery adds. */
+  private static final Set<String> COMMON_NAMES = Set.of("timeout", "_");
 
   private final Map<String, List<String>> valuesByName = new HashMap<>();
   private int parameterCount;
@@ -43,6 +49,35 @@ public final class Parameters {
 
   public void addValue(String name, String value) {
     valuesByName.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
+  }
+
+  /** Refuses the request with 400 if it has a parameter that is not in {@code expectedNames}. */
+  public void checkNames(Set<String> expectedNames) {
+    for (String name : valuesByName.keySet()) {
+      if (!expectedNames.contains(name) && !COMMON_NAMES.contains(name)) {
+        throw new HttpException(
+            400,
+            "parameter '%s' does not apply to this request, expected %s"
+                .formatted(
+                    Ascii.truncate(name, 100, "..."),
+                    expectedNames.isEmpty()
+                        ? "none"
+                        : "any of " + String.join(", ", new TreeSet<>(expectedNames))));
+      }
+    }
+  }
+
+  /** Removes a parameter all of whose values are empty. */
+  public void removeIfEmpty(String name) {
+    if (getNonEmpty(name).isEmpty()) {
+      valuesByName.remove(name);
+    }
+  }
+
+  /** Returns the values of a parameter that are not empty, as those of blank form fields are. */
+  public List<String> getNonEmpty(String name) {
+    List<String> values = getAll(name);
+    return values.isEmpty() ? values : values.stream().filter(value -> !value.isEmpty()).toList();
   }
 
   public List<String> getAll(String name) {

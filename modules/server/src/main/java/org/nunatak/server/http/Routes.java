@@ -20,7 +20,11 @@ public final class Routes {
   }
 
   /** One entry of the table. */
-  public record Route(String method, String path, Role role, Handler handler) {}
+  public record Route(
+      String method, String path, Role role, Handler handler, Set<String> parameterNames) {}
+
+  /** The parameter name of a route whose response no parameter could be meant to change. */
+  public static final String ANY_PARAMETER = "*";
 
   private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
 
@@ -28,12 +32,14 @@ public final class Routes {
    * Adds a route.
    *
    * @param path an exact path, or one segment followed by {@code /*} for every path below it
+   * @param parameterNames the parameters that {@code handler} reads; any other is refused
    */
-  public void add(String method, String path, Role role, Handler handler) {
+  public void add(
+      String method, String path, Role role, Handler handler, String... parameterNames) {
     Route previous =
         routesByPath
             .computeIfAbsent(path, _ -> new TreeMap<>())
-            .put(method, new Route(method, path, role, handler));
+            .put(method, new Route(method, path, role, handler, Set.of(parameterNames)));
     checkArgument(previous == null, "duplicate route %s %s", method, path);
   }
 

@@ -2,7 +2,6 @@ package org.nunatak.server.protocol;
 
 import com.google.common.net.MediaType;
 import com.google.common.primitives.Booleans;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -31,6 +30,10 @@ public record GraphStoreRoutes(
     GraphStore store, RunningRequests runningRequests, SharedSettings settings) {
   private static final String PATH = "/data";
   private static final String OPERATION = "graph-store";
+  private static final String[] WRITE_PARAMETERS = {"graph", "default", "snapshot"};
+  private static final String[] READ_PARAMETERS =
+      Stream.concat(Stream.of(WRITE_PARAMETERS), ResultResponse.FORMAT_PARAMETERS.stream())
+          .toArray(String[]::new);
 
   /** An upload takes as long as its size demands, unless it has a timeout parameter. */
   private static final Duration UPLOAD_TIMEOUT = Duration.ofDays(7);
@@ -48,16 +51,26 @@ public record GraphStoreRoutes(
           "GET",
           path,
           Role.READ,
-          exchange -> serve(exchange, settings.maximumQueryAge, this::readGraph));
+          exchange -> serve(exchange, settings.maximumQueryAge, this::readGraph),
+          READ_PARAMETERS);
       routes.add(
           "DELETE",
           path,
           Role.WRITE,
-          exchange -> serve(exchange, settings.maximumQueryAge, this::deleteGraph));
+          exchange -> serve(exchange, settings.maximumQueryAge, this::deleteGraph),
+          WRITE_PARAMETERS);
       routes.add(
-          "PUT", path, Role.WRITE, exchange -> serve(exchange, UPLOAD_TIMEOUT, this::replaceGraph));
+          "PUT",
+          path,
+          Role.WRITE,
+          exchange -> serve(exchange, UPLOAD_TIMEOUT, this::replaceGraph),
+          WRITE_PARAMETERS);
       routes.add(
-          "POST", path, Role.WRITE, exchange -> serve(exchange, UPLOAD_TIMEOUT, this::appendGraph));
+          "POST",
+          path,
+          Role.WRITE,
+          exchange -> serve(exchange, UPLOAD_TIMEOUT, this::appendGraph),
+          WRITE_PARAMETERS);
     }
   }
 
@@ -168,11 +181,9 @@ public record GraphStoreRoutes(
   private static RdfDocument openPart(MultipartBody.Part part) {
     RdfFormat format = RdfFormat.findByFileName(part.fileName());
     if (format == null) {
-      format = RdfFormat.findByMediaType(part.contentType());
+      format = RdfFormat.findByMediaType(part.mediaType());
     }
-    return new RdfDocument(
-        new ByteArrayInputStream(part.content()),
-        requireFormat(format, part.contentType()).getMediaType());
+    return new RdfDocument(part.content(), requireFormat(format, part.mediaType()).getMediaType());
   }
 
   private static RdfFormat requireFormat(@Nullable RdfFormat format, String mediaType) {

@@ -3,6 +3,7 @@ package org.nunatak.server.protocol;
 import java.util.List;
 import org.nunatak.expression.Deadline;
 import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Parameters;
 import org.nunatak.sparql.RequestOptions;
 
@@ -20,13 +21,18 @@ final class ProtocolOptions {
       List<String> namedGraphs,
       String baseIri) {
     Parameters parameters = exchange.getParameters();
+    boolean unionGraph = parameters.getFlag("union-graph");
+    if (unionGraph && !(defaultGraphs.isEmpty() && namedGraphs.isEmpty())) {
+      throw new HttpException(
+          400, "union-graph=true cannot be combined with parameters that name graphs");
+    }
     return new RequestOptions(
         deadline,
         parameters.getLong("snapshot"),
         exchange.getIdempotencyKey(),
         defaultGraphs,
         namedGraphs,
-        parameters.getFlag("union-graph"),
+        unionGraph,
         baseIri);
   }
 }

@@ -7,15 +7,34 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.server.http.Exchange;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.Parameters;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
 
 /** Sends a result in the format that the client prefers. */
 final class ResultResponse implements ResponseSink {
+  /** The parameters that select a format in place of {@code Accept}; clients differ in the name. */
+  static final List<String> FORMAT_PARAMETERS = List.of("format", "output", "results");
+
+  private static final Map<ResultFormat, List<String>> SHORT_NAMES =
+      Map.of(
+          ResultFormat.JSON, List.of("json"),
+          ResultFormat.XML, List.of("xml"),
+          ResultFormat.CSV, List.of("csv"),
+          ResultFormat.TSV, List.of("tsv"),
+          ResultFormat.TURTLE, List.of("turtle", "ttl", "n3"),
+          ResultFormat.N_TRIPLES, List.of("ntriples", "n-triples", "nt"),
+          ResultFormat.JSON_LD, List.of("jsonld", "json-ld", "json"),
+          ResultFormat.RDF_XML, List.of("rdfxml", "rdf+xml", "rdf", "xml"));
+
   /** Media types that clients use in place of the registered ones. */
   private static final Map<ResultFormat, List<String>> ALIASES =
       Map.of(
@@ -36,7 +55,11 @@ final class ResultResponse implements ResponseSink {
   ResultResponse(Exchange exchange, QueryForm form) {
     ImmutableMap<String, ResultFormat> offers = requireNonNull(OFFERS.get(form));
     this.exchange = exchange;
-    this.format = requireNonNull(offers.get(exchange.negotiateMediaType(offers.keySet().asList())));
+    ResultFormat namedFormat = findNamedFormat(exchange.getParameters(), form, offers);
+    this.format =
+        namedFormat != null
+            ? namedFormat
+            : requireNonNull(offers.get(exchange.negotiateMediaType(offers.keySet().asList())));
     this.body = exchange.openResponseBody(format.getMediaType());
   }
 
@@ -56,6 +79,43 @@ final class ResultResponse implements ResponseSink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the format that the parameters name, or null if they leave it to {@code Accept}. */
+  private static @Nullable ResultFormat findNamedFormat(
+      Parameters parameters, QueryForm form, Map<String, ResultFormat> offers) {
+    ResultFormat namedFormat = null;
+    for (String parameterName : FORMAT_PARAMETERS) {
+      for (String value : parameters.getNonEmpty(parameterName)) {
+        // An unescaped plus sign of a media type is decoded as a space.
+        String name = value.toLowerCase(Locale.ROOT).replace(' ', '+');
+        if (name.equals("auto")) {
+          continue;
+        }
+        ResultFormat format =
+            offers.containsKey(name) ? offers.get(name) : parseShortName(parameterName, name, form);
+        if (namedFormat != null && format != namedFormat) {
+          throw new HttpException(400, "the parameters name more than one result format");
+        }
+        namedFormat = format;
+      }
+    }
+    return namedFormat;
+  }
+
+  private static ResultFormat parseShortName(String parameterName, String name, QueryForm form) {
+    List<String> expectedNames = new ArrayList<>();
+    for (ResultFormat format : ResultFormat.getSupported(form)) {
+      List<String> names = requireNonNull(SHORT_NAMES.get(format));
+      if (names.contains(name)) {
+        return format;
+      }
+      expectedNames.add(names.getFirst());
+    }
+    throw new HttpException(
+        400,
+        "parameter %s is '%s', expected one of %s for this result"
+            .formatted(parameterName, name, String.join(", ", expectedNames)));
   }
 
   private static ImmutableMap<String, ResultFormat> listOffers(QueryForm form) {

@@ -2,9 +2,14 @@ package org.nunatak.server.protocol;
 
 import com.google.common.net.MediaType;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.nunatak.cluster.Futures;
+import org.nunatak.load.parse.RdfSource;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.MediaTypes;
@@ -28,10 +33,37 @@ public record SparqlRoutes(
   private static final String QUERY_TYPE = "application/sparql-query";
   private static final String UPDATE_TYPE = "application/sparql-update";
 
+  /**
+   * Parameters that clients send by default and that ask for nothing: those of RDF4J, and the
+   * fields of Virtuoso's query form.
+   */
+  private static final List<String> IGNORED_PARAMETERS =
+      List.of(
+          "queryLn",
+          "infer",
+          "debug",
+          "run",
+          "signal_void",
+          "signal_unconnected",
+          "CXML_redir_for_subjs",
+          "CXML_redir_for_hrefs");
+
+  private static final Set<String> QUERY_PARAMETERS =
+      listParameters("query", "explain", "default-graph-uri", "named-graph-uri");
+  private static final Set<String> UPDATE_PARAMETERS =
+      listParameters("update", "using-graph-uri", "using-named-graph-uri");
+
   public void addTo(Routes routes) {
-    routes.add("GET", "/sparql", Role.READ, this::handleGet);
-    routes.add("POST", "/sparql", Role.READ, exchange -> handlePost(exchange, true));
-    routes.add("POST", "/update", Role.WRITE, exchange -> handlePost(exchange, false));
+    // The handlers check the names, once they have read those of a form.
+    routes.add("GET", "/sparql", Role.READ, this::handleGet, Routes.ANY_PARAMETER);
+    routes.add(
+        "POST", "/sparql", Role.READ, exchange -> handlePost(exchange, true), Routes.ANY_PARAMETER);
+    routes.add(
+        "POST",
+        "/update",
+        Role.WRITE,
+        exchange -> handlePost(exchange, false),
+        Routes.ANY_PARAMETER);
   }
 
   private void handleGet(Exchange exchange) throws IOException {
@@ -41,6 +73,7 @@ public record SparqlRoutes(
     }
     String query = parameters.get("query");
     if (query == null) {
+      parameters.checkNames(QUERY_PARAMETERS);
       ServiceDescription.sendDescription(exchange);
     } else {
       executeQuery(exchange, query);
@@ -78,6 +111,9 @@ public record SparqlRoutes(
   }
 
   private void executeQuery(Exchange exchange, String text) throws IOException {
+    // Virtuoso's form sends this field blank; a value asks to fetch remote graphs.
+    exchange.getParameters().removeIfEmpty("should-sponge");
+    exchange.getParameters().checkNames(QUERY_PARAMETERS);
     exchange.describe(RequestMetrics.QUERY, text);
     try (var registration = runningRequests.registerRequest(exchange, settings.requestTimeout)) {
       RequestOptions options =
@@ -99,9 +135,9 @@ public record SparqlRoutes(
 
   private void executeUpdate(Exchange exchange, String text) {
     exchange.requireRole(Role.WRITE);
-    if (exchange.getParameters().get("explain") != null) {
-      throw new HttpException(400, "parameter explain applies to queries only");
-    }
+    // A form sends its blank fields too.
+    exchange.getParameters().removeIfEmpty("default-graph-uri");
+    exchange.getParameters().checkNames(UPDATE_PARAMETERS);
     exchange.describe(RequestMetrics.UPDATE, text);
     var registration = runningRequests.registerRequest(exchange, settings.requestTimeout);
     CompletableFuture<Long> commit;
@@ -133,9 +169,27 @@ public record SparqlRoutes(
     return ProtocolOptions.createOptions(
         exchange,
         registration.getDeadline(),
-        exchange.getParameters().getAll(defaultGraphParameter),
-        exchange.getParameters().getAll(namedGraphParameter),
+        readGraphIris(exchange, defaultGraphParameter),
+        readGraphIris(exchange, namedGraphParameter),
         ProtocolOptions.BASE_IRI);
+  }
+
+  private static List<String> readGraphIris(Exchange exchange, String parameterName) {
+    List<String> iris = exchange.getParameters().getNonEmpty(parameterName);
+    for (String iri : iris) {
+      RdfSource.checkAbsolute(parameterName, iri);
+    }
+    return iris;
+  }
+
+  private static Set<String> listParameters(String... specificNames) {
+    return Stream.of(
+            List.of(specificNames),
+            List.of("snapshot", "union-graph"),
+            ResultResponse.FORMAT_PARAMETERS,
+            IGNORED_PARAMETERS)
+        .flatMap(List::stream)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static String readMediaType(Exchange exchange) {

@@ -27,12 +27,14 @@ public final class WebPageRoutes {
   private WebPageRoutes() {}
 
   public static void addTo(Routes routes) {
-    routes.add("GET", "/", Role.NONE, exchange -> sendFile(exchange, "index.html"));
+    routes.add(
+        "GET", "/", Role.NONE, exchange -> sendFile(exchange, "index.html"), Routes.ANY_PARAMETER);
     routes.add(
         "GET",
         "/assets/*",
         Role.NONE,
-        exchange -> sendFile(exchange, exchange.getPath().substring("/assets/".length())));
+        exchange -> sendFile(exchange, exchange.getPath().substring("/assets/".length())),
+        Routes.ANY_PARAMETER);
   }
 
   private static void sendFile(Exchange exchange, String name) throws IOException {

@@ -1,5 +1,6 @@
 package org.nunatak.sparql.syntax;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -19,6 +20,13 @@ public record DataUpdate(TermBatch terms, List<Block> blocks, @Nullable String c
    *     and graph; -1 is the default graph
    */
   public record Block(boolean inserts, int[] quadTerms) {}
+
+  /** Returns whether a statement to delete names no graph. */
+  public boolean deletesFromDefaultGraph() {
+    return blocks.stream()
+        .anyMatch(block ->
+            !block.inserts() && Arrays.stream(block.quadTerms()).anyMatch(index -> index < 0));
+  }
 
   /** Returns the request in {@code text}, or null if it needs the full parser. */
   public static @Nullable DataUpdate parseRequest(String text) {

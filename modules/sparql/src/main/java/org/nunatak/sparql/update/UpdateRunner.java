@@ -66,6 +66,9 @@ public final class UpdateRunner {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest)) {
       DataUpdate data = DataUpdate.parseRequest(text);
+      if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {
+        throw UpdateShape.createUnionDeletionFailure();
+      }
       if (data != null && data.condition() == null) {
         return transaction.commitData(data);
       }

@@ -75,8 +75,14 @@ final class UpdateShape {
         operation.update() instanceof UpdateModify modify
             ? getDataset(modify)
             : DatasetClause.STORED;
+    boolean deletesFromDefaultGraph =
+        operation.deleted().stream()
+            .anyMatch(quad -> GraphPatterns.isDefaultGraph(quad.getGraph()));
     return (transaction, parameters) -> {
       RequestOptions options = transaction.getOptions();
+      if (deletesFromDefaultGraph && options.unionGraph()) {
+        throw createUnionDeletionFailure();
+      }
       if (dataset.defaultGraphs() != null && options.hasDataset()) {
         throw createFailure(
             "USING and WITH cannot be combined with using-graph-uri or using-named-graph-uri");
@@ -84,6 +90,13 @@ final class UpdateShape {
       transaction.modifyStatements(
           modification, DatasetClause.fromOptions(options, dataset), parameters);
     };
+  }
+
+  /** A deletion outside GRAPH would leave the statements that the union has from named graphs. */
+  static StoreException createUnionDeletionFailure() {
+    return createFailure(
+        "with union-graph, DELETE must name its graph with GRAPH or WITH;"
+            + " to delete from the stored default graph, send union-graph=false");
   }
 
   private static DatasetClause getDataset(UpdateModify modify) {
