@@ -13,6 +13,11 @@ record DurableState(long term, long votedNodeId, EntryId voteFloor, LogBase base
   static final long NO_VOTE = Peer.ANY_NODE;
   static final DurableState INITIAL = new DurableState(0, NO_VOTE, EntryId.NONE, LogBase.EMPTY);
 
+  /** Returns a number that grows with each new term and each vote. */
+  long getVoteRank() {
+    return 2 * term + (votedNodeId == NO_VOTE ? 0 : 1);
+  }
+
   DurableState withVote(long newTerm, long newVotedNodeId) {
     return new DurableState(newTerm, newVotedNodeId, voteFloor, base);
   }

@@ -23,13 +23,14 @@ import org.nunatak.runtime.RecordFile;
  *
  * <p>The file {@code state} holds a {@link StateFile}. Each {@code segment-N} is a {@link
  * RecordFile} whose records are runs of consecutive entries. Segments are never rewritten: a record
- * supersedes all earlier entries at or after its first position.
+ * supersedes all earlier entries at or after its first position. {@link IntegrityFiles} records how
+ * much of both has been synced.
  */
 final class LogFiles implements AutoCloseable {
   /** Segments before {@code firstSegmentNumber} are garbage, so that a release is atomic. */
   record StateFile(DurableState state, long firstSegmentNumber) {}
 
-  private static final String STATE_FILE_NAME = "state";
+  static final String STATE_FILE_NAME = "state";
   private static final String SEGMENT_PREFIX = "segment-";
   private static final FileFormat STATE_FORMAT = new FileFormat("log state", 1);
   private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 1);
@@ -44,13 +45,17 @@ final class LogFiles implements AutoCloseable {
   private final LogOptions options;
   private final RecordIndex index = new RecordIndex();
   private final NavigableMap<Long, RecordFile> segments = new ConcurrentSkipListMap<>();
+  private final IntegrityFiles integrity;
   private long nextSegmentNumber;
+  private long voteRank;
+  private long commitPosition;
   private boolean hasStateChanged;
 
   LogFiles(Disk directory, Executor deletionExecutor, LogOptions options) {
     this.directory = directory;
     this.deletionExecutor = deletionExecutor;
     this.options = options;
+    integrity = new IntegrityFiles(directory);
   }
 
   /** Returns the stored state, or null if the directory holds no log. */
@@ -64,25 +69,75 @@ final class LogFiles implements AutoCloseable {
     return bytes == null ? null : STATE_CODEC.decode(bytes);
   }
 
-  /** Opens the segments and visits all their entries, superseded ones too, in write order. */
-  void recoverSegments(long firstSegmentNumber, Consumer<Entry> visitor) {
-    nextSegmentNumber = firstSegmentNumber;
-    for (long number : listSegmentNumbers()) {
-      if (number < firstSegmentNumber) {
-        directory.delete(getSegmentName(number));
-        continue;
-      }
-      RecordFile.Visitor recordVisitor =
-          (offset, payload) -> {
-            Entry[] entries = RECORD_CODEC.decode(payload);
-            index.addRecord(entries[0].position(), entries.length, number, offset);
-            Arrays.asList(entries).forEach(visitor);
-          };
-      segments.put(
-          number,
-          RecordFile.open(directory, getSegmentName(number), SEGMENT_FORMAT, recordVisitor));
-      nextSegmentNumber = number + 1;
+  /** Creates a verified log without entries. */
+  void createLog(DurableState state) {
+    integrity.markVerified();
+    saveMark();
+    writeState(state, true);
+  }
+
+  /**
+   * Opens the segments and visits all their entries, superseded ones too, in write order.
+   *
+   * @throws CorruptDataException if the files lack something that is known to have been synced
+   */
+  void recoverSegments(StateFile stateFile, Consumer<Entry> visitor) {
+    SyncMark mark = integrity.recoverMark();
+    voteRank = stateFile.state().getVoteRank();
+    if (voteRank < mark.voteRank()) {
+      throw new CorruptDataException(
+          "the log's file %s, of term %d, is older than the last one that was synced"
+              .formatted(STATE_FILE_NAME, stateFile.state().term()));
     }
+    nextSegmentNumber = stateFile.firstSegmentNumber();
+    for (long number : listSegmentNumbers()) {
+      if (number < stateFile.firstSegmentNumber()) {
+        directory.delete(getSegmentName(number));
+      } else {
+        checkSegmentsExistBefore(number);
+        recoverSegment(number, number == mark.segmentNumber() ? mark.segmentSize() : 0, visitor);
+        nextSegmentNumber = number + 1;
+      }
+    }
+    checkSegmentsExistBefore(mark.segmentNumber() + (mark.segmentSize() > 0 ? 1 : 0));
+    // The position of an earlier mark may refer to entries that have been dropped since.
+    commitPosition = segments.containsKey(mark.segmentNumber()) ? mark.commitPosition() : 0;
+    saveMark();
+  }
+
+  /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
+  @Nullable String getUnverifiedReason() {
+    return integrity.getUnverifiedReason();
+  }
+
+  /** Durably records that the log has all that this member ever promised to keep. */
+  void markVerified() {
+    integrity.markVerified();
+    saveMark();
+  }
+
+  /** Returns the position through which the stored entries are known to be committed. */
+  long getCommitPosition() {
+    return commitPosition;
+  }
+
+  /**
+   * Records that all writes so far are synced, and the stored entries committed through {@code
+   * newCommitPosition}. The record is durable after {@link #syncMark}.
+   */
+  void writeMark(long newCommitPosition) {
+    commitPosition = newCommitPosition;
+    Map.Entry<Long, RecordFile> last = segments.lastEntry();
+    integrity.writeMark(
+        voteRank,
+        last == null ? nextSegmentNumber : last.getKey(),
+        last == null ? 0 : last.getValue().getSize(),
+        commitPosition);
+  }
+
+  /** Thread-safe. */
+  void syncMark() {
+    integrity.syncMark();
   }
 
   /** Durably appends {@code entries}, which supersede any at or after their first position. */
@@ -119,6 +174,7 @@ final class LogFiles implements AutoCloseable {
     STATE_FORMAT.writeFile(
         directory, STATE_FILE_NAME, STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
     hasStateChanged = true;
+    voteRank = state.getVoteRank();
     index.removeSegmentsBefore(firstSegmentNumber);
     for (long number : List.copyOf(segments.headMap(firstSegmentNumber).keySet())) {
       RecordFile segment = requireNonNull(segments.remove(number));
@@ -151,11 +207,49 @@ final class LogFiles implements AutoCloseable {
 
   @Override
   public void close() {
+    integrity.close();
     for (var segment = segments.pollFirstEntry();
         segment != null;
         segment = segments.pollFirstEntry()) {
       segment.getValue().close();
     }
+  }
+
+  private void saveMark() {
+    writeMark(commitPosition);
+    syncMark();
+    directory.syncDirectory();
+  }
+
+  private void checkSegmentsExistBefore(long number) {
+    if (nextSegmentNumber < number) {
+      throw new CorruptDataException(
+          "the log's file %s is missing".formatted(getSegmentName(nextSegmentNumber)));
+    }
+  }
+
+  private void recoverSegment(long number, long syncedSize, Consumer<Entry> visitor) {
+    String name = getSegmentName(number);
+    RecordFile.Visitor recordVisitor =
+        (offset, payload) -> {
+          Entry[] entries = RECORD_CODEC.decode(payload);
+          index.addRecord(entries[0].position(), entries.length, number, offset);
+          Arrays.asList(entries).forEach(visitor);
+        };
+    RecordFile.TailCheck tailCheck =
+        (validSize, isDamaged) -> {
+          if (validSize < syncedSize) {
+            throw new CorruptDataException(
+                "the log's file %s is valid up to offset %d, but was synced up to offset %d"
+                    .formatted(name, validSize, syncedSize));
+          }
+          if (isDamaged) {
+            integrity.markUnverified(
+                "the file '%s' is damaged from offset %d on".formatted(name, validSize));
+          }
+        };
+    segments.put(
+        number, RecordFile.open(directory, name, SEGMENT_FORMAT, recordVisitor, tailCheck));
   }
 
   private Entry @Nullable [] readRecord(RecordIndex.Location location) {

@@ -29,6 +29,8 @@ final class LogStore {
   private volatile DurableState state;
   private volatile long commitPosition;
   private volatile long deliveredPosition;
+  private long recoveredCommitPosition;
+  private @Nullable String unverifiedReason;
 
   /**
    * Recovers the log in {@code directory}, or creates one that starts with {@code initialVoters}.
@@ -54,13 +56,16 @@ final class LogStore {
       throw failure;
     }
     commitPosition = outline.getBasePosition();
+    recoveredCommitPosition = files.getCommitPosition();
+    unverifiedReason = files.getUnverifiedReason();
     cache.reset(outline.getLastPosition() + 1);
     writer =
         new LogWriter(
             files,
             loop,
-            environment.createSyncExecutor("log-sync"),
+            environment,
             outline.getLastPosition(),
+            this::getKnownCommitPosition,
             syncListener);
   }
 
@@ -76,6 +81,21 @@ final class LogStore {
 
   long getTerm() {
     return state.term();
+  }
+
+  /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
+  @Nullable String getUnverifiedReason() {
+    return unverifiedReason;
+  }
+
+  boolean isVerified() {
+    return unverifiedReason == null;
+  }
+
+  /** Records that the entries and the state so far cover all that this member has promised. */
+  void markVerified() {
+    unverifiedReason = null;
+    writer.markVerified();
   }
 
   void setVote(long term, long votedNodeId) {
@@ -125,6 +145,7 @@ final class LogStore {
   void resetEntries(LogBase base) {
     state = state.withBase(base);
     writer.writeEmptyLog(state);
+    recoveredCommitPosition = 0;
     commitPosition = Math.min(commitPosition, base.lastId().position());
     outline.reset(base);
     cache.reset(outline.getLastPosition() + 1);
@@ -144,6 +165,11 @@ final class LogStore {
   /** Thread-safe. */
   long getCommitPosition() {
     return commitPosition;
+  }
+
+  /** Like {@link #getCommitPosition}, but includes what was known before the last restart. */
+  long getKnownCommitPosition() {
+    return Math.max(commitPosition, recoveredCommitPosition);
   }
 
   void advanceCommitPosition(long position) {
@@ -228,12 +254,12 @@ final class LogStore {
     if (stateFile == null) {
       DurableState state =
           DurableState.INITIAL.withBase(new LogBase(EntryId.NONE, 0, initialVoters));
-      files.writeState(state, true);
+      files.createLog(state);
       outline.reset(state.base());
       return state;
     }
     LogRecovery recovery = new LogRecovery(outline, stateFile.state().base());
-    files.recoverSegments(stateFile.firstSegmentNumber(), recovery::visitEntry);
+    files.recoverSegments(stateFile, recovery::visitEntry);
     recovery.verifyContinuity();
     return stateFile.state();
   }

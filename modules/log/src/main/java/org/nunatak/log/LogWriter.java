@@ -3,7 +3,9 @@ package org.nunatak.log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 
 /**
@@ -14,6 +16,8 @@ final class LogWriter {
   private final LogFiles files;
   private final EventLoop loop;
   private final Executor syncExecutor;
+  private final Executor markExecutor;
+  private final LongSupplier commitPositionSupplier;
   private final Runnable syncListener;
 
   private List<Runnable> queuedWrites = new ArrayList<>();
@@ -24,6 +28,7 @@ final class LogWriter {
 
   private boolean isBusy;
   private boolean isClosed;
+  private boolean isMarkSyncScheduled;
   private long queuedPosition;
   private long writingPosition;
   private volatile long syncedPosition;
@@ -32,12 +37,15 @@ final class LogWriter {
   LogWriter(
       LogFiles files,
       EventLoop loop,
-      Executor syncExecutor,
+      Environment environment,
       long lastPosition,
+      LongSupplier commitPositionSupplier,
       Runnable syncListener) {
     this.files = files;
     this.loop = loop;
-    this.syncExecutor = syncExecutor;
+    syncExecutor = environment.createSyncExecutor("log-sync");
+    markExecutor = environment.getIoExecutor();
+    this.commitPositionSupplier = commitPositionSupplier;
     this.syncListener = syncListener;
     queuedPosition = lastPosition;
     syncedPosition = lastPosition;
@@ -66,6 +74,10 @@ final class LogWriter {
     invalidateAfter(0);
     queueWrite(() -> files.writeState(state, true));
     queuedPosition = state.base().lastId().position();
+  }
+
+  void markVerified() {
+    queueWrite(files::markVerified);
   }
 
   /** Runs {@code callback} on the loop once everything queued so far is durable. */
@@ -114,8 +126,10 @@ final class LogWriter {
     queuedCallbacks = new ArrayList<>();
     openRun = null;
     writingPosition = queuedPosition;
+    long commitPosition = Math.min(commitPositionSupplier.getAsLong(), writingPosition);
     syncExecutor.execute(() -> {
       writes.forEach(Runnable::run);
+      files.writeMark(commitPosition);
       loop.execute(() -> finishWrites(callbacks));
     });
   }
@@ -132,5 +146,19 @@ final class LogWriter {
     }
     callbacks.forEach(Runnable::run);
     syncListener.run();
+    scheduleMarkSync();
+  }
+
+  /** A sync of the mark before each acknowledgement would double the latency of a commit. */
+  private void scheduleMarkSync() {
+    if (!isMarkSyncScheduled) {
+      isMarkSyncScheduled = true;
+      loop.schedule(
+          Timing.MARK_SYNC_DELAY,
+          () -> {
+            isMarkSyncScheduled = false;
+            markExecutor.execute(files::syncMark);
+          });
+    }
   }
 }

@@ -54,10 +54,16 @@ sealed interface Message {
   /** Asks what the receiver has seen. Handled at any time, and never changes a term. */
   record StatusRequest(long incarnation) implements Message {}
 
-  /** Answers the request of {@code incarnation}. */
+  /**
+   * Answers the request of {@code incarnation}.
+   *
+   * @param isVerified whether the sender's log has all that the sender ever acknowledged
+   */
   record Status(
       long incarnation,
       boolean isLeader,
+      boolean isVerified,
+      EntryId voteFloor,
       EntryId lastId,
       Voters voters,
       EntryId commitId,

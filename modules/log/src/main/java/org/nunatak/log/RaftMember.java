@@ -227,6 +227,8 @@ final class RaftMember implements Election.Listener {
         new Message.Status(
             request.incarnation(),
             leader != null,
+            store.isVerified(),
+            store.getState().voteFloor(),
             outline.getLastId(),
             outline.getVoters(),
             outline.getId(commitPosition),

@@ -3,18 +3,22 @@ package org.nunatak.log;
 import com.google.common.collect.Comparators;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import org.nunatak.rpc.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a restarted member from acting on a disk that was rolled back.
  *
- * <p>The member takes part in nothing until it has the status of all other voters or, after a grace
- * period, of a majority. It then adopts the highest term, without a vote in it. It supports no
- * candidate, itself included, that lacks an entry which it may once have acknowledged: one that any
- * voter knows to be committed or, while there is no leader to decide, any that a voter holds.
+ * <p>The member takes part in nothing until it has the status of all other voters. If its log is
+ * verified (see {@link IntegrityFiles}), a majority suffices after a grace period. It then adopts
+ * the highest term, without a vote in it. It supports no candidate, itself included, that lacks an
+ * entry which it may once have acknowledged: one that any voter knows to be committed or, while
+ * there is no leader to decide, any that a voter holds.
  */
 final class RollbackGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RollbackGuard.class);
+
   private record Report(long term, Message.Status status, long tick) {}
 
   private final LogStore store;
@@ -49,6 +53,10 @@ final class RollbackGuard {
   /** Stops polling, once the vote floor covers all that the member ever acknowledged. */
   void stopPolling() {
     isCaughtUp = true;
+    if (!store.isVerified()) {
+      LOGGER.info("The log is verified against the other voters");
+      store.markVerified();
+    }
   }
 
   /** Returns whether the member may support a candidate whose log ends at {@code lastId}. */
@@ -72,7 +80,15 @@ final class RollbackGuard {
 
   void handleTick() {
     if (!isCaughtUp && ++tickCount % Timing.STATUS_PERIOD_TICKS == 0) {
-      reports.values().removeIf(report -> tickCount - report.tick() > Timing.STATUS_EXPIRY_TICKS);
+      if (store.isVerified()) {
+        reports.values().removeIf(report -> tickCount - report.tick() > Timing.STATUS_EXPIRY_TICKS);
+      } else if (!isAdmitted
+          && tickCount % Timing.WAIT_WARNING_TICKS == Timing.STATUS_GRACE_TICKS) {
+        LOGGER.warn(
+            "Not voting until the voters {} have answered: the log may be outdated, because {}",
+            voters.peers().stream().filter(peer -> !hasReported(peer.nodeId())).toList(),
+            store.getUnverifiedReason());
+      }
       requestStatuses();
     }
   }
@@ -95,12 +111,7 @@ final class RollbackGuard {
   }
 
   private void updateState() {
-    LongPredicate hasReported = nodeId -> nodeId == selfNodeId || reports.containsKey(nodeId);
-    if (!isAdmitted
-        && voters.hasMajority(hasReported)
-        && (tickCount >= Timing.STATUS_GRACE_TICKS
-            || voters.peers().stream().allMatch(peer -> hasReported.test(peer.nodeId())))) {
-
+    if (!isAdmitted && hasEnoughReports()) {
       long term = findHighestTerm();
       if (term > store.getTerm()
           || (term == store.getTerm() && store.getState().votedNodeId() == DurableState.NO_VOTE)) {
@@ -109,10 +120,40 @@ final class RollbackGuard {
       }
       isAdmitted = true;
     }
-    isCaughtUp =
-        isAdmitted
-            && voters.hasMajority(hasReported)
-            && !store.getOutline().getLastId().isBefore(findUndecidedId());
+    if (isAdmitted
+        && voters.hasMajority(this::hasReported)
+        && !store.getOutline().getLastId().isBefore(findUndecidedId())) {
+      stopPolling();
+    }
+  }
+
+  private boolean hasEnoughReports() {
+    if (!voters.hasMajority(this::hasReported)) {
+      return false;
+    }
+    boolean hasAllReports = voters.peers().stream().allMatch(peer -> hasReported(peer.nodeId()));
+    if (store.isVerified()) {
+      return hasAllReports || tickCount >= Timing.STATUS_GRACE_TICKS;
+    }
+    // A removed voter has released its entries. Its floor shows that there are later voters.
+    if (reports.values().stream()
+        .anyMatch(report ->
+            report.status().voters().peers().isEmpty()
+                && votersLastId.isBefore(report.status().voteFloor()))) {
+      return false;
+    }
+    // A silent voter may be a leader or candidate that still counts this member's lost answer.
+    return hasAllReports
+        || (!voters.containsNode(selfNodeId) && voters.hasMajority(this::hasVerifiedReport));
+  }
+
+  private boolean hasReported(long nodeId) {
+    return nodeId == selfNodeId || reports.containsKey(nodeId);
+  }
+
+  private boolean hasVerifiedReport(long nodeId) {
+    Report report = reports.get(nodeId);
+    return report != null && report.status().isVerified();
   }
 
   private long findHighestTerm() {

@@ -7,6 +7,11 @@ import org.nunatak.runtime.Disk;
 public final class StoredLog {
   private StoredLog() {}
 
+  /** Returns whether a log has been created in {@code directory}. */
+  public static boolean isPresent(Disk directory) {
+    return directory.exists(LogFiles.STATE_FILE_NAME);
+  }
+
   /**
    * Returns the stored entries from {@code firstPosition} through at most {@code lastPosition},
    * committed or not. Returns none if {@code firstPosition} is not retained.
@@ -17,7 +22,7 @@ public final class StoredLog {
       if (stateFile == null || firstPosition <= stateFile.state().base().lastId().position()) {
         return List.of();
       }
-      files.recoverSegments(stateFile.firstSegmentNumber(), _ -> {});
+      files.recoverSegments(stateFile, _ -> {});
       return files.readEntries(firstPosition, lastPosition, Integer.MAX_VALUE).stream()
           .map(Entry::toLogEntry)
           .toList();

@@ -13,6 +13,9 @@ final class Timing {
   /** Ticks are up to this much shorter, so that members that started together drift apart. */
   static final Duration TICK_JITTER = Duration.ofMillis(2);
 
+  /** The {@link SyncMark} becomes durable this long after the writes that it describes. */
+  static final Duration MARK_SYNC_DELAY = Duration.ofMillis(250);
+
   /** A follower refuses pre-votes for this long after it has heard from its leader. */
   static final int LEASE_TICKS = 8;
 
@@ -40,6 +43,9 @@ final class Timing {
 
   /** A restarted member disregards the uncommitted entries of a voter that is silent this long. */
   static final int STATUS_EXPIRY_TICKS = 100;
+
+  /** A member with an unverified log reports at this interval which voters it waits for. */
+  static final int WAIT_WARNING_TICKS = 200;
 
   /** A member without a leader asks at this interval whether it has been removed. */
   static final int REMOVAL_CHECK_TICKS = 20;

@@ -3,7 +3,6 @@ package org.nunatak.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.DiskFile;
 import org.nunatak.simulator.Latency;
 import org.nunatak.simulator.SimulatedDisk;
 
@@ -165,7 +163,8 @@ final class RaftLogTest {
     cluster.changeVoters(remaining);
     cluster.simulation.runFor(Duration.ofSeconds(3));
     assertThat(removed.log.getVoters()).isEmpty();
-    assertThat(removed.machine.getDisk().getFileSizes()).containsOnlyKeys("log/state");
+    assertThat(removed.machine.getDisk().getFileSizes())
+        .containsOnlyKeys("log/origin", "log/state", "log/synced");
 
     cluster.changeVoters(List.of(removed));
     cluster.commitEntries(5, List.of(removed));
@@ -277,21 +276,9 @@ final class RaftLogTest {
     node.machine.crash();
     SimulatedDisk disk = node.machine.getDisk();
 
-    disk.corruptByte(path, findLastUsedOffset(disk, path));
+    disk.corruptByte(path, disk.findLastUsedOffset(path));
 
     assertThatThrownBy(() -> node.start(false)).isInstanceOf(CorruptDataException.class);
-  }
-
-  /** Skips the zeros with which segments are padded. */
-  private static int findLastUsedOffset(SimulatedDisk disk, String path) {
-    byte[] contents = new byte[disk.getFileSizes().get(path).intValue()];
-    try (DiskFile file = disk.openDirectory("log").openFile(path.substring("log/".length()))) {
-      file.read(0, ByteBuffer.wrap(contents));
-    }
-    return IntStream.range(0, contents.length)
-        .filter(offset -> contents[offset] != 0)
-        .max()
-        .orElseThrow();
   }
 
   private static void rollBack(LogNode node, SimulatedDisk backup) {

@@ -12,11 +12,13 @@ import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.NodeGateway;
+import org.nunatak.log.StoredLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.replica.Replica;
 import org.nunatak.replica.ReplicaStorage;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
@@ -27,6 +29,7 @@ import org.nunatak.storage.StoreMaintenance;
 
 /** The roles of one node, wired together. Constructed on the control loop. */
 final class ClusterNode implements Node {
+  private static final String LOG_DIRECTORY_NAME = "log";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -67,7 +70,7 @@ final class ClusterNode implements Node {
           new Sequencer(
               environment,
               loop,
-              directory.openDirectory("log"),
+              directory.openDirectory(LOG_DIRECTORY_NAME),
               transport,
               self,
               settings.cluster(),
@@ -76,6 +79,10 @@ final class ClusterNode implements Node {
     } catch (RuntimeException failure) {
       storage.close();
       throw failure;
+    }
+    if (identity.isFounding()) {
+      // Before the first commit, so that a log that goes missing is never founded again.
+      identity.withKnownPeers(identity.knownPeers()).write(environment.getDisk());
     }
     LeaderTracker tracker = new LeaderTracker(loop, transport);
     leaderTracker = tracker;
@@ -110,6 +117,23 @@ final class ClusterNode implements Node {
         new MembershipKeeper(
             environment, loop, gateway, tracker, discovery, self, settings.seeds(), identity);
     loop.execute(membership::tick);
+  }
+
+  /**
+   * Checks that an identity from an earlier run still has its log, which holds its votes.
+   *
+   * @throws CorruptDataException if the log is missing
+   */
+  static void checkLogExists(Disk disk, NodeIdentity identity) {
+    String storeName = identity.getStoreDirectoryName();
+    boolean isPresent =
+        disk.exists(storeName)
+            && StoredLog.isPresent(disk.openDirectory(storeName).openDirectory(LOG_DIRECTORY_NAME));
+    if (!isPresent && !identity.isFounding()) {
+      throw new CorruptDataException(
+          "the log of node %d is missing from %s/%s"
+              .formatted(identity.nodeId(), storeName, LOG_DIRECTORY_NAME));
+    }
   }
 
   @Override

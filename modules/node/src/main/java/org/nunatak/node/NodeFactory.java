@@ -85,6 +85,7 @@ public final class NodeFactory {
 
       if (identity != null) {
         DamageMarker.checkAbsent(disk);
+        ClusterNode.checkLogExists(disk, identity);
         openNode(identity);
         return;
       }

@@ -28,6 +28,9 @@ public interface Disk {
 
   boolean exists(String name);
 
+  /** Returns the stamp of the existing file {@code name}. */
+  FileStamp getStamp(String name);
+
   /** Returns the names of the files and subdirectories, sorted. */
   List<String> listNames();
 

@@ -12,6 +12,11 @@ public interface DiskFile extends AutoCloseable {
 
   long getSize();
 
+  /** Returns the size of the aligned units that a power loss leaves either old or new. */
+  default int getSectorBytes() {
+    return 512;
+  }
+
   void truncate(long size);
 
   /** Makes all completed writes durable. */

@@ -1,6 +1,7 @@
 package org.nunatak.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -9,7 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A directory of the file system. */
 public final class FileDisk implements Disk {
@@ -51,6 +55,17 @@ public final class FileDisk implements Disk {
   @Override
   public boolean exists(String name) {
     return Files.exists(resolveName(name));
+  }
+
+  @Override
+  public FileStamp getStamp(String name) {
+    Map<String, Object> attributes =
+        IoOperation.run(
+            () -> Files.readAttributes(resolveName(name), "unix:ino,ctime,lastModifiedTime"));
+    return new FileStamp(
+        (Long) requireNonNull(attributes.get("ino")),
+        ((FileTime) requireNonNull(attributes.get("ctime"))).to(TimeUnit.NANOSECONDS),
+        ((FileTime) requireNonNull(attributes.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS));
   }
 
   @Override

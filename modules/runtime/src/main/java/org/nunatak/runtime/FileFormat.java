@@ -38,12 +38,17 @@ public record FileFormat(String name, int version) {
 
   /** Replaces a small file atomically and durably, through {@code fileName + ".tmp"}. */
   public void writeFile(Disk disk, String fileName, byte[] payload) {
+    replaceFile(disk, fileName, encodeFile(payload));
+  }
+
+  /** Returns the contents of a small file that holds {@code payload}. */
+  public ByteBuffer encodeFile(byte[] payload) {
     ByteBuffer contents = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
     contents
         .put(createHeader())
         .put(payload)
         .putInt(Checksums.computeChecksum(payload, 0, payload.length));
-    replaceFile(disk, fileName, contents.flip());
+    return contents.flip();
   }
 
   /** Returns the verified payload of a small file, or null if the file is absent. */

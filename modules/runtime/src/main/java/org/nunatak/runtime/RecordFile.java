@@ -3,6 +3,7 @@ package org.nunatak.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Layout: a {@link FileFormat} header, then for each record a {@link RecordFrame} and the
  * payload, then possibly zeros. Each frame states how much of the file was durable when it was
  * written. Recovery therefore removes an invalid tail only if no later frame proves that the tail
- * had been synced. Damage to the last synced batch is indistinguishable from a torn write.
+ * had been synced. No frame follows the last batch, so a {@link TailCheck} decides about it.
  *
  * <p>After a write or sync has failed, all later ones fail.
  */
@@ -25,6 +26,16 @@ public final class RecordFile implements AutoCloseable {
   /** Receives the recovered records in order. */
   public interface Visitor {
     void visitRecord(long offset, byte[] payload);
+  }
+
+  /** Learns where the valid records end before the rest is removed, and may throw to keep it. */
+  public interface TailCheck {
+    /**
+     * Checks a file whose valid records end at {@code validSize}.
+     *
+     * @param isDamaged whether what follows is something that no interrupted write leaves behind
+     */
+    void checkTail(long validSize, boolean isDamaged);
   }
 
   private static final int WRITE_BATCH_BYTES = 1 << 20;
@@ -58,21 +69,30 @@ public final class RecordFile implements AutoCloseable {
     syncedSize = size;
   }
 
+  /** Opens a file whose last batch can be fetched again if it is damaged. */
+  public static RecordFile open(Disk disk, String fileName, FileFormat format, Visitor visitor) {
+    return open(disk, fileName, format, visitor, (_, _) -> {});
+  }
+
   /**
    * Opens a file, creating it durably if it is absent. All records passed to {@code visitor} are
    * durable on return.
    *
    * @throws CorruptDataException if a record that was synced is invalid
    */
-  public static RecordFile open(Disk disk, String fileName, FileFormat format, Visitor visitor) {
+  public static RecordFile open(
+      Disk disk, String fileName, FileFormat format, Visitor visitor, TailCheck tailCheck) {
     if (!disk.exists(fileName)) {
       FileFormat.replaceFile(disk, fileName, ByteBuffer.wrap(format.createHeader()));
       return new RecordFile(disk.openFile(fileName), fileName, FileFormat.HEADER_BYTES);
     }
     DiskFile file = disk.openFile(fileName);
     try {
-      long size = new RecordFileScanner(file, fileName).scanRecords(format, visitor);
+      RecordFileScanner scanner = new RecordFileScanner(file, fileName);
+      long size = scanner.scanRecords(format, visitor);
+      tailCheck.checkTail(size, !scanner.isUnwrittenAt(size));
       file.truncate(size);
+      rewriteRecords(file, fileName, scanner.getProvenSize(), size);
       // A killed process leaves writes and renames that are readable but not yet durable.
       file.sync();
       disk.syncDirectory();
@@ -168,6 +188,27 @@ public final class RecordFile implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  /**
+   * After a failed fsync Linux keeps the pages readable but marks them clean, so that a later fsync
+   * succeeds without writing them. Writing them again makes them dirty.
+   */
+  private static void rewriteRecords(
+      DiskFile file, String fileName, long startOffset, long endOffset) {
+    for (long offset = startOffset; offset < endOffset; offset += WRITE_BATCH_BYTES) {
+      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(endOffset - offset, WRITE_BATCH_BYTES));
+      file.read(offset, bytes);
+      file.write(offset, bytes.flip());
+    }
+    // Such a page may have been evicted since the records were visited.
+    long validSize = new RecordFileScanner(file, fileName).visitRecords(startOffset, (_, _) -> {});
+    if (validSize != endOffset) {
+      throw new UncheckedIOException(
+          new IOException(
+              "the record at offset %d of %s changed during recovery"
+                  .formatted(validSize, fileName)));
+    }
   }
 
   private void writeBatch() {

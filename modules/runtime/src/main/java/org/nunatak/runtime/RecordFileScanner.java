@@ -1,6 +1,7 @@
 package org.nunatak.runtime;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a {@link RecordFile} and tells a torn tail from corruption. */
@@ -12,6 +13,7 @@ final class RecordFileScanner {
   private final long fileSize;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowOffset;
+  private long provenSize = FileFormat.HEADER_BYTES;
 
   RecordFileScanner(DiskFile file, String fileName) {
     this.file = file;
@@ -22,7 +24,14 @@ final class RecordFileScanner {
   /** Passes each intact record to {@code visitor} and returns the offset after the last one. */
   long scanRecords(FileFormat format, RecordFile.Visitor visitor) {
     format.checkHeader(readBytes(0, (int) Math.min(fileSize, FileFormat.HEADER_BYTES)), fileName);
-    long offset = FileFormat.HEADER_BYTES;
+    long validSize = visitRecords(FileFormat.HEADER_BYTES, visitor);
+    checkTailWasUnsynced(validSize);
+    return validSize;
+  }
+
+  /** Visits the intact records from {@code startOffset} and returns the offset after them. */
+  long visitRecords(long startOffset, RecordFile.Visitor visitor) {
+    long offset = startOffset;
     while (true) {
       RecordFrame frame = readFrame(offset);
       long payloadOffset = offset + RecordFrame.HEADER_BYTES;
@@ -34,10 +43,42 @@ final class RecordFileScanner {
         break;
       }
       visitor.visitRecord(offset, payload);
+      provenSize = Math.max(provenSize, offset - frame.unsyncedBytes());
       offset = payloadOffset + payload.length;
     }
-    checkTailWasUnsynced(offset);
     return offset;
+  }
+
+  /** Returns the size through which the visited frames prove that a sync succeeded. */
+  long getProvenSize() {
+    return provenSize;
+  }
+
+  /**
+   * Returns whether a part of the invalid record at {@code recordOffset} may never have been
+   * written. Such a part lies beyond the end of the file, or is zero up to the end of a sector.
+   */
+  boolean isUnwrittenAt(long recordOffset) {
+    RecordFrame frame = readFrame(recordOffset);
+    long endOffset =
+        recordOffset + RecordFrame.HEADER_BYTES + (frame == null ? 0 : frame.payloadBytes());
+    if (endOffset > fileSize) {
+      return true;
+    }
+    int sectorBytes = file.getSectorBytes();
+    // The sectors of a valid header have been written.
+    long offset =
+        frame == null
+            ? recordOffset
+            : Math.ceilDiv(recordOffset + RecordFrame.HEADER_BYTES, sectorBytes) * sectorBytes;
+    while (offset < endOffset) {
+      int byteCount = (int) Math.min(sectorBytes - offset % sectorBytes, fileSize - offset);
+      if (Arrays.equals(readBytes(offset, byteCount), new byte[byteCount])) {
+        return true;
+      }
+      offset += byteCount;
+    }
+    return false;
   }
 
   private void checkTailWasUnsynced(long tailOffset) {

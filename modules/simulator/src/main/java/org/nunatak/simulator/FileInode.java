@@ -11,11 +11,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.FileStamp;
 
 /** The contents of a simulated file. */
 final class FileInode implements Inode {
   /** Smaller than a real sector, so that the short records of tests are torn too. */
-  private static final int SECTOR_BYTES = 64;
+  static final int SECTOR_BYTES = 64;
 
   /** A write, or a truncation to {@code offset} if {@code bytes} is null. */
   private record Change(int offset, byte @Nullable [] bytes) {}
@@ -50,6 +51,18 @@ final class FileInode implements Inode {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Contents visible = new Contents();
   private Contents durable = new Contents();
+
+  /** Zero until it is first asked for, also in a copy. */
+  private long inodeNumber;
+
+  private long changeCount;
+
+  FileStamp getStamp(RandomGenerator random) {
+    if (inodeNumber == 0) {
+      inodeNumber = random.nextLong(1, Long.MAX_VALUE);
+    }
+    return new FileStamp(inodeNumber, changeCount, changeCount);
+  }
 
   void read(long offset, ByteBuffer target) {
     if (offset + target.remaining() > visible.size) {
@@ -133,6 +146,7 @@ final class FileInode implements Inode {
   }
 
   private void addChange(Change change) {
+    changeCount++;
     visible.applyChange(change);
     unsyncedChanges.add(change);
   }

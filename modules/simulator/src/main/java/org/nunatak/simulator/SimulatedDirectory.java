@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileStamp;
 import org.nunatak.runtime.MappedFile;
 
 /** A directory of a simulated disk, found by its path so that it outlives crashes and rollbacks. */
@@ -54,6 +55,13 @@ class SimulatedDirectory implements Disk {
   public boolean exists(String name) {
     synchronized (device) {
       return findDirectory().getEntries().containsKey(name);
+    }
+  }
+
+  @Override
+  public FileStamp getStamp(String name) {
+    synchronized (device) {
+      return findEntry(findDirectory(), name, FileInode.class).getStamp(device.random);
     }
   }
 

@@ -2,10 +2,13 @@ package org.nunatak.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
 
 /** An in-memory disk that keeps only what {@link Disk} promises, with injectable faults. */
 public final class SimulatedDisk extends SimulatedDirectory {
@@ -85,6 +88,52 @@ public final class SimulatedDisk extends SimulatedDirectory {
     }
   }
 
+  /** Durably deletes the file or directory at {@code path}. */
+  public void deletePath(String path) {
+    Disk parent = openParent(path);
+    parent.delete(getFileName(path));
+    parent.syncDirectory();
+  }
+
+  /** Durably cuts the file at {@code path} to {@code size}. */
+  public void truncateFile(String path, long size) {
+    try (DiskFile file = openParent(path).openFile(getFileName(path))) {
+      file.truncate(size);
+      file.sync();
+    }
+  }
+
+  /** Returns the contents of the file at {@code path}. */
+  public byte[] readFile(String path) {
+    synchronized (device) {
+      FileInode file = requireNonNull(listFiles().get(path), path);
+      byte[] contents = new byte[Math.toIntExact(file.getSize())];
+      file.read(0, ByteBuffer.wrap(contents));
+      return contents;
+    }
+  }
+
+  /** Durably replaces the contents of the file at {@code path}, which keeps its inode. */
+  public void overwriteFile(String path, byte[] contents) {
+    Disk parent = openParent(path);
+    try (DiskFile file = parent.openFile(getFileName(path))) {
+      file.truncate(0);
+      file.write(0, ByteBuffer.wrap(contents));
+      file.sync();
+    }
+    parent.syncDirectory();
+  }
+
+  /** Returns the offset of the last byte of the file at {@code path} that is not zero, or -1. */
+  public int findLastUsedOffset(String path) {
+    byte[] contents = readFile(path);
+    int offset = contents.length - 1;
+    while (offset >= 0 && contents[offset] == 0) {
+      offset--;
+    }
+    return offset;
+  }
+
   /** Flips one bit of a random file and returns its path, or null if all files are empty. */
   public @Nullable String corruptRandomFile() {
     synchronized (device) {
@@ -130,6 +179,15 @@ public final class SimulatedDisk extends SimulatedDirectory {
     if (!device.hasPower) {
       crash();
     }
+  }
+
+  private Disk openParent(String path) {
+    List<String> names = List.of(path.split("/", -1));
+    return new SimulatedDirectory(device, names.subList(0, names.size() - 1));
+  }
+
+  private static String getFileName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   private Map<String, FileInode> listFiles() {

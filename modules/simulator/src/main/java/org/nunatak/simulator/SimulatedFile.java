@@ -51,6 +51,11 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
+  public int getSectorBytes() {
+    return FileInode.SECTOR_BYTES;
+  }
+
+  @Override
   public void truncate(long size) {
     synchronized (device) {
       checkOpen();

@@ -1,0 +1,14 @@
+package org.nunatak.runtime;
+
+/**
+ * What the file system records about a file apart from its contents. No copy has the same stamp.
+ *
+ * @param changeNanos when the contents or the attributes last changed; programs cannot set it
+ * @param modificationNanos when the contents last changed; copying programs may set it
+ */
+public record FileStamp(long inodeNumber, long changeNanos, long modificationNanos) {
+  /** Returns whether the last change was a write, and not for example a restored timestamp. */
+  public boolean isLastChangeAWrite() {
+    return changeNanos == modificationNanos;
+  }
+}
