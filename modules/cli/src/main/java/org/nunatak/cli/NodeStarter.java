@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.security.NodeCredentials;
 import org.nunatak.server.settings.NodeAddresses;
 import org.nunatak.server.settings.Ports;
@@ -23,7 +24,12 @@ final class NodeStarter {
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
   private record Member(
-      NodeProcess node, Map<String, String> values, ServerSettings settings, NodeClient client) {}
+      NodeProcess node, Map<String, String> values, ServerSettings settings, NodeClient client) {
+    /** A node that was decommissioned while it was down learns that at its start, and exits. */
+    boolean isDecommissioned() {
+      return DataDirectory.isDecommissioned(node.getDataDirectory());
+    }
+  }
 
   private final List<Member> members = new ArrayList<>();
   private final Map<NodeProcess, Process> startedProcesses = new HashMap<>();
@@ -49,6 +55,7 @@ final class NodeStarter {
         progress.showText("Waiting for the nodes: %d of %d ready".formatted(index, members.size()));
         awaitHealth(members.get(index), false, deadlineNanos);
       }
+      members.removeIf(Member::isDecommissioned);
       if (awaitSettled && !members.isEmpty()) {
         progress.showText("Waiting for full replication");
         awaitHealth(members.getFirst(), true, deadlineNanos);
@@ -60,6 +67,9 @@ final class NodeStarter {
   /** Starts each node at most once; that includes one whose earlier process has just ended. */
   private void startStoppedNodes() throws IOException, InterruptedException {
     for (Member member : members) {
+      if (member.isDecommissioned()) {
+        continue;
+      }
       NodeProcess node = member.node;
       Process process = startedProcesses.get(node);
       if (process == null && node.findProcess().isEmpty()) {
@@ -69,7 +79,7 @@ final class NodeStarter {
             node.startProcess(
                 JvmOptions.listOptions(member.settings.shared, members.size()),
                 SettingValues.toArguments(member.values)));
-      } else if (process != null && !process.isAlive()) {
+      } else if (process != null && !process.isAlive() && !member.isDecommissioned()) {
         throw new CommandException(
             "node %d exited with status %d; %s ends with:\n%s"
                 .formatted(
@@ -80,7 +90,7 @@ final class NodeStarter {
 
   private void awaitHealth(Member member, boolean settled, long deadlineNanos)
       throws IOException, InterruptedException {
-    while (true) {
+    while (!member.isDecommissioned()) {
       try {
         member
             .client

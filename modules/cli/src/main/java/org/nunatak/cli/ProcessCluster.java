@@ -68,11 +68,17 @@ final class ProcessCluster {
           directory,
           parseBaseSettings(storedValues).port);
 
+      boolean isNew = listNodes(0).isEmpty();
       NodeStarter starter = new NodeStarter();
       List<NodeProcess> requestedNodes =
           members.stream().filter(node -> node.index() < nodeCount).toList();
       for (NodeProcess node : requestedNodes) {
-        starter.addNode(node, createNodeValues(node, members, values, baseSettings));
+        Map<String, String> nodeValues = createNodeValues(node, members, values, baseSettings);
+        if (isNew) {
+          // No node has ever run here, so there is no earlier cluster to listen for.
+          nodeValues.put("founding-delay", "0s");
+        }
+        starter.addNode(node, nodeValues);
       }
       if (!values.equals(storedValues)) {
         TextFiles.writePrivateText(getSettingsFile(), SettingValues.formatFile(values));

@@ -17,12 +17,14 @@ public final class ClusterState {
 
   private final ClusterMetadata metadata;
   private final RangeMap rangeMap;
+  private final List<NodeInfo> members;
   private final Map<Long, NodeInfo> nodesById = new HashMap<>();
 
   private ClusterState(ClusterMetadata metadata, RangeMap rangeMap) {
     this.metadata = metadata;
     this.rangeMap = rangeMap;
-    metadata.nodes().forEach(node -> nodesById.put(node.getNodeId(), node));
+    members = metadata.listMembers();
+    members.forEach(node -> nodesById.put(node.getNodeId(), node));
   }
 
   public static ClusterState of(ClusterMetadata metadata) {
@@ -77,11 +79,17 @@ public final class ClusterState {
 
   /** Returns the members in the order in which they joined. */
   public List<NodeInfo> getNodes() {
-    return metadata.nodes();
+    return members;
   }
 
   public @Nullable NodeInfo findNode(long nodeId) {
     return nodesById.get(nodeId);
+  }
+
+  /** Returns whether the node has left the cluster after a decommission. */
+  public boolean isDecommissioned(long nodeId) {
+    return findNode(nodeId) == null
+        && metadata.nodes().stream().anyMatch(node -> node.getNodeId() == nodeId);
   }
 
   public List<Long> getLogVoters() {

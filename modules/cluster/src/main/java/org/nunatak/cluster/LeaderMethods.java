@@ -46,9 +46,9 @@ public final class LeaderMethods {
   public static final RpcMethod<Long, Empty> ABORT_LOAD =
       RpcMethod.ofControl("leader.abortLoad", Long.class, Empty.class);
 
-  /** Adds a member, or updates its address and zone. */
-  public static final RpcMethod<NodeInfo, Empty> JOIN =
-      RpcMethod.ofControl("leader.join", NodeInfo.class, Empty.class);
+  /** Adds a member, or updates its address and zone. Returns false for a decommissioned node. */
+  public static final RpcMethod<JoinRequest, Boolean> JOIN =
+      RpcMethod.ofControl("leader.join", JoinRequest.class, Boolean.class);
 
   public static final RpcMethod<Long, Empty> DECOMMISSION =
       RpcMethod.ofControl("leader.decommission", Long.class, Empty.class);

@@ -14,7 +14,9 @@ public record NodeInfo(Peer peer, String zone, String httpUrl, State state) {
     /** The operator asked to move everything off the node and then to remove it. */
     DECOMMISSIONING,
     /** A node with another ID took over the address, so the disk of this one is gone. */
-    LOST
+    LOST,
+    /** No longer a member. The entry remains, so that the node cannot join again. */
+    DECOMMISSIONED
   }
 
   public long getNodeId() {

@@ -1,6 +1,7 @@
 package org.nunatak.log;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +25,27 @@ final class VoterChanges {
       boolean isTargetStable,
       LongPredicate isResponsive,
       LongPredicate isCaughtUp) {
-    Stream<Voters> additions =
+    List<Peer> newPeers =
         target.peers().stream()
             .filter(peer -> !current.peers().contains(peer))
             .filter(peer -> current.containsNode(peer.nodeId()) || isCaughtUp.test(peer.nodeId()))
-            .map(current::withPeer);
-    // An outgoing voter stays until its replacement votes.
+            .toList();
+    boolean hasSurplus = current.peers().size() > target.peers().size();
+    boolean hasReplacement =
+        newPeers.stream().anyMatch(peer -> !current.containsNode(peer.nodeId()));
+    // A responsive voter stays until its replacement votes. An unresponsive one goes first: beside
+    // it, the replacement would raise the quorum, and its failure would then stop the log.
     Stream<Voters> removals =
         current.peers().stream()
             .map(Peer::nodeId)
-            .filter(_ -> current.peers().size() > target.peers().size())
             .filter(nodeId -> nodeId != leaderNodeId && !target.containsNode(nodeId))
-            .filter(nodeId -> isTargetStable || !isResponsive.test(nodeId))
+            .filter(nodeId ->
+                isResponsive.test(nodeId)
+                    ? hasSurplus && isTargetStable
+                    : hasSurplus || hasReplacement)
             .sorted(Comparator.comparing(isResponsive::test))
             .map(current::withoutNode);
+    Stream<Voters> additions = newPeers.stream().map(current::withPeer);
     return Stream.concat(removals, additions)
         .filter(voters -> voters.hasMajority(isResponsive))
         .findFirst()

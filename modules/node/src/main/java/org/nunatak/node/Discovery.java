@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
@@ -33,12 +34,21 @@ final class Discovery {
   /** An announcement, and voters and moved nodes that have announced themselves to its sender. */
   record Answer(Announcement announcement, List<Peer> discoveredPeers) {}
 
-  private static final RpcMethod<Announcement, Answer> DISCOVER =
-      RpcMethod.of("node.discover", Announcement.class, Answer.class);
+  /**
+   * An announcement to an address.
+   *
+   * @param isToMember whether the sender has the address on record as that of a member
+   */
+  record Request(Announcement announcement, boolean isToMember) {}
+
+  private static final RpcMethod<Request, Answer> DISCOVER =
+      RpcMethod.of("node.discover", Request.class, Answer.class);
 
   private final RedirectingTransport transport;
   private volatile Supplier<Announcement> announcementSupplier;
   private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
+
+  private volatile Consumer<Request> requestListener = _ -> {};
 
   Discovery(RedirectingTransport transport, boolean hasData) {
     this.transport = transport;
@@ -51,16 +61,22 @@ final class Discovery {
     stateSupplier = state;
   }
 
+  /** Sets the listener for the requests of other nodes, which is called on any thread. */
+  void setRequestListener(Consumer<Request> listener) {
+    requestListener = listener;
+  }
+
   /**
    * Asks whichever nodes listen at the addresses of {@code peers}, and returns what they announce.
+   * A peer with a node ID is a member of this node's cluster, and one without is a seed.
    */
   CompletableFuture<List<Announcement>> askPeers(List<Peer> peers) {
     List<CompletableFuture<Optional<Announcement>>> answers = new ArrayList<>();
     for (Peer peer : peers) {
-      Peer address = new Peer(Peer.ANY_NODE, peer.host(), peer.port());
+      Request request = new Request(announcementSupplier.get(), peer.nodeId() != Peer.ANY_NODE);
       answers.add(
           transport
-              .call(address, DISCOVER, announcementSupplier.get(), CALL_TIMEOUT)
+              .call(peer.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
               .thenApply(this::learnFrom)
               .handle((announcement, _) -> Optional.ofNullable(announcement)));
     }
@@ -72,8 +88,9 @@ final class Discovery {
     transport.clearDiscoveredPeers();
   }
 
-  private CompletableFuture<Answer> answer(Announcement caller) {
-    addSender(caller);
+  private CompletableFuture<Answer> answer(Request request) {
+    addSender(request.announcement());
+    requestListener.accept(request);
     ClusterState state = stateSupplier.get();
     List<Peer> peers =
         transport.getDiscoveredPeers().stream()
@@ -91,15 +108,22 @@ final class Discovery {
   }
 
   private Announcement learnFrom(Answer answer) {
-    answer.discoveredPeers().forEach(transport::addDiscoveredPeer);
+    if (!isForeign(answer.announcement())) {
+      answer.discoveredPeers().forEach(transport::addDiscoveredPeer);
+    }
     addSender(answer.announcement());
     return answer.announcement();
   }
 
   private void addSender(Announcement announcement) {
     Peer sender = announcement.self();
-    if (sender != null) {
+    if (sender != null && !isForeign(announcement)) {
       transport.addDiscoveredPeer(sender);
     }
+  }
+
+  private boolean isForeign(Announcement announcement) {
+    long clusterId = announcementSupplier.get().clusterId();
+    return clusterId != 0 && announcement.clusterId() != clusterId;
   }
 }

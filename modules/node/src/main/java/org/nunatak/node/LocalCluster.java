@@ -76,6 +76,7 @@ public final class LocalCluster implements AutoCloseable {
             "",
             "",
             List.copyOf(addresses),
+            Duration.ZERO,
             MEMORY_SHARE_BYTES,
             MEMORY_SHARE_BYTES,
             MEMORY_SHARE_BYTES,

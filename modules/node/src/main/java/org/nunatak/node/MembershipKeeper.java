@@ -5,15 +5,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.JoinRequest;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Disk;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node a member under its current address: it joins when the leader does not know it,
@@ -21,6 +23,7 @@ import org.nunatak.runtime.EventLoop;
  * loop.
  */
 final class MembershipKeeper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipKeeper.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(2);
   private static final int KNOWN_PEER_LIMIT = 8;
@@ -35,10 +38,10 @@ final class MembershipKeeper {
   private final Discovery discovery;
   private final NodeInfo self;
   private final List<Peer> seeds;
+  private final JoinRequest joinRequest;
   private final CompletableFuture<Void> decommissionFuture = new CompletableFuture<>();
-  private NodeIdentity identity;
+  private volatile NodeIdentity identity;
   private long stableTickCount;
-  private boolean isDecommissioning;
   private boolean areOldStoresDeleted;
 
   MembershipKeeper(
@@ -58,6 +61,12 @@ final class MembershipKeeper {
     this.self = self;
     this.seeds = seeds;
     this.identity = identity;
+    joinRequest = new JoinRequest(self, NodeIdentity.listStoredNodeIds(environment.getDisk()));
+    discovery.setRequestListener(this::checkSender);
+    loop.execute(
+        new ClusterAnnouncer(
+                loop, discovery, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)
+            ::tick);
   }
 
   CompletableFuture<Void> getDecommissionFuture() {
@@ -67,11 +76,14 @@ final class MembershipKeeper {
   void tick() {
     ClusterState state = gateway.getClusterState();
     NodeInfo recorded = state.findNode(self.getNodeId());
-    if (recorded == null && isDecommissioning) {
+    if (state.isDecommissioned(self.getNodeId())) {
       decommissionFuture.complete(null);
+    }
+    if (decommissionFuture.isDone()) {
       return;
     }
-    isDecommissioning = recorded != null && recorded.state() == NodeInfo.State.DECOMMISSIONING;
+    boolean isDecommissioning =
+        recorded != null && recorded.state() == NodeInfo.State.DECOMMISSIONING;
     boolean isRecorded =
         (isDecommissioning ? self.withState(NodeInfo.State.DECOMMISSIONING) : self)
             .equals(recorded);
@@ -82,8 +94,7 @@ final class MembershipKeeper {
     }
     CompletableFuture<?> step;
     if (leader == null) {
-      // A node that is leaving loses its heartbeats when it is removed, and must not return.
-      step = isDecommissioning ? CompletableFuture.completedFuture(null) : findLeaderAndJoin();
+      step = findLeaderAndJoin();
     } else if (!isRecorded) {
       step = join(leader);
     } else {
@@ -92,7 +103,7 @@ final class MembershipKeeper {
     step.whenComplete((_, _) -> loop.schedule(TICK_INTERVAL, this::tick));
   }
 
-  private CompletableFuture<Empty> findLeaderAndJoin() {
+  private CompletableFuture<Void> findLeaderAndJoin() {
     return discovery
         .askPeers(
             Stream.concat(seeds.stream(), identity.knownPeers().stream())
@@ -105,12 +116,38 @@ final class MembershipKeeper {
               return join(leader);
             }
           }
-          return CompletableFuture.completedFuture(Empty.INSTANCE);
+          return CompletableFuture.completedFuture(null);
         });
   }
 
-  private CompletableFuture<Empty> join(Peer leader) {
-    return gateway.getTransport().call(leader, LeaderMethods.JOIN, self, JOIN_TIMEOUT);
+  private CompletableFuture<Void> join(Peer leader) {
+    return gateway
+        .getTransport()
+        .call(leader, LeaderMethods.JOIN, joinRequest, JOIN_TIMEOUT)
+        .thenAccept(isMember -> {
+          if (!isMember) {
+            LOGGER.warn("this node was decommissioned while it was unreachable");
+            decommissionFuture.complete(null);
+          }
+        });
+  }
+
+  /**
+   * Halts a single node whose address is that of a member of another cluster: it was emptied, and
+   * created its cluster while the first one was down or cut off.
+   */
+  private void checkSender(Discovery.Request request) {
+    Discovery.Announcement sender = request.announcement();
+    if (request.isToMember()
+        && sender.clusterId() != identity.clusterId()
+        && gateway.getClusterState().getNodes().size() == 1) {
+      environment.halt(
+          new IllegalStateException(
+              ("this node is the only member of cluster %x, but %s has its address on record as a"
+                      + " member of cluster %x. To rejoin that cluster, empty the data directory."
+                      + " To keep this node's data, start it on another port")
+                  .formatted(identity.clusterId(), sender.self(), sender.clusterId())));
+    }
   }
 
   private CompletableFuture<Void> maintainFiles(ClusterState state) {

@@ -1,5 +1,7 @@
 package org.nunatak.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,10 @@ public final class NodeFactory {
   private final CompletableFuture<Node> future = new CompletableFuture<>();
   private final boolean hasData;
   private final Discovery discovery;
+  private final long startNanos;
+
+  /** The last announcement that a member of a cluster sent to this node. */
+  private volatile Discovery.@Nullable Announcement receivedAnnouncement;
 
   private NodeFactory(
       Environment environment,
@@ -48,6 +54,12 @@ public final class NodeFactory {
     disk = environment.getDisk();
     hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
     discovery = new Discovery(this.transport, hasData);
+    startNanos = loop.getNanoTime();
+    discovery.setRequestListener(request -> {
+      if (request.announcement().clusterId() != 0) {
+        receivedAnnouncement = request.announcement();
+      }
+    });
   }
 
   /** Returns the node once it has a cluster ID. It serves clients once {@link Node#isReady}. */
@@ -134,8 +146,14 @@ public final class NodeFactory {
       }
     }
     boolean isFirstSeed = settings.seeds().isEmpty() || isSelf(settings.seeds().getFirst());
-    if (isFirstSeed
+    Discovery.Announcement announcement = receivedAnnouncement;
+    if (isFirstSeed && announcement != null) {
+      Peer sender = requireNonNull(announcement.self());
+      LOGGER.warn("joining the cluster of {}, which expects a node at this address", sender);
+      createNode(announcement.clusterId(), false, List.of(sender));
+    } else if (isFirstSeed
         && !hasData
+        && loop.getNanoTime() - startNanos >= settings.foundingDelay().toNanos()
         && answers.size() == askedCount
         && answers.stream().noneMatch(Discovery.Announcement::hasData)) {
       LOGGER.info("creating a new cluster");

@@ -1,6 +1,8 @@
 package org.nunatak.node;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
@@ -35,6 +37,14 @@ record NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> 
   /** Returns the names of the subdirectories of all identities that {@code disk} has had. */
   static List<String> listStoreDirectories(Disk disk) {
     return disk.listNames().stream().filter(name -> name.startsWith(DIRECTORY_PREFIX)).toList();
+  }
+
+  /** Returns the node IDs of all identities whose files are on {@code disk}. */
+  static List<Long> listStoredNodeIds(Disk disk) {
+    return listStoreDirectories(disk).stream()
+        .map(name -> Longs.tryParse(name.substring(DIRECTORY_PREFIX.length())))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   void write(Disk disk) {

@@ -1,5 +1,6 @@
 package org.nunatak.node;
 
+import java.time.Duration;
 import java.util.List;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.rpc.Peer;
@@ -12,6 +13,8 @@ import org.nunatak.rpc.Peer;
  * @param httpUrl the base URL on which this node serves clients
  * @param seeds internal addresses to join through, with {@link Peer#ANY_NODE} as ID; if there are
  *     none, a node with an empty disk creates a cluster
+ * @param foundingDelay how long a node that would create a cluster first listens for an existing
+ *     one
  * @param memtableBytes the memory for statement memtables
  * @param lexiconBytes the memory for the lexicon's write buffers and staged terms
  * @param termCacheBytes the memory for cached terms of shards on other nodes
@@ -22,7 +25,11 @@ public record NodeSettings(
     String httpUrl,
     String zone,
     List<Peer> seeds,
+    Duration foundingDelay,
     long memtableBytes,
     long lexiconBytes,
     long termCacheBytes,
-    ClusterSettings cluster) {}
+    ClusterSettings cluster) {
+  /** The distance from a node's HTTP port to its internal port. */
+  public static final int INTERNAL_PORT_OFFSET = 1000;
+}

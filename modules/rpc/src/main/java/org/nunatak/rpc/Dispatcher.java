@@ -83,11 +83,14 @@ public final class Dispatcher {
   }
 
   private @Nullable String findRefusal(RequestHeader header) {
+    if (header.receiverId() == Peer.ANY_NODE) {
+      return null;
+    }
     if (header.clusterId() != 0 && clusterId != 0 && header.clusterId() != clusterId) {
       return "the sender is in cluster %x and the receiver in %x"
           .formatted(header.clusterId(), clusterId);
     }
-    if (header.receiverId() != Peer.ANY_NODE && header.receiverId() != nodeId) {
+    if (header.receiverId() != nodeId) {
       return "a request for node %x reached node %x".formatted(header.receiverId(), nodeId);
     }
     return null;

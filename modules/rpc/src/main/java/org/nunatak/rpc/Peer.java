@@ -8,4 +8,9 @@ package org.nunatak.rpc;
 public record Peer(long nodeId, String host, int port) {
   /** Addresses whichever node listens at the address, for a node that is joining. */
   public static final long ANY_NODE = 0;
+
+  /** Returns this address, for whichever node listens there. */
+  public Peer withoutNodeId() {
+    return new Peer(ANY_NODE, host, port);
+  }
 }

@@ -129,8 +129,7 @@ class NettyTransportTest {
         Code.WRONG_NODE);
     assertFailure(client.call(serverPeer, NOTIFY, "", TIMEOUT), Code.WRONG_NODE);
     client.setIdentity(CLUSTER_ID + 1, 1);
-    assertFailure(client.call(anyNode, ECHO, new byte[0], TIMEOUT), Code.WRONG_NODE);
-    client.setIdentity(0, 1);
+    assertFailure(client.call(serverPeer, ECHO, new byte[0], TIMEOUT), Code.WRONG_NODE);
     assertThat(client.call(anyNode, ECHO, new byte[] {5}, TIMEOUT).join()).containsExactly(5);
   }
 

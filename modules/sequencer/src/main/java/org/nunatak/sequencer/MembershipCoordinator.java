@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.JoinRequest;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.rpc.Peer;
@@ -24,21 +25,41 @@ final class MembershipCoordinator {
     this.context = context;
   }
 
-  CompletableFuture<Empty> join(NodeInfo joining) {
+  /** Returns whether the node is a member afterwards. */
+  CompletableFuture<Boolean> join(JoinRequest request) {
+    NodeInfo joining = request.node();
+    ClusterState state = context.getState();
+    boolean isAdmitted =
+        state.findNode(joining.getNodeId()) != null
+            || request.directoryNodeIds().stream().noneMatch(state::isDecommissioned);
+    if (isAdmitted) {
+      admitNode(request);
+    } else {
+      LOGGER.warn("refusing the decommissioned node {}", joining.peer());
+    }
+    return context.appender().waitForLastCommit().thenApply(_ -> isAdmitted);
+  }
+
+  private void admitNode(JoinRequest request) {
+    NodeInfo joining = request.node();
     for (NodeInfo node : context.getState().getNodes()) {
       if (node.getNodeId() != joining.getNodeId()
-          && node.peer().host().equals(joining.peer().host())
-          && node.peer().port() == joining.peer().port()) {
+          && node.peer().withoutNodeId().equals(joining.peer().withoutNodeId())
+          && node.state() == NodeInfo.State.ACTIVE) {
         putNode(node.withState(NodeInfo.State.LOST));
       }
     }
     NodeInfo existing = context.getState().findNode(joining.getNodeId());
-    boolean isLeaving = existing != null && existing.state() == NodeInfo.State.DECOMMISSIONING;
+    List<Long> nodeIds =
+        existing == null ? request.directoryNodeIds() : List.of(joining.getNodeId());
+    boolean isLeaving =
+        nodeIds.stream()
+            .map(context.getState()::findNode)
+            .anyMatch(node -> node != null && node.state() == NodeInfo.State.DECOMMISSIONING);
     putNode(isLeaving ? joining.withState(NodeInfo.State.DECOMMISSIONING) : joining);
     if (existing == null) {
       context.nodes().addJoiningNode(joining.getNodeId());
     }
-    return context.appender().waitForLastCommit();
   }
 
   CompletableFuture<Empty> decommission(long nodeId) {
@@ -58,18 +79,24 @@ final class MembershipCoordinator {
             "decommissioning would leave %d nodes, fewer than the replication factor %d"
                 .formatted(remainingCount, state.getReplicationFactor()));
       }
-      putNode(node.withState(NodeInfo.State.DECOMMISSIONING));
     }
+    putNode(node.withState(NodeInfo.State.DECOMMISSIONING));
     return context.appender().waitForLastCommit();
   }
 
   void removeNode(long nodeId) {
     ClusterState state = context.getState();
-    if (state.findNode(nodeId) != null
+    NodeInfo node = state.findNode(nodeId);
+    if (node != null
         && !state.getLogVoters().contains(nodeId)
         && state.getRangeMap().getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId))) {
       LOGGER.info("removing node {}", nodeId);
-      context.appender().append(new LogRecord.RemoveNode(nodeId));
+      context
+          .appender()
+          .append(
+              node.state() == NodeInfo.State.DECOMMISSIONING
+                  ? new LogRecord.PutNode(node.withState(NodeInfo.State.DECOMMISSIONED))
+                  : new LogRecord.RemoveNode(nodeId));
     }
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.sequencer;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.nunatak.cluster.ProgressReport;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.Span;
 import org.nunatak.placement.ClusterObservation;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.EventLoop;
 
 /** The reports that one leadership has received. */
@@ -67,15 +69,19 @@ final class NodeTracker implements ClusterObservation {
     }
   }
 
-  /** Returns whether more than half of all members satisfy {@code condition}. */
+  /**
+   * Returns whether more than half of all members satisfy {@code condition}. A member and its
+   * replacement at the same address count once, so that one machine is never two failures.
+   */
   boolean isMajority(LongPredicate condition) {
-    int balance = 0;
+    Map<Peer, Boolean> resultsByAddress = new HashMap<>();
     for (NodeInfo node : getState().getNodes()) {
       if (node.state() != NodeInfo.State.LOST) {
-        balance += condition.test(node.getNodeId()) ? 1 : -1;
+        resultsByAddress.merge(
+            node.peer().withoutNodeId(), condition.test(node.getNodeId()), Boolean::logicalOr);
       }
     }
-    return balance > 0;
+    return 2 * Collections.frequency(resultsByAddress.values(), true) > resultsByAddress.size();
   }
 
   boolean hearsFromMajority() {

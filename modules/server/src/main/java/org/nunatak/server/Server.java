@@ -237,6 +237,7 @@ public final class Server implements AutoCloseable {
         addresses.httpUrl(),
         settings.shared.zone,
         addresses.seeds(),
+        settings.foundingDelay,
         memtableBytes / 2,
         memtableBytes / 2,
         budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() * 7 / 8,

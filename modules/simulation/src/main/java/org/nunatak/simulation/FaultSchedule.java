@@ -198,7 +198,7 @@ final class FaultSchedule {
         new ArrayList<>(Lists.transform(status.metadata().ranges(), Range::voters));
     quorums.add(status.metadata().logVoters());
     quorums.add(Lists.transform(cluster.listSeedMembers(), Member::getNodeId));
-    quorums.add(Lists.transform(status.metadata().nodes(), NodeInfo::getNodeId));
+    quorums.add(Lists.transform(status.metadata().listMembers(), NodeInfo::getNodeId));
     Map<Long, Member> group = new LinkedHashMap<>(Map.of(target.getNodeId(), target));
     for (Member other : cluster.listMembers()) {
       if (group.putIfAbsent(other.getNodeId(), other) == null

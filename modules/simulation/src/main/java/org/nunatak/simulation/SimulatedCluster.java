@@ -26,6 +26,7 @@ import org.nunatak.simulator.Simulation;
  */
 final class SimulatedCluster {
   private static final int SEED_NODE_COUNT = 5;
+  private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
   private static final long TERM_MEMORY_BYTES = 1 << 20;
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
 
@@ -36,6 +37,7 @@ final class SimulatedCluster {
   private final List<TappedTransport.ResponseListener> submissionListeners = new ArrayList<>();
   private BiConsumer<Member, Throwable> haltListener = (_, _) -> {};
   private boolean isReshaping;
+  private int seedCount = SEED_NODE_COUNT;
 
   SimulatedCluster(Scenario scenario, Simulation simulation, Recorder recorder) {
     this.scenario = scenario;
@@ -55,6 +57,11 @@ final class SimulatedCluster {
 
   void setReshaping(boolean isEnabled) {
     isReshaping = isEnabled;
+  }
+
+  /** Sets the length of the join list of nodes that start from now on. */
+  void setSeedCount(int count) {
+    seedCount = count;
   }
 
   void start() {
@@ -121,7 +128,7 @@ final class SimulatedCluster {
 
   /** Returns the machines through which nodes join: the first ones that still exist. */
   List<Member> listSeedMembers() {
-    return listMembers().stream().limit(SEED_NODE_COUNT).toList();
+    return listMembers().stream().limit(seedCount).toList();
   }
 
   List<Session> listSessions() {
@@ -175,6 +182,7 @@ final class SimulatedCluster {
         "",
         member.getZone(),
         seeds,
+        FOUNDING_DELAY,
         scenario.memtableBytes(),
         TERM_MEMORY_BYTES,
         TERM_MEMORY_BYTES,

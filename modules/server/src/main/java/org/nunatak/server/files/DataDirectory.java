@@ -3,16 +3,20 @@ package org.nunatak.server.files;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.FileFormat;
 
 /** The exclusive use of a node's directory. */
 public final class DataDirectory implements AutoCloseable {
   private static final String LOCK_FILE_NAME = "lock";
   private static final String DECOMMISSIONED_FILE_NAME = "decommissioned";
+  private static final FileFormat DECOMMISSIONED_FORMAT = new FileFormat("decommission-marker", 1);
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -38,8 +42,14 @@ public final class DataDirectory implements AutoCloseable {
     return Files.exists(directory.resolve(DECOMMISSIONED_FILE_NAME));
   }
 
+  /** Durably records that the node has left its cluster. */
   public void markDecommissioned() throws IOException {
-    Files.write(directory.resolve(DECOMMISSIONED_FILE_NAME), new byte[0]);
+    try {
+      DECOMMISSIONED_FORMAT.writeFile(
+          new FileDisk(directory), DECOMMISSIONED_FILE_NAME, new byte[0]);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   /** Returns an empty directory for spill and sort files. */

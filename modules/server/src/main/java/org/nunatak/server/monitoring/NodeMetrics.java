@@ -71,7 +71,8 @@ public final class NodeMetrics implements AutoCloseable {
         "cluster.settled",
         "1 if all nodes are reachable and all data is fully replicated",
         cluster -> cluster.isSettled() ? 1 : 0);
-    addGauge(status, "cluster.nodes", "Members", cluster -> cluster.metadata().nodes().size());
+    addGauge(
+        status, "cluster.nodes", "Members", cluster -> cluster.metadata().listMembers().size());
     addGauge(
         summary,
         "cluster.nodes.unreachable",

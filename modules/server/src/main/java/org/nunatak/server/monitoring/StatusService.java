@@ -95,7 +95,7 @@ public final class StatusService {
                     .filter(ClusterStatus.NodeStatus::isReachable)
                     .map(ClusterStatus.NodeStatus::node)
                     .toList())
-            .orElseGet(() -> getLocalMetadata().nodes());
+            .orElseGet(() -> getLocalMetadata().listMembers());
     Map<Long, Activity> activities = callNodes(members, GET_ACTIVITY, Empty.INSTANCE);
     ClusterStatus status = leaderStatus.orElseGet(() -> createLocalStatus(activities.keySet()));
     List<NodeReport> nodes = StatusReports.createNodeReports(status);
@@ -130,7 +130,9 @@ public final class StatusService {
   /** Returns whether some node was running the request and {@code principal} could cancel it. */
   public boolean cancelRequest(long requestId, Principal principal) {
     return callNodes(
-            getLocalMetadata().nodes(), CANCEL_REQUEST, new Cancellation(requestId, principal))
+            getLocalMetadata().listMembers(),
+            CANCEL_REQUEST,
+            new Cancellation(requestId, principal))
         .containsValue(true);
   }
 
@@ -153,7 +155,7 @@ public final class StatusService {
   private ClusterStatus createLocalStatus(Set<Long> reachableNodeIds) {
     ClusterMetadata metadata = getLocalMetadata();
     List<ClusterStatus.NodeStatus> nodes =
-        metadata.nodes().stream()
+        metadata.listMembers().stream()
             .map(member ->
                 new ClusterStatus.NodeStatus(
                     member, reachableNodeIds.contains(member.getNodeId()), null, null))

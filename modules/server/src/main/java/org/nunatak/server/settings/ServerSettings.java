@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.node.NodeSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
 /** All settings of one node. */
 public final class ServerSettings {
   /** The distance from a node's HTTP port to its internal port. */
-  public static final int INTERNAL_PORT_OFFSET = 1000;
+  public static final int INTERNAL_PORT_OFFSET = NodeSettings.INTERNAL_PORT_OFFSET;
 
   @Option(
       names = "--data-dir",
@@ -41,6 +43,15 @@ public final class ServerSettings {
       description =
           "Nodes to join through, by HTTP or internal port. Without it, a node with an empty data directory creates a cluster. If all listed nodes are new, the first one does.")
   public List<String> joinAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--founding-delay",
+      paramLabel = "DURATION",
+      defaultValue = "2s",
+      converter = Units.DurationConverter.class,
+      description =
+          "How long an empty node that would create a cluster first listens for an existing one.")
+  public Duration foundingDelay = Duration.ZERO;
 
   @Mixin public SharedSettings shared = new SharedSettings();
 
