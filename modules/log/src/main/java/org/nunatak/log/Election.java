@@ -13,6 +13,9 @@ final class Election {
     void onCandidacy();
 
     void onVictory();
+
+    /** Returns the ticks since the leader's last message, or the maximum if none is expected. */
+    long getLeaderSilentTicks();
   }
 
   private enum Phase {
@@ -152,7 +155,9 @@ final class Election {
     supporterNodeIds.clear();
     LogOutline outline = store.getOutline();
     messenger.sendToOthers(
-        outline.getVoters(), new Message.VoteRequest(phase == Phase.PRE_VOTE, outline.getLastId()));
+        outline.getVoters(),
+        new Message.VoteRequest(
+            phase == Phase.PRE_VOTE, outline.getLastId(), listener.getLeaderSilentTicks()));
     addSupporter(selfNodeId);
   }
 

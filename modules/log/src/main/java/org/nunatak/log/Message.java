@@ -42,8 +42,13 @@ sealed interface Message {
   /** The leader has stepped down. The successor, unless it is 0, starts an election at once. */
   record Resignation(long successorNodeId) implements Message {}
 
-  /** Asks for a vote in the sender's term, or whether there would be one in the next term. */
-  record VoteRequest(boolean isPreVote, EntryId lastId) implements Message {}
+  /**
+   * Asks for a vote in the sender's term, or whether there would be one in the next term.
+   *
+   * @param leaderSilentTicks the sender's {@link Election.Listener#getLeaderSilentTicks}
+   */
+  record VoteRequest(boolean isPreVote, EntryId lastId, long leaderSilentTicks)
+      implements Message {}
 
   /** Grants a request that was made in {@code requestTerm}. */
   record Vote(boolean isPreVote, long requestTerm) implements Message {}

@@ -27,6 +27,7 @@ final class RaftMember implements Election.Listener {
   private @Nullable Follower follower;
   private long incarnation;
   private long leaderSilentTicks;
+  private boolean hasLeaderResigned;
 
   RaftMember(
       LogStore store,
@@ -114,7 +115,7 @@ final class RaftMember implements Election.Listener {
       guard.requestStatus(sender);
     } else if (message instanceof Message.VoteRequest request
         && request.isPreVote()
-        && hasLiveLeader()) {
+        && mayHaveLiveLeader(request.leaderSilentTicks())) {
       // A member that cannot reach the leader, or was removed, must not disturb the others.
       LOGGER.debug("Ignoring a pre-vote request from {}", sender);
     } else if (envelope.term() < store.getTerm()) {
@@ -137,6 +138,11 @@ final class RaftMember implements Election.Listener {
     LOGGER.info("Leading the log in term {}", store.getTerm());
     leader = new Leader(store, messenger, loop);
     leader.start();
+  }
+
+  @Override
+  public long getLeaderSilentTicks() {
+    return follower == null || hasLeaderResigned ? Long.MAX_VALUE : leaderSilentTicks;
   }
 
   /** Resigns in favour of an up-to-date voter, and returns whether there was one. */
@@ -175,8 +181,14 @@ final class RaftMember implements Election.Listener {
     }
   }
 
-  private boolean hasLiveLeader() {
-    return leader != null || (follower != null && leaderSilentTicks < Timing.LEASE_TICKS);
+  private boolean mayHaveLiveLeader(long candidateSilentTicks) {
+    long ownSilentTicks = getLeaderSilentTicks();
+    // The failure of a leader silences it for all voters at once. The longer silence of a voter
+    // that returns from a partition says nothing about a leader that the other has just heard.
+    boolean isUnconfirmed =
+        Math.abs(ownSilentTicks - candidateSilentTicks) > Timing.LEASE_TICKS
+            && Math.min(ownSilentTicks, candidateSilentTicks) < Timing.CONFIRMED_SILENCE_TICKS;
+    return leader != null || ownSilentTicks < Timing.LEASE_TICKS || isUnconfirmed;
   }
 
   private void enterTerm(long term) {
@@ -196,6 +208,7 @@ final class RaftMember implements Election.Listener {
         sender.nodeId(),
         store.getTerm());
     leaderSilentTicks = 0;
+    hasLeaderResigned = false;
     election.handleLeaderContact();
     return requireNonNull(follower);
   }
@@ -208,6 +221,7 @@ final class RaftMember implements Election.Listener {
   }
 
   private void handleResignation(long successorNodeId) {
+    hasLeaderResigned = true;
     leaderSilentTicks = Math.max(leaderSilentTicks, Timing.ELECTION_TICKS);
     election.postpone(successorNodeId == NO_SUCCESSOR ? 0 : Timing.ELECTION_RETRY_TICKS);
     if (successorNodeId == selfNodeId) {

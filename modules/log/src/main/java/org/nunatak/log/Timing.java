@@ -30,6 +30,12 @@ final class Timing {
   /** A leader steps down after this long without acknowledgements from a majority. */
   static final int QUORUM_TICKS = 16;
 
+  /**
+   * Voters that lost their leader at different times agree on an election only after this much
+   * silence. A leader that lacks them both has stepped down by then.
+   */
+  static final int CONFIRMED_SILENCE_TICKS = QUORUM_TICKS + 2;
+
   /** A leader repeats appends that a responsive follower has not received after this long. */
   static final int RESEND_TICKS = 3;
 
