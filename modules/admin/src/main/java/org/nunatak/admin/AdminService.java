@@ -63,7 +63,8 @@ public final class AdminService implements AutoCloseable {
 
   /** Writes all statements as N-Quads. */
   public void exportStatements(Snapshot snapshot, OutputStream output) {
-    QuadWriter writer = new QuadWriter(reads.getGateway().getDictionary(), output);
+    QuadWriter writer =
+        new QuadWriter(reads.getGateway().getDictionary(), output, /* bracketsBlankNodes= */ false);
     statementReader.readSegments(
         snapshot.getTimestamp(),
         Span.ofAll(Keyspace.SPO),

@@ -24,7 +24,7 @@ public record GraphExporter(TermDictionary dictionary, GraphScanner scanner) {
       throw new StoreException(StoreException.Code.INVALID_INPUT, "no graph is selected");
     }
     graphIris.forEach(iri -> RdfSource.checkAbsolute("graph", iri));
-    QuadWriter writer = new QuadWriter(dictionary, output);
+    QuadWriter writer = new QuadWriter(dictionary, output, /* bracketsBlankNodes= */ false);
     for (String iri : graphIris.stream().distinct().toList()) {
       TermBatch term = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
       long graphId = dictionary.findIds(term, snapshot.getTimestamp())[0];
@@ -42,8 +42,8 @@ public record GraphExporter(TermDictionary dictionary, GraphScanner scanner) {
   /** Returns whether the graph has statements. */
   private boolean writeGraph(Snapshot snapshot, long graphId, QuadWriter writer) {
     boolean[] hasStatements = {false};
-    scanner.scanGraph(
-        graphId,
+    scanner.scanGraphs(
+        new long[] {graphId},
         snapshot.getTimestamp(),
         quads -> {
           hasStatements[0] |= quads.length > 0;

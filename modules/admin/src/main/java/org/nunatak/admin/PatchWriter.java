@@ -15,7 +15,8 @@ final class PatchWriter {
   private long openTimestamp;
 
   PatchWriter(TermDictionary dictionary, OutputStream output) {
-    writer = new QuadWriter(dictionary, output);
+    // Jena's reader drops the first character of a label that is not in angle brackets.
+    writer = new QuadWriter(dictionary, output, /* bracketsBlankNodes= */ true);
   }
 
   /** Adds a change that is no older than the previous one. */

@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 import org.nunatak.sparql.results.NTriplesOutput;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermDictionary;
 
 /** Writes quads of term IDs as N-Quads lines. Output failures are thrown unchecked. */
@@ -17,8 +18,11 @@ final class QuadWriter {
 
   private final TermDictionary dictionary;
   private final NTriplesOutput output;
+  private final boolean bracketsBlankNodes;
 
-  QuadWriter(TermDictionary dictionary, OutputStream stream) {
+  /** With {@code bracketsBlankNodes}, blank nodes have the form {@code <_:label>} of RDF Patch. */
+  QuadWriter(TermDictionary dictionary, OutputStream stream, boolean bracketsBlankNodes) {
+    this.bracketsBlankNodes = bracketsBlankNodes;
     this.dictionary = dictionary;
     output = new NTriplesOutput(stream);
   }
@@ -33,12 +37,22 @@ final class QuadWriter {
         prefixWriter.accept((start + index) / IndexOrder.COLUMN_COUNT);
         for (int column = 0; column < IndexOrder.COLUMN_COUNT; column++) {
           if (ids[index + column] != IndexOrder.DEFAULT_GRAPH) {
-            output.writeTerm(terms, index + column);
+            writeTerm(terms, index + column);
             output.writeBytes(SEPARATOR);
           }
         }
         output.writeBytes(LINE_END);
       }
+    }
+  }
+
+  private void writeTerm(TermBatch terms, int index) {
+    if (bracketsBlankNodes && terms.data()[terms.getStart(index)] == TermBytes.BLANK) {
+      writeAscii("<");
+      output.writeTerm(terms, index);
+      writeAscii(">");
+    } else {
+      output.writeTerm(terms, index);
     }
   }
 

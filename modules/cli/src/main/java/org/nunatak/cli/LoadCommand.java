@@ -76,6 +76,12 @@ final class LoadCommand implements Callable<Integer> {
   private boolean replacesGraph;
 
   @Option(
+      names = "--replace-named-graphs",
+      description =
+          "Retract the earlier contents of each named graph in which the input has statements.")
+  private boolean replacesNamedGraphs;
+
+  @Option(
       names = "--skip-invalid",
       description = "Skip invalid lines of N-Triples and N-Quads instead of failing.")
   private boolean skipsInvalidLines;
@@ -136,6 +142,13 @@ final class LoadCommand implements Callable<Integer> {
             seconds,
             result.statementCount() / seconds,
             result.timestamp()));
+    if (result.replacedGraphCount() > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "Retracted %,d statements from %,d replaced graph(s)%n",
+          result.retractedCount(),
+          result.replacedGraphCount());
+    }
     if (result.invalidLineCount() > 0) {
       System.out.printf(
           Locale.ROOT,
@@ -164,6 +177,7 @@ final class LoadCommand implements Callable<Integer> {
         graphIri,
         baseIri,
         replacesGraph,
+        replacesNamedGraphs,
         rejects,
         membership,
         isSpoolOff ? null : spoolDirectory,

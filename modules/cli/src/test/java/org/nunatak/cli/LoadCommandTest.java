@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Runs the load command against a real node process. */
+/** Runs the load command against real node processes. */
 @Timeout(600)
 class LoadCommandTest {
   @RegisterExtension final ProgramExtension program = new ProgramExtension();
@@ -31,5 +31,26 @@ class LoadCommandTest {
     assertThat(program.runSuccessfully(countStatements)).contains("999999");
     assertThat(Files.readString(program.getDirectory().resolve("rejected-lines.txt")))
         .endsWith("<urn:s> <urn:p> oops .\n");
+  }
+
+  @Test
+  void replacesOnlyGraphsForWhichTheInputIsComplete() throws Exception {
+    String listObjects = "bin/nunatak export | cut -d ' ' -f 3 | sort | xargs";
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
+        echo '<u:s> <u:p> <u:a> . <u:g> { <u:s> <u:p> <u:b>, <u:c> } <u:h> { <u:s> <u:p> <u:d> }' > old.trig
+        echo '<u:g> { <u:s> <u:p> <u:e> }' > new.trig
+        printf '<u:s> <u:p> <u:f> .\\noops\\n' > invalid.nt
+        bin/nunatak load old.trig
+        """);
+
+    assertThat(program.runFailing("bin/nunatak load --replace new.trig"))
+        .contains("no statements for the default graph", "--replace-named-graphs");
+    assertThat(program.runFailing("bin/nunatak load --replace --skip-invalid invalid.nt"))
+        .contains("1 invalid line(s) were skipped");
+    assertThat(program.runSuccessfully("bin/nunatak load --replace-named-graphs new.trig"))
+        .contains("Retracted 2 statements from 1 replaced graph");
+    assertThat(program.runSuccessfully(listObjects)).isEqualTo("<u:a> <u:d> <u:e>\n");
   }
 }

@@ -1,12 +1,19 @@
 package org.nunatak.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.core.Quad;
+import org.apache.jena.sparql.util.IsoMatcher;
 import org.nunatak.load.parse.DocumentPart;
 import org.nunatak.load.parse.DocumentSplitter;
 import org.nunatak.load.parse.RdfFormat;
@@ -19,7 +26,36 @@ public final class ParsedQuads {
   private ParsedQuads() {}
 
   public static List<Quad> parse(RdfFormat format, String text) {
-    return parse(RdfSource.of("input", format, null, null), text.getBytes(StandardCharsets.UTF_8));
+    return parse(format, null, text);
+  }
+
+  public static List<Quad> parse(RdfFormat format, String baseIri, String text) {
+    return parse(
+        RdfSource.of("input", format, baseIri, null), text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static void assertAgreesWithJena(
+      RdfFormat format, Lang language, String baseIri, String text) {
+    assertIsomorphic(
+        parse(format, baseIri, text),
+        RDFParser.fromString(text, language).base(baseIri).toDatasetGraph());
+  }
+
+  public static void assertParsesAs(
+      RdfFormat format, String baseIri, String text, String expectedTrig) {
+    assertIsomorphic(parse(format, baseIri, text), toDataset(parse(RdfFormat.TRIG, expectedTrig)));
+  }
+
+  private static void assertIsomorphic(List<Quad> actual, DatasetGraph expected) {
+    assertThat(IsoMatcher.isomorphic(toDataset(actual), expected))
+        .as("actual %s, expected %s", actual, expected.stream().toList())
+        .isTrue();
+  }
+
+  private static DatasetGraph toDataset(List<Quad> quads) {
+    DatasetGraph dataset = DatasetGraphFactory.create();
+    quads.forEach(dataset::add);
+    return dataset;
   }
 
   public static List<Quad> parse(RdfSource source, byte[] bytes) {

@@ -116,8 +116,8 @@ public final class TestCluster implements AutoCloseable {
                 .internTerms(TermBatch.fromNodes(List.of(NodeFactory.createURI(graphIri))))[0];
     List<String> lines = new ArrayList<>();
     getGraphScanner(nodeIndex)
-        .scanGraph(
-            graphId,
+        .scanGraphs(
+            new long[] {graphId},
             getSnapshot(nodeIndex),
             quads -> {
               for (Quad quad : ParsedQuads.toQuads(dictionary.getTerms(quads, quads.length))) {

@@ -7,8 +7,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.apache.jena.datatypes.BaseDatatype;
-import org.apache.jena.datatypes.RDFDatatype;
 import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -18,6 +16,7 @@ import org.apache.jena.sys.JenaSystem;
 public final class TermNodes {
   static {
     JenaSystem.init();
+    TypeMapper.setInstance(new FixedDatatypeRegistry(TypeMapper.getInstance()));
   }
 
   private TermNodes() {}
@@ -69,11 +68,8 @@ public final class TermNodes {
     };
   }
 
-  /** Returns a literal without adding its datatype to Jena's unbounded global registry. */
   public static Node createTypedLiteral(String lexicalForm, String datatypeIri) {
-    RDFDatatype datatype = TypeMapper.getInstance().getTypeByName(datatypeIri);
-    return NodeFactory.createLiteralDT(
-        lexicalForm, datatype != null ? datatype : new BaseDatatype(datatypeIri));
+    return NodeFactory.createLiteralDT(lexicalForm, NodeFactory.getType(datatypeIri));
   }
 
   private static byte[] encodeText(String text) {

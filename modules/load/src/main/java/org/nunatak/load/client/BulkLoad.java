@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -19,25 +21,42 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.GraphName;
 import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
+import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.service.ReplacementGuard;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.KeySampler;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.IndexOrder;
 
 /** One loader: sends files to the nodes of a cluster and commits them atomically. */
 public final class BulkLoad implements AutoCloseable {
   private static final int MAX_READER_COUNT = 16;
   private static final int MAX_PART_COUNT = 64;
 
-  /** {@code statementCount} includes duplicates, and only this loader's input. */
+  private static final int RETRACTION_GRAPH_COUNT = 1 << 16;
+
+  /**
+   * The outcome of a load. The counts cover only this loader.
+   *
+   * @param statementCount includes duplicates
+   * @param retractedCount the earlier statements of the replaced graphs
+   */
   public record Result(
-      long timestamp, long statementCount, long invalidLineCount, int documentCount) {}
+      long timestamp,
+      long statementCount,
+      long invalidLineCount,
+      int documentCount,
+      int replacedGraphCount,
+      long retractedCount) {}
 
   private final LoadOptions options;
   private final List<InputDocument> documents;
@@ -46,6 +65,8 @@ public final class BulkLoad implements AutoCloseable {
   private final SessionPool sessions;
   private final GroupMember group;
   private @Nullable RemoteSession retractingSession;
+  private int replacedGraphCount;
+  private long retractedCount;
   private volatile Phase phase = Phase.PARSING;
 
   /**
@@ -111,7 +132,9 @@ public final class BulkLoad implements AutoCloseable {
         group.awaitCommit(stagedData),
         totals.getQuadCount(),
         totals.getInvalidLineCount(),
-        documents.size());
+        documents.size(),
+        replacedGraphCount,
+        retractedCount);
   }
 
   /** Aborts the load from another thread, unless its commit has begun. */
@@ -121,10 +144,17 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private StagedData stageInput() throws InterruptedException {
+    InputGraphs graphs = new InputGraphs(options, internTargetGraph());
     long loadId = 0;
     while (true) {
       phase = Phase.PARSING;
-      sendMissingParts();
+      sendMissingParts(graphs);
+      InputSummary summary = graphs.createSummary(totals.getInvalidLineCount());
+      // Reading the graphs last shortens the time in which a commit can conflict with the load.
+      if (needsRetraction() && hasSentInput()) {
+        checkReplacement(summary);
+        retractGraphs(graphs.listReplacedGraphs());
+      }
       if (loadId == 0) {
         KeySampler sampler = new KeySampler();
         runOnSessions(session -> addSamples(session, sampler));
@@ -132,7 +162,8 @@ public final class BulkLoad implements AutoCloseable {
           continue;
         }
         phase = Phase.PREPARING;
-        loadId = group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+        loadId =
+            group.awaitLoadId(summary, new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
       }
       phase = Phase.STAGING;
       long stagedLoadId = loadId;
@@ -141,6 +172,55 @@ public final class BulkLoad implements AutoCloseable {
         return collectStagedData();
       }
     }
+  }
+
+  private long internTargetGraph() throws InterruptedException {
+    String graphIri = options.graphIri();
+    if (graphIri == null) {
+      return IndexOrder.DEFAULT_GRAPH;
+    }
+    Long graphId = null;
+    while (graphId == null) {
+      graphId =
+          callSession(
+              sessions.acquireSession(0), LoadMethods.INTERN_GRAPH, new GraphName(graphIri));
+    }
+    return graphId;
+  }
+
+  /** The group decides in any case; a single loader need not read the graphs first. */
+  private void checkReplacement(InputSummary summary) {
+    String refusal =
+        options.getLoaderCount() == 1 ? ReplacementGuard.findRefusal(List.of(summary)) : null;
+    if (refusal != null) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, refusal + "; nothing was loaded");
+    }
+  }
+
+  private void retractGraphs(long[] graphIds) throws InterruptedException {
+    RemoteSession session = sessions.acquireSession(0);
+    retractingSession = session;
+    replacedGraphCount = graphIds.length;
+    retractedCount = 0;
+    for (int start = 0; start < graphIds.length; start += RETRACTION_GRAPH_COUNT) {
+      long[] batch =
+          Arrays.copyOfRange(
+              graphIds, start, Math.min(graphIds.length, start + RETRACTION_GRAPH_COUNT));
+      retractedCount +=
+          Objects.requireNonNullElse(
+              callSession(
+                  session,
+                  LoadMethods.RETRACT_GRAPHS,
+                  new GraphRetraction(session.getSessionId(), batch)),
+              0L);
+    }
+  }
+
+  /** Returns null if the session is lost. */
+  private <Q, R> @Nullable R callSession(RemoteSession session, RpcMethod<Q, R> method, Q request) {
+    AtomicReference<@Nullable R> response = new AtomicReference<>();
+    runOnSessions(List.of(session), _ -> response.set(session.call(method, request, _ -> {})));
+    return response.get();
   }
 
   private static void addSamples(RemoteSession session, KeySampler sampler) {
@@ -162,14 +242,19 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private boolean isComplete() {
-    return !needsRetraction() && senders.stream().allMatch(DocumentSender::isComplete);
+    return !needsRetraction() && hasSentInput();
+  }
+
+  private boolean hasSentInput() {
+    return senders.stream().allMatch(DocumentSender::isComplete);
   }
 
   private boolean needsRetraction() {
-    return options.replacesGraph() && (retractingSession == null || retractingSession.isLost());
+    return (options.replacesGraph() || options.replacesNamedGraphs())
+        && (retractingSession == null || retractingSession.isLost());
   }
 
-  private void sendMissingParts() throws InterruptedException {
+  private void sendMissingParts(InputGraphs graphs) throws InterruptedException {
     Queue<DocumentSender> incompleteSenders =
         senders.stream()
             .filter(sender -> !sender.isComplete())
@@ -183,7 +268,7 @@ public final class BulkLoad implements AutoCloseable {
       // Decompression keeps a thread busy, so readers are platform threads.
       readers.add(
           CompletableFuture.runAsync(
-              () -> sendDocuments(incompleteSenders),
+              () -> sendDocuments(incompleteSenders, graphs),
               task -> Thread.ofPlatform().name("load-read").daemon().start(task)));
     }
     Futures.await(Futures.collect(readers));
@@ -194,31 +279,14 @@ public final class BulkLoad implements AutoCloseable {
         throw failure;
       }
     }
-    if (options.replacesGraph() && options.membership() == null && totals.getQuadCount() == 0) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "the input has no statements, so the graph is not replaced; to empty it, use CLEAR");
-    }
-    // Reading the graph last shortens the time in which a commit can conflict with the load.
-    if (needsRetraction()) {
-      RemoteSession session = sessions.acquireSession(0);
-      retractingSession = session;
-      runOnSessions(
-          List.of(session),
-          _ ->
-              session.call(
-                  LoadMethods.RETRACT_GRAPH,
-                  new GraphRetraction(session.getSessionId(), options.graphIri()),
-                  _ -> {}));
-    }
   }
 
-  private void sendDocuments(Queue<DocumentSender> queue) {
+  private void sendDocuments(Queue<DocumentSender> queue, InputGraphs graphs) {
     try {
       for (DocumentSender sender = queue.poll();
           sender != null && !totals.hasFailed();
           sender = queue.poll()) {
-        sender.sendMissingParts();
+        sender.sendMissingParts(graphs);
       }
     } catch (InterruptedException _) {
       throw new StoreException(StoreException.Code.CANCELLED, "reading was interrupted");

@@ -47,9 +47,10 @@ final class DocumentSender {
   }
 
   /** Starts a request for each part that no session has. Errors go to {@link #getFailure}. */
-  void sendMissingParts() throws InterruptedException {
+  void sendMissingParts(InputGraphs graphs) throws InterruptedException {
     try (InputStream input = document.openStream()) {
-      sendParts(DocumentSplitter.create(input, document.getSource(), options.partByteCount()));
+      sendParts(
+          DocumentSplitter.create(input, document.getSource(), options.partByteCount()), graphs);
       wasReadToEnd = true;
     } catch (IOException error) {
       recordFailure(Integer.MAX_VALUE, document.createReadError(error));
@@ -58,7 +59,8 @@ final class DocumentSender {
     }
   }
 
-  private void sendParts(DocumentSplitter splitter) throws IOException, InterruptedException {
+  private void sendParts(DocumentSplitter splitter, InputGraphs graphs)
+      throws IOException, InterruptedException {
     for (int partIndex = 0; !totals.hasFailed(); partIndex++) {
       DocumentPart part = splitter.readPart(totals.pollBuffer());
       if (part == null) {
@@ -67,7 +69,7 @@ final class DocumentSender {
       if (partIndex < partSessions.size() && !partSessions.get(partIndex).isLost()) {
         totals.offerBuffer(part.data());
       } else {
-        Thread request = startPart(part);
+        Thread request = startPart(part, graphs);
         if (part.continuation() != null) {
           request.join();
         }
@@ -99,7 +101,7 @@ final class DocumentSender {
     }
   }
 
-  private Thread startPart(DocumentPart part) throws InterruptedException {
+  private Thread startPart(DocumentPart part, InputGraphs graphs) throws InterruptedException {
     int partIndex = part.source().partIndex();
     int weight = Math.max(1, part.length() / options.partByteCount());
     RemoteSession session = sessions.acquireSession(weight);
@@ -116,6 +118,7 @@ final class DocumentSender {
             session.call(LoadMethods.SEND_PART, request, output -> writePart(part, output));
         if (result != null && markCounted(partIndex)) {
           totals.addResult(result);
+          graphs.addGraphs(result.graphIds());
         }
       } catch (RuntimeException | Error error) {
         recordFailure(partIndex, StoreException.from(error));

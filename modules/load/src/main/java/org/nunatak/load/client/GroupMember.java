@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
+import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.Samples;
@@ -31,6 +32,7 @@ final class GroupMember implements AutoCloseable {
   private final CompletableFuture<Long> loadId = new CompletableFuture<>();
   private final CompletableFuture<Long> timestamp = new CompletableFuture<>();
   private MemberState state;
+  private volatile @Nullable InputSummary input;
   private @Nullable Thread reporter;
   private volatile GroupState groupState = new GroupState(0, 0, 0, 0, null);
 
@@ -39,7 +41,8 @@ final class GroupMember implements AutoCloseable {
     this.nodes = nodes;
     this.failureListener = failureListener;
     state =
-        new MemberState(membership, ThreadLocalRandom.current().nextLong(), 0, null, 0, null, null);
+        new MemberState(
+            membership, ThreadLocalRandom.current().nextLong(), 0, null, null, 0, null, null);
     report(null, 0, null, null);
   }
 
@@ -48,7 +51,8 @@ final class GroupMember implements AutoCloseable {
   }
 
   /** Waits until all members have sorted their input, and returns the ID of the load. */
-  long awaitLoadId(Samples samples) {
+  long awaitLoadId(InputSummary summary, Samples samples) {
+    input = summary;
     report(samples, 0, null, null);
     long id = Futures.await(loadId);
     report(null, id, null, null);
@@ -83,6 +87,7 @@ final class GroupMember implements AutoCloseable {
             state.membership(),
             state.processId(),
             state.sequenceNumber() + 1,
+            input,
             samples,
             knownLoadId,
             stagedData,

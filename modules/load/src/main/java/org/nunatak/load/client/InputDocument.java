@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.Decompression;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.runtime.StoreException;
@@ -73,7 +73,7 @@ final class InputDocument implements AutoCloseable {
     readByteCount.set(0);
     InputStream rawInput = new CountingStream(openRawStream());
     try {
-      BufferedInputStream input = Decompression.decompress(rawInput);
+      BufferedInputStream input = Decompression.decompress(rawInput, name);
       if (source == null) {
         String baseIri =
             options.baseIri() != null || path == null
@@ -94,12 +94,10 @@ final class InputDocument implements AutoCloseable {
   }
 
   StoreException createReadError(IOException failure) {
-    String reason =
-        failure instanceof EOFException
-            ? "the compressed data is truncated"
-            : Throwables.getRootCause(failure).getMessage();
+
     return new StoreException(
-        StoreException.Code.INVALID_INPUT, "cannot read %s: %s".formatted(name, reason));
+        StoreException.Code.INVALID_INPUT,
+        "cannot read %s: %s".formatted(name, Throwables.getRootCause(failure).getMessage()));
   }
 
   private InputStream openRawStream() throws IOException {

@@ -14,6 +14,7 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
  * @param graphIri the graph of statements that name none, or null for the default graph
  * @param baseIri resolves relative IRIs; by default, the URL of each file
  * @param replacesGraph whether the same commit retracts the earlier contents of that graph
+ * @param replacesNamedGraphs whether it retracts those of each named graph that the input fills
  * @param invalidLineOutput receives skipped lines; if null, an invalid line fails the load
  * @param membership this loader's share of a load by several processes, or null
  * @param spoolDirectory where input that can be read only once is kept for resending, or null
@@ -24,6 +25,7 @@ public record LoadOptions(
     @Nullable String graphIri,
     @Nullable String baseIri,
     boolean replacesGraph,
+    boolean replacesNamedGraphs,
     @Nullable OutputStream invalidLineOutput,
     @Nullable Membership membership,
     @Nullable Path spoolDirectory,

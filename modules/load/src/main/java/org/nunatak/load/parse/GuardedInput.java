@@ -9,7 +9,6 @@ import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.term.Words;
 
 /**
@@ -95,12 +94,8 @@ final class GuardedInput extends InputStream {
     end += readCount;
     byteCount += readCount;
     if (byteCount > byteLimit) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          source.describeError(
-              lineNumber,
-              0,
-              "%s exceeds the limit of %d bytes".formatted(limitDescription, byteLimit)));
+      throw source.createLimitError(
+          lineNumber, 0, "%s exceeds the limit of %d bytes".formatted(limitDescription, byteLimit));
     }
     growthListener.accept(byteCount);
     offset = 0;
@@ -119,12 +114,8 @@ final class GuardedInput extends InputStream {
               ? TextScanner.getSequenceLength(buffer, scannedEnd, end)
               : 1;
       if (length == 0) {
-        throw new StoreException(
-            StoreException.Code.INVALID_INPUT,
-            source.describeError(
-                lineNumber,
-                columnNumber,
-                "expected UTF-8 text, found byte 0x%02X".formatted(value)));
+        throw source.createSyntaxError(
+            lineNumber, columnNumber, "expected UTF-8 text, found byte 0x%02X".formatted(value));
       }
       lineNumber += value == '\n' ? 1 : 0;
       columnNumber = value == '\n' ? 1 : columnNumber + 1;

@@ -1,11 +1,73 @@
 package org.nunatak.load.parse;
 
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Strings.nullToEmpty;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * The checks that IRIs must pass. Real dumps contain other characters that RFC 3987 forbids; those
  * IRIs are kept as written.
  */
 final class IriSyntax {
+  /** The authority, path, query and fragment, with delimiters, as in appendix B of RFC 3986. */
+  private static final Pattern COMPONENTS =
+      Pattern.compile("(//[^/?#]*+)?+([^?#]*+)(\\?[^#]*+)?+(#.*+)?+", Pattern.DOTALL);
+
   private IriSyntax() {}
+
+  /** Resolves a {@code reference} without a scheme by section 5.2 of RFC 3986. */
+  static String resolveReference(String baseIri, String reference) {
+    int schemeEnd = baseIri.indexOf(':') + 1;
+    Matcher base = splitComponents(baseIri.substring(schemeEnd));
+    Matcher relative = splitComponents(reference);
+    String authority = relative.group(1);
+    String path = relative.group(2);
+    String query = relative.group(3);
+    if (authority == null && path.isEmpty()) {
+      path = base.group(2);
+      query = query != null ? query : base.group(3);
+    } else if (authority != null || path.startsWith("/")) {
+      path = removeDotSegments(path);
+    } else if (base.group(1) != null && base.group(2).isEmpty()) {
+      path = removeDotSegments("/" + path);
+    } else {
+      path =
+          removeDotSegments(base.group(2).substring(0, base.group(2).lastIndexOf('/') + 1) + path);
+    }
+    return baseIri.substring(0, schemeEnd)
+        + nullToEmpty(authority != null ? authority : base.group(1))
+        + path
+        + nullToEmpty(query)
+        + nullToEmpty(relative.group(4));
+  }
+
+  private static Matcher splitComponents(String text) {
+    Matcher components = COMPONENTS.matcher(text);
+    checkState(components.matches());
+    return components;
+  }
+
+  private static String removeDotSegments(String path) {
+    String root = path.startsWith("/") ? "/" : "";
+    String[] segments = path.substring(root.length()).split("/", -1);
+    Deque<String> output = new ArrayDeque<>();
+    for (int index = 0; index < segments.length; index++) {
+      String segment = segments[index];
+      if (segment.equals("..")) {
+        output.pollLast();
+      }
+      if (!segment.equals(".") && !segment.equals("..")) {
+        output.add(segment);
+      } else if (index == segments.length - 1) {
+        output.add("");
+      }
+    }
+    return root + String.join("/", output);
+  }
 
   /** Returns whether a character in an IRI indicates a missing angle bracket or a damaged line. */
   static boolean isDelimiter(int character) {

@@ -130,7 +130,7 @@ final class LineParser {
     String message =
         source.describeError(lineNumber, columnNumber, requireNonNull(error.getMessage()));
     if (invalidLineHandler == null) {
-      throw new StoreException(StoreException.Code.INVALID_INPUT, message);
+      throw new StoreException(error.getCode(), message);
     }
     invalidLineHandler.handleLine(message, data, start, end);
   }

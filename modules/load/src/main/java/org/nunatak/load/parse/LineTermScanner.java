@@ -9,6 +9,7 @@ import static org.nunatak.load.parse.TextScanner.matchEqual;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.apache.jena.riot.system.RiotChars;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.Words;
@@ -263,7 +264,8 @@ final class LineTermScanner {
       throws LineSyntaxException {
     int byteCount = builder.getEnd(termIndex) - builder.getStart(termIndex);
     if (byteCount > ParseLimits.MAX_TERM_BYTES) {
-      throw new LineSyntaxException(offset, ParseLimits.describeLargeTerm(byteCount));
+      throw new LineSyntaxException(
+          StoreException.Code.LIMIT_EXCEEDED, offset, ParseLimits.describeLargeTerm(byteCount));
     }
   }
 }

@@ -3,7 +3,6 @@ package org.nunatak.load.parse;
 import org.apache.jena.riot.tokens.Token;
 import org.apache.jena.riot.tokens.Tokenizer;
 import org.apache.jena.riot.tokens.TokenizerWrapper;
-import org.nunatak.runtime.StoreException;
 
 /** Bounds the recursion of the Turtle and TriG parsers. */
 final class NestingLimitTokenizer extends TokenizerWrapper {
@@ -22,21 +21,13 @@ final class NestingLimitTokenizer extends TokenizerWrapper {
       case LBRACKET, LPAREN -> depth++;
       case RBRACKET, RPAREN -> depth--;
       case LT2, L_TRIPLE, L_ANN, TILDE ->
-          throw new StoreException(
-              StoreException.Code.INVALID_INPUT,
-              source.describeError(
-                  token.getLine(),
-                  token.getColumn(),
-                  "RDF 1.2 triple terms and annotations are not supported"));
+          throw source.createSyntaxError(
+              token.getLine(), token.getColumn(), StatementSink.TRIPLE_TERM_ERROR);
       default -> {}
     }
     if (depth > ParseLimits.MAX_NESTING_DEPTH) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          source.describeError(
-              token.getLine(),
-              token.getColumn(),
-              "nesting exceeds the limit of %d levels".formatted(ParseLimits.MAX_NESTING_DEPTH)));
+      throw source.createLimitError(
+          token.getLine(), token.getColumn(), ParseLimits.describeDeepNesting());
     }
     return token;
   }

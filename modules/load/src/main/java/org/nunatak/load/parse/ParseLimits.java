@@ -8,7 +8,7 @@ public final class ParseLimits {
   /** The size of a line, or of the input between two statements. Escapes make it exceed a term. */
   public static final int MAX_STATEMENT_BYTES = 2 * MAX_TERM_BYTES;
 
-  /** The depth of nested brackets or XML elements. */
+  /** The depth of nested brackets, JSON values or XML elements. */
   public static final int MAX_NESTING_DEPTH = 256;
 
   /** The size of a JSON-LD document, which is processed in memory as a whole. */
@@ -18,6 +18,10 @@ public final class ParseLimits {
 
   private static int divideHeap(int divisor, int maximum) {
     return (int) Math.min(maximum, Runtime.getRuntime().maxMemory() / divisor);
+  }
+
+  static String describeDeepNesting() {
+    return "nesting exceeds the limit of %d levels".formatted(MAX_NESTING_DEPTH);
   }
 
   static String describeLargeTerm(int byteCount) {

@@ -27,8 +27,12 @@ final class QuadBatcher {
 
   void flush() {
     if (terms.getCount() > 0) {
-      consumer.accept(terms.buildView());
-      terms.clear();
+      flushEvenIfEmpty();
     }
+  }
+
+  void flushEvenIfEmpty() {
+    consumer.accept(terms.buildView());
+    terms.clear();
   }
 }

@@ -40,7 +40,7 @@ public final class RdfParser {
       } else {
         // Waiting for a permit could deadlock with the splitting thread, and the piece is small.
         try {
-          new JenaParser(part.source(), batcher).parseDocument(part.openStream(), _ -> {});
+          new DocumentParser(part.source(), batcher).parseDocument(part.openStream(), _ -> {});
         } catch (IOException impossible) {
           throw new UncheckedIOException(impossible);
         }
@@ -91,7 +91,8 @@ public final class RdfParser {
 
   /**
    * Passes the statements to {@code consumer} in batches of four terms each: subject, predicate,
-   * object and graph, which is empty for the default graph. A batch is valid only during the call.
+   * object and graph, which is empty for the default graph. A batch is valid only during the call,
+   * and may be empty.
    */
   public static void parseDocument(
       InputStream input, RdfSource source, Consumer<TermBatch> consumer) throws IOException {
@@ -110,7 +111,7 @@ public final class RdfParser {
       if (source.format().isLineBased()) {
         new LineParser(source, batcher, invalidLineHandler).parseLines(input, permit);
       } else {
-        new JenaParser(source, batcher).parseDocument(input, permit::prepareToBuffer);
+        new DocumentParser(source, batcher).parseDocument(input, permit::prepareToBuffer);
       }
       batcher.flush();
     }

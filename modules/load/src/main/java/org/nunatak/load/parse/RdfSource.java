@@ -1,7 +1,9 @@
 package org.nunatak.load.parse;
 
+import com.google.common.base.Ascii;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -26,6 +28,7 @@ public record RdfSource(
     int partIndex,
     long lineOffset) {
   private static final int SCOPE_BYTES = 12;
+  private static final int MAX_MESSAGE_LENGTH = 400;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public RdfSource {
@@ -55,6 +58,19 @@ public record RdfSource(
           StoreException.Code.INVALID_INPUT,
           "the %s IRI is '%s', expected an absolute IRI".formatted(role, iri));
     }
+  }
+
+  StoreException createSyntaxError(long lineNumber, long columnNumber, @Nullable String message) {
+    String text =
+        Ascii.truncate(
+            Objects.requireNonNullElse(message, "invalid syntax"), MAX_MESSAGE_LENGTH, "...");
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, describeError(lineNumber, columnNumber, text));
+  }
+
+  StoreException createLimitError(long lineNumber, long columnNumber, String message) {
+    return new StoreException(
+        StoreException.Code.LIMIT_EXCEEDED, describeError(lineNumber, columnNumber, message));
   }
 
   /** Returns the message with its position. A number below 1 is unknown. */

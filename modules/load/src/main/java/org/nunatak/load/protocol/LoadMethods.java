@@ -33,8 +33,14 @@ public final class LoadMethods {
   public static final RpcMethod<Part, PartResult> SEND_PART =
       RpcMethod.of("part", Part.class, PartResult.class);
 
-  public static final RpcMethod<GraphRetraction, Empty> RETRACT_GRAPH =
-      RpcMethod.of("retract", GraphRetraction.class, Empty.class);
+  /** Returns the ID of a graph name. */
+  public static final RpcMethod<GraphName, Long> INTERN_GRAPH =
+      RpcMethod.of("intern", GraphName.class, Long.class);
+
+  /** Returns the number of statements. */
+  public static final RpcMethod<GraphRetraction, Long> RETRACT_GRAPHS =
+      RpcMethod.of("retract", GraphRetraction.class, Long.class);
+
   public static final RpcMethod<Long, Samples> SORT_SESSION =
       RpcMethod.of("sort", Long.class, Samples.class);
   public static final RpcMethod<Staging, StagedData> STAGE_SESSION =
@@ -74,11 +80,33 @@ public final class LoadMethods {
 
   public record Part(long sessionId, RdfSource source, boolean skipsInvalidLines) {}
 
-  /** {@code invalidLines} holds each skipped line after a comment with its error. */
-  public record PartResult(long quadCount, long invalidLineCount, byte[] invalidLines) {}
+  /**
+   * The outcome of parsing a part.
+   *
+   * @param graphIds the graphs in which it has statements
+   * @param invalidLines each skipped line after a comment with its error
+   */
+  public record PartResult(
+      long quadCount, long[] graphIds, long invalidLineCount, byte[] invalidLines) {}
 
-  /** Retracts the current contents of a graph; null is the default graph. */
-  public record GraphRetraction(long sessionId, @Nullable String graphIri) {}
+  public record GraphName(String iri) {}
+
+  /** Retracts the current contents of some graphs, given in ascending order. */
+  public record GraphRetraction(long sessionId, long[] graphIds) {}
+
+  /** {@code graphIri} is null for the default graph. */
+  public record ReplacedGraph(@Nullable String graphIri, long graphId) {}
+
+  /**
+   * What a loader has found in its input, and what it replaces.
+   *
+   * @param graphIds a bounded number of the graphs in which it has statements, its target first
+   */
+  public record InputSummary(
+      long[] graphIds,
+      long invalidLineCount,
+      @Nullable ReplacedGraph replacedGraph,
+      boolean replacesNamedGraphs) {}
 
   public record Samples(List<KeySample> samples) {}
 
@@ -94,6 +122,7 @@ public final class LoadMethods {
    *
    * @param processId a random ID that distinguishes two processes with one membership
    * @param sequenceNumber orders the states of one process, whose requests may overtake each other
+   * @param input present once all input is sorted
    * @param samples present once all input is sorted, until the loader has a {@code loadId}
    * @param loadId 0 until the group has begun the load
    * @param stagedData present once all input is staged
@@ -103,6 +132,7 @@ public final class LoadMethods {
       Membership membership,
       long processId,
       int sequenceNumber,
+      @Nullable InputSummary input,
       @Nullable Samples samples,
       long loadId,
       @Nullable StagedData stagedData,

@@ -17,6 +17,7 @@ import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.gateway.BulkCommits.RetractionCheck;
 import org.nunatak.load.protocol.LoadMethods.Failure;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
+import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
@@ -102,6 +103,7 @@ final class LoadGroup {
             membership,
             state.processId(),
             state.sequenceNumber(),
+            state.input(),
             null,
             state.loadId(),
             state.stagedData(),
@@ -126,8 +128,11 @@ final class LoadGroup {
       notifyAll();
     }
     String problem = findProblem(state);
+    String refusal = findRefusal();
     if (problem != null) {
       startAbort(new StoreException(StoreException.Code.CANCELLED, problem));
+    } else if (refusal != null) {
+      startAbort(new StoreException(StoreException.Code.INVALID_INPUT, refusal));
     } else if (!isPrepared && !isPreparing && sortedMembers.size() == memberCount) {
       isPreparing = true;
       startStep(this::prepareLoad);
@@ -137,6 +142,15 @@ final class LoadGroup {
       long publishedLoadId = loadId;
       startStep(() -> publishLoad(publishedLoadId, stagedData));
     }
+  }
+
+  private @Nullable String findRefusal() {
+    List<InputSummary> inputs =
+        members.values().stream()
+            .map(member -> member.state.input())
+            .filter(Objects::nonNull)
+            .toList();
+    return inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
   }
 
   private @Nullable String findProblem(MemberState state) {

@@ -17,19 +17,22 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.jena.graph.NodeFactory;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods;
-import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.write.Retries;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
 
 /** Serves the {@link LoadMethods} on one node. Thread-safe. */
 public final class LoadService implements AutoCloseable {
@@ -93,7 +96,11 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.OPEN_SESSION, (_, _) -> openSession());
     bind(LoadMethods.POLL_SESSION, (poll, _) -> pollSession(poll));
     bind(LoadMethods.SEND_PART, (part, body) -> getSession(part.sessionId()).addPart(part, body));
-    bind(LoadMethods.RETRACT_GRAPH, (request, _) -> retractGraph(request));
+    bind(LoadMethods.INTERN_GRAPH, (graph, _) -> internGraphName(graph.iri()));
+    bind(
+        LoadMethods.RETRACT_GRAPHS,
+        (request, _) ->
+            getSession(request.sessionId()).retractGraphs(request.graphIds(), graphScanner));
     bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
     bind(
         LoadMethods.STAGE_SESSION,
@@ -180,9 +187,10 @@ public final class LoadService implements AutoCloseable {
     return session;
   }
 
-  private Empty retractGraph(GraphRetraction request) {
-    getSession(request.sessionId()).retractGraph(request.graphIri(), graphScanner);
-    return Empty.INSTANCE;
+  private long internGraphName(String iri) {
+    RdfSource.checkAbsolute("graph", iri);
+    TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
+    return Retries.retry(() -> gateway.getDictionary().internTerms(terms))[0];
   }
 
   private Empty closeSession(long sessionId) {

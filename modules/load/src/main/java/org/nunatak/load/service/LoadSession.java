@@ -1,17 +1,17 @@
 package org.nunatak.load.service;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.parse.InvalidLineHandler;
-import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.load.protocol.LoadMethods.Samples;
@@ -24,10 +24,10 @@ import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.Retries;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
-import org.nunatak.term.TermBatch;
 
 /** The parts that one loader has sent to this node. Thread-safe. */
 final class LoadSession implements AutoCloseable {
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
@@ -54,6 +54,7 @@ final class LoadSession implements AutoCloseable {
 
   PartResult addPart(Part part, InputStream input) {
     LongAdder partQuadCount = new LongAdder();
+    LongSet graphIds = new LongOpenHashSet();
     LongAdder invalidLineCount = new LongAdder();
     ByteArrayOutputStream invalidLines = new ByteArrayOutputStream();
     InvalidLineHandler skipLine =
@@ -74,35 +75,53 @@ final class LoadSession implements AutoCloseable {
         part.source(),
         part.skipsInvalidLines() ? skipLine : null,
         quads -> {
-          int count = quads.length / IndexOrder.COLUMN_COUNT;
+          int count = quads.length / WIDTH;
           writer.addQuads(quads, count);
+          addGraphIds(quads, graphIds);
           partQuadCount.add(count);
           quadCount.add(count);
         });
-    return new PartResult(partQuadCount.sum(), invalidLineCount.sum(), invalidLines.toByteArray());
+    return new PartResult(
+        partQuadCount.sum(),
+        graphIds.toLongArray(),
+        invalidLineCount.sum(),
+        invalidLines.toByteArray());
   }
 
-  void retractGraph(@Nullable String graphIri, GraphScanner scanner) {
-    RdfSource.checkAbsolute("graph", graphIri);
-    long graphId = graphIri == null ? IndexOrder.DEFAULT_GRAPH : internIri(graphIri);
-    Snapshot snapshot = Retries.awaitWithRetries(() -> gateway.openSnapshot(SNAPSHOT_TIMEOUT));
-    synchronized (this) {
-      if (isClosed || retractionSnapshot != null) {
-        snapshot.close();
-        throw new StoreException(
-            StoreException.Code.CANCELLED, "the session is closed or already replaces a graph");
+  private static void addGraphIds(long[] quads, LongSet graphIds) {
+    for (int index = WIDTH - 1; index < quads.length; index += WIDTH) {
+      if (index < WIDTH || quads[index] != quads[index - WIDTH]) {
+        graphIds.add(quads[index]);
       }
-      retractionSnapshot = snapshot;
     }
-    scanner.scanGraph(
-        graphId,
-        snapshot.getTimestamp(),
-        quads -> writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT));
   }
 
-  private long internIri(String iri) {
-    TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
-    return Retries.retry(() -> gateway.getDictionary().internTerms(terms))[0];
+  /** Returns the number of statements. All calls read the same snapshot. */
+  long retractGraphs(long[] graphIds, GraphScanner scanner) {
+    if (getBaseSnapshot() == 0) {
+      keepSnapshot(Retries.awaitWithRetries(() -> gateway.openSnapshot(SNAPSHOT_TIMEOUT)));
+    }
+    LongAdder retractedCount = new LongAdder();
+    scanner.scanGraphs(
+        graphIds,
+        getBaseSnapshot(),
+        quads -> {
+          writer.retractQuads(quads, quads.length / WIDTH);
+          retractedCount.add(quads.length / WIDTH);
+        });
+    return retractedCount.sum();
+  }
+
+  private synchronized void keepSnapshot(Snapshot snapshot) {
+    if (isClosed) {
+      snapshot.close();
+      throw new StoreException(StoreException.Code.CANCELLED, "the session is closed");
+    }
+    if (retractionSnapshot == null) {
+      retractionSnapshot = snapshot;
+    } else {
+      snapshot.close();
+    }
   }
 
   Samples sort() {

@@ -75,7 +75,14 @@ public final class BulkWriter implements AutoCloseable {
     appendQuads(retractions, quads, quadCount);
   }
 
+  private void checkOpen() {
+    if (isClosed.get()) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the load was cancelled");
+    }
+  }
+
   private void appendQuads(PendingQuads pending, long[] quads, int quadCount) {
+    checkOpen();
     node.getThrottle().acquire(quadCount);
     for (int start = 0; start < quadCount; ) {
       int end = Math.min(quadCount, start + node.getPendingQuadLimit());
@@ -216,9 +223,7 @@ public final class BulkWriter implements AutoCloseable {
 
     void append(long[] quads) {
       synchronized (BulkWriter.this) {
-        if (isClosed.get()) {
-          throw new StoreException(StoreException.Code.CANCELLED, "the load was cancelled");
-        }
+        checkOpen();
         if (quadCount + quads.length / WIDTH > node.getPendingQuadLimit()) {
           startSort();
         }

@@ -1,27 +1,33 @@
 package org.nunatak.load.write;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RangeReader;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.StatementCursor;
 
-/** Reads all statements of one graph from the cluster, a page at a time. */
+/** Reads all statements of some graphs from the cluster, a page at a time. */
 public final class GraphScanner implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int PAGE_ROW_COUNT = 1 << 15;
+  private static final int REQUEST_SPAN_COUNT = 4096;
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
 
   /** The first rows of some spans as quads, and the parts of the spans that follow them. */
@@ -29,7 +35,7 @@ public final class GraphScanner implements AutoCloseable {
 
   private final Gateway gateway;
   private final ExecutorService executor = LoadThreads.createPool("load-scan-", 2);
-  private final RangeReader.Operation<Long, Page> pageRead;
+  private final RangeReader.Operation<Empty, Page> pageRead;
 
   /** Registers its read, so every node must create exactly one. */
   public GraphScanner(Gateway gateway) {
@@ -38,51 +44,75 @@ public final class GraphScanner implements AutoCloseable {
         gateway
             .getRangeReader()
             .register(
-                RpcMethod.ofBulk("load.scanGraph", Long.class, Page.class),
+                RpcMethod.ofBulk("load.scanGraph", Empty.class, Page.class),
                 executor,
-                GraphScanner::readPage);
+                (read, spans, _) -> readPage(read, spans));
   }
 
-  /** Passes the quads of {@code graphId} at {@code snapshot} to {@code consumer}. Blocks. */
-  public void scanGraph(long graphId, long snapshot, Consumer<long[]> consumer) {
-    Span graphSpan =
-        graphId == IndexOrder.DEFAULT_GRAPH
-            ? Span.ofAll(Keyspace.SPO)
-            : Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0));
-    Deque<Span> spans = new ArrayDeque<>();
-    gateway
-        .getClusterState()
-        .getRangeMap()
-        .findRanges(graphSpan)
-        .forEach(range -> spans.add(range.span().intersect(graphSpan)));
-    while (!spans.isEmpty()) {
-      List<Span> requestedSpans = List.of(spans.remove());
+  /** Passes the quads of {@code graphIds}, which ascend, to {@code consumer}. Blocks. */
+  public void scanGraphs(long[] graphIds, long snapshot, Consumer<long[]> consumer) {
+    List<Span> namedSpans = new ArrayList<>();
+    for (long graphId : graphIds) {
+      if (graphId == IndexOrder.DEFAULT_GRAPH) {
+        scanSpans(List.of(Span.ofAll(Keyspace.SPO)), snapshot, consumer);
+      } else {
+        namedSpans.add(
+            Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)));
+      }
+    }
+    scanSpans(namedSpans, snapshot, consumer);
+  }
+
+  /** Reads one range at a time, which bounds the pages in memory. */
+  private void scanSpans(List<Span> spans, long snapshot, Consumer<long[]> consumer) {
+    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
+    Map<Span, List<Span>> spansByRange = new LinkedHashMap<>();
+    for (Span span : spans) {
+      rangeMap
+          .findRanges(span)
+          .forEach(range ->
+              spansByRange
+                  .computeIfAbsent(range.span(), _ -> new ArrayList<>())
+                  .add(range.span().intersect(span)));
+    }
+    Deque<List<Span>> requests = new ArrayDeque<>();
+    spansByRange
+        .values()
+        .forEach(rangeSpans -> requests.addAll(Lists.partition(rangeSpans, REQUEST_SPAN_COUNT)));
+    while (!requests.isEmpty()) {
+      List<Span> requestedSpans = List.copyOf(requests.remove());
       for (RangeReader.Part<Page> part :
           Retries.awaitWithRetries(
-              () -> pageRead.read(snapshot, requestedSpans, _ -> graphId, PAGE_TIMEOUT))) {
+              () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT))) {
         consumer.accept(part.response().quads());
-        spans.addAll(part.response().remainingSpans());
+        if (!part.response().remainingSpans().isEmpty()) {
+          requests.add(part.response().remainingSpans());
+        }
       }
     }
   }
 
-  private static Page readPage(LocalRead read, List<Span> spans, long graphId) {
-    Span span = spans.getFirst();
-    IndexOrder order = span.keyspace().getOrder();
+  /** Of the subject order, it returns only the default graph. */
+  private static Page readPage(LocalRead read, List<Span> spans) {
+    IndexOrder order = spans.getFirst().keyspace().getOrder();
     StatementCursor cursor = read.openCursor(order);
-    cursor.seek(span.getStart().toArray(), span.getEnd().toArray());
     long[][] columns = new long[WIDTH][PAGE_ROW_COUNT + 1];
-    int rowCount = cursor.read(columns, 0, PAGE_ROW_COUNT + 1);
-    List<Span> remainingSpans = new ArrayList<>(spans.subList(1, spans.size()));
-    if (rowCount > PAGE_ROW_COUNT) {
-      rowCount--;
-      Key nextKey =
-          new Key(
-              columns[0][rowCount],
-              columns[1][rowCount],
-              columns[2][rowCount],
-              columns[3][rowCount]);
-      remainingSpans.add(Span.of(span.keyspace(), nextKey, span.getEnd()));
+    Deque<Span> remainingSpans = new ArrayDeque<>(spans);
+    int rowCount = 0;
+    while (rowCount < PAGE_ROW_COUNT && !remainingSpans.isEmpty()) {
+      Span span = remainingSpans.remove();
+      cursor.seek(span.getStart().toArray(), span.getEnd().toArray());
+      rowCount += cursor.read(columns, rowCount, PAGE_ROW_COUNT + 1 - rowCount);
+      if (rowCount > PAGE_ROW_COUNT) {
+        rowCount--;
+        Key nextKey =
+            new Key(
+                columns[0][rowCount],
+                columns[1][rowCount],
+                columns[2][rowCount],
+                columns[3][rowCount]);
+        remainingSpans.addFirst(Span.of(span.keyspace(), nextKey, span.getEnd()));
+      }
     }
     long[] quads = new long[rowCount * WIDTH];
     int length = 0;
@@ -90,9 +120,11 @@ public final class GraphScanner implements AutoCloseable {
       for (int column = 0; column < WIDTH; column++) {
         quads[length + order.getQuadColumn(column)] = columns[column][row];
       }
-      length += quads[length + WIDTH - 1] == graphId ? WIDTH : 0;
+      if (order == IndexOrder.GSPO || quads[length + WIDTH - 1] == IndexOrder.DEFAULT_GRAPH) {
+        length += WIDTH;
+      }
     }
-    return new Page(Arrays.copyOf(quads, length), remainingSpans);
+    return new Page(Arrays.copyOf(quads, length), List.copyOf(remainingSpans));
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
@@ -65,7 +66,15 @@ class BulkLoadTest {
   private LoadOptions createOptions(
       boolean replacesGraph, OutputStream invalidLines, Membership membership) {
     return new LoadOptions(
-        null, GRAPH, null, replacesGraph, invalidLines, membership, directory, PART_BYTE_COUNT);
+        null,
+        GRAPH,
+        null,
+        replacesGraph,
+        false,
+        invalidLines,
+        membership,
+        directory,
+        PART_BYTE_COUNT);
   }
 
   private BulkLoad.Result load(
@@ -127,7 +136,7 @@ class BulkLoadTest {
     Path truncated =
         Files.write(directory.resolve("truncated.nt.zst"), Arrays.copyOf(bytes, bytes.length - 20));
     assertThatThrownBy(() -> load(0, createOptions(true, null, null), "", truncated.toString()))
-        .hasMessageContaining("cannot read " + truncated);
+        .hasMessageContaining(truncated + " is not valid zstd");
     assertGraphEquals(0, createStatements(0, count));
   }
 
@@ -185,17 +194,69 @@ class BulkLoadTest {
     assertThat(cluster.readGraph(2, "u:other")).containsExactly("<u:s> <u:p> <u:o>");
   }
 
+  @Test
+  void replacesEachNamedGraphOfTheInput() {
+    LoadOptions options =
+        new LoadOptions(null, null, null, false, true, null, null, directory, PART_BYTE_COUNT);
+    IntFunction<String> createQuads =
+        version ->
+            IntStream.range(0, 5000)
+                .mapToObj(graph -> "<u:s> <u:p> <u:v%d> <u:g%d> .\n".formatted(version, graph))
+                .collect(Collectors.joining());
+    loadText(options, createQuads.apply(1) + "<u:s> <u:p> <u:o> <u:other> .\n<u:s> <u:p> <u:o> .");
+    BulkLoad.Result result = loadText(options, createQuads.apply(2) + "<u:s> <u:p> <u:added> .");
+    assertThat(result.replacedGraphCount()).isEqualTo(5000);
+    assertThat(result.retractedCount()).isEqualTo(5000);
+    assertThat(cluster.readGraph(1, "u:g4999")).containsExactly("<u:s> <u:p> <u:v2>");
+    assertThat(cluster.readGraph(1, "u:other")).hasSize(1);
+    assertThatThrownBy(() -> loadText(options, "<u:s> <u:p> <u:o> ."))
+        .hasMessageContaining("no statements in a named graph");
+  }
+
+  @Test
+  void aGroupReplacesAGraphByTheInputOfAllLoaders() {
+    loadText(createOptions(false, null, null), toDocument(createStatements(0, 10)));
+    Map<String, String> messagesByInput =
+        Map.of(
+            "<u:s> <u:p> <u:o> <u:other> .",
+            "no statements for <" + GRAPH,
+            "<u:s> <u:p> <u:o> .\noops",
+            "1 invalid line(s)");
+    messagesByInput.forEach((text, message) -> {
+      for (CompletableFuture<BulkLoad.Result> loader : startReplacement(text)) {
+        assertThatThrownBy(loader::join).hasMessageContaining(message);
+      }
+    });
+    assertGraphEquals(0, createStatements(0, 10));
+    Futures.await(Futures.collect(startReplacement(toDocument(createStatements(5, 20)))));
+    assertGraphEquals(0, createStatements(5, 20));
+  }
+
+  /** The loader that replaces the graph has no input itself. */
+  private List<CompletableFuture<BulkLoad.Result>> startReplacement(String text) {
+    String groupName = UUID.randomUUID().toString();
+    return startLoaders(
+        2,
+        index ->
+            createOptions(
+                index == 0, OutputStream.nullOutputStream(), new Membership(groupName, index, 2)),
+        index -> index == 0 ? "" : text);
+  }
+
   private List<CompletableFuture<BulkLoad.Result>> startLoaders(
       int count, IntFunction<String> getText) {
+    return startLoaders(
+        count,
+        index -> createOptions(false, null, new Membership("nightly", index, count)),
+        getText);
+  }
+
+  private List<CompletableFuture<BulkLoad.Result>> startLoaders(
+      int count, IntFunction<LoadOptions> getOptions, IntFunction<String> getText) {
     return IntStream.range(0, count)
         .mapToObj(index ->
             CompletableFuture.supplyAsync(
-                () ->
-                    load(
-                        1 + index % 2,
-                        createOptions(false, null, new Membership("nightly", index, count)),
-                        getText.apply(index),
-                        "-"),
+                () -> load(1 + index % 2, getOptions.apply(index), getText.apply(index), "-"),
                 Thread::startVirtualThread))
         .toList();
   }

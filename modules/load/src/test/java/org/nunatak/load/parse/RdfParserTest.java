@@ -37,7 +37,7 @@ class RdfParserTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RDF_XML")
+  @EnumSource
   void keepsSloppyTermsAfterAByteOrderMark(RdfFormat format) {
     String subject = "http://Example.org:80/a/../|b%zz^c[d]#e#f";
     Quad quad = parse(format, "\uFEFF" + createDocument(format, subject, " 007é ")).getFirst();
@@ -63,7 +63,8 @@ class RdfParserTest {
     assertThatThrownBy(() ->
             parse(
                 format, createDocument(format, "u:s", "x".repeat(ParseLimits.MAX_TERM_BYTES + 1))))
-        .hasMessageContaining("exceeds the limit");
+        .hasMessageContaining("exceeds the limit")
+        .hasFieldOrPropertyWithValue("code", StoreException.Code.LIMIT_EXCEEDED);
   }
 
   @ParameterizedTest

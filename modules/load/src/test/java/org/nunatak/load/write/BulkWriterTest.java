@@ -53,7 +53,7 @@ class BulkWriterTest {
     LongAdder count = new LongAdder();
     cluster
         .getGraphScanner(0)
-        .scanGraph(0, cluster.getSnapshot(0), quads -> count.add(quads.length / 4));
+        .scanGraphs(new long[] {0}, cluster.getSnapshot(0), quads -> count.add(quads.length / 4));
     return count.sum();
   }
 

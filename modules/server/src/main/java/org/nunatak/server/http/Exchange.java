@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.Decompression;
 import org.nunatak.runtime.MemoryPool;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
@@ -150,7 +151,7 @@ public final class Exchange {
     if (!coding.equalsIgnoreCase("gzip")) {
       throw new HttpException(415, "Content-Encoding is '" + coding + "', expected gzip");
     }
-    return GzipRequestBody.openStream(requestBody);
+    return Decompression.decompressGzip(requestBody, "the request body");
   }
 
   /**

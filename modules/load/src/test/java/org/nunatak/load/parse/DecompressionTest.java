@@ -1,4 +1,4 @@
-package org.nunatak.load.client;
+package org.nunatak.load.parse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,7 +17,8 @@ class DecompressionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"gz", "bzip2", "zstd", "xz"})
-  void detectsEveryTruncationOfTheSecondStream(String compression) throws IOException {
+  void detectsEveryTruncationOfTheSecondStreamAndDamageToItsStart(String compression)
+      throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     for (int stream = 0; stream < 2; stream++) {
       try (OutputStream output =
@@ -26,14 +27,20 @@ class DecompressionTest {
       }
     }
     byte[] bytes = file.toByteArray();
-    assertThat(Decompression.decompress(new ByteArrayInputStream(bytes)).readAllBytes())
+    assertThat(Decompression.decompress(new ByteArrayInputStream(bytes), "input").readAllBytes())
         .asString(StandardCharsets.UTF_8)
         .isEqualTo(TEXT + TEXT);
     for (int length = bytes.length / 2 + 1; length < bytes.length; length++) {
       ByteArrayInputStream truncated = new ByteArrayInputStream(bytes, 0, length);
       assertThatThrownBy(
-              () -> Decompression.decompress(truncated).readAllBytes(), "length %d", length)
-          .isInstanceOf(IOException.class);
+              () -> Decompression.decompress(truncated, "input").readAllBytes(),
+              "length %d",
+              length)
+          .hasMessageStartingWith("input is not valid ");
     }
+    bytes[bytes.length / 2] ^= 1;
+    assertThatThrownBy(
+            () -> Decompression.decompress(new ByteArrayInputStream(bytes), "input").readAllBytes())
+        .hasMessageStartingWith("input is not valid ");
   }
 }

@@ -1,0 +1,124 @@
+package org.nunatak.load.parse;
+
+import com.google.common.base.Throwables;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.util.Set;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.input.TaggedInputStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Decompresses gzip, bzip2, Zstandard and xz. It reads all concatenated streams, and a truncated or
+ * damaged stream, or anything else after the last one, is an {@code INVALID_INPUT} error.
+ */
+public final class Decompression {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int PEEK_BYTES = 8 << 10;
+  private static final Set<String> COMPRESSIONS =
+      Set.of(
+          CompressorStreamFactory.GZIP,
+          CompressorStreamFactory.BZIP2,
+          CompressorStreamFactory.ZSTANDARD,
+          CompressorStreamFactory.XZ);
+
+  private Decompression() {}
+
+  /** Recognizes the compression, if any, by the first bytes. Errors start with {@code name}. */
+  public static BufferedInputStream decompress(InputStream rawInput, String name)
+      throws IOException {
+    BufferedInputStream input = new BufferedInputStream(rawInput, BUFFER_BYTES);
+    String compression = detectCompression(input);
+    return compression == null
+        ? input
+        : new BufferedInputStream(new DecodedStream(input, compression, name), BUFFER_BYTES);
+  }
+
+  /** Like {@link #decompress}, for input that must be gzip. */
+  public static InputStream decompressGzip(InputStream input, String name) throws IOException {
+    return new DecodedStream(input, CompressorStreamFactory.GZIP, name);
+  }
+
+  /** Returns the next few kilobytes without consuming them. */
+  public static byte[] peekBytes(BufferedInputStream input) throws IOException {
+    input.mark(PEEK_BYTES);
+    byte[] bytes = input.readNBytes(PEEK_BYTES);
+    input.reset();
+    return bytes;
+  }
+
+  private static @Nullable String detectCompression(BufferedInputStream input) throws IOException {
+    try {
+      String compression =
+          CompressorStreamFactory.detect(new ByteArrayInputStream(peekBytes(input)));
+      return COMPRESSIONS.contains(compression) ? compression : null;
+    } catch (CompressorException _) {
+      return null;
+    }
+  }
+
+  /** Distinguishes invalid data from a failure of the underlying stream, which it passes on. */
+  private static final class DecodedStream extends ProxyInputStream {
+    private final TaggedInputStream compressed;
+    private final String description;
+
+    DecodedStream(InputStream input, String compression, String name) throws IOException {
+      super(InputStream.nullInputStream());
+      compressed = new TaggedInputStream(input);
+      description =
+          "%s is not valid %s"
+              .formatted(
+                  name, compression.equals(CompressorStreamFactory.GZIP) ? "gzip" : compression);
+      try {
+        in =
+            new CompressorStreamFactory(/* decompressUntilEof= */ true)
+                .createCompressorInputStream(
+                    compression,
+                    compression.equals(CompressorStreamFactory.ZSTANDARD)
+                        ? new SeparateLastByteStream(compressed)
+                        : compressed);
+      } catch (CompressorException failure) {
+        handleIOException(failure);
+      }
+    }
+
+    @Override
+    protected void handleIOException(IOException failure) throws IOException {
+      for (Throwable cause : Throwables.getCausalChain(failure)) {
+        compressed.throwIfCauseOf(cause);
+      }
+      Throwable cause = Throwables.getRootCause(failure);
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          description
+              + ": "
+              + (cause instanceof EOFException ? "it is truncated" : cause.getMessage()));
+    }
+  }
+
+  /**
+   * Returns the last byte in a read of its own. zstd-jni takes the input for complete if any frame
+   * ended within its last read, even if a truncated frame follows.
+   */
+  private static final class SeparateLastByteStream extends PushbackInputStream {
+    SeparateLastByteStream(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      int count = super.read(bytes, offset, length);
+      if (count > 1) {
+        unread(bytes[offset + --count]);
+      }
+      return count;
+    }
+  }
+}

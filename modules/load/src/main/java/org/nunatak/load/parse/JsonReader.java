@@ -1,0 +1,139 @@
+package org.nunatak.load.parse;
+
+import com.apicatalog.jsonld.json.JsonProvider;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import jakarta.json.JsonArrayBuilder;
+import jakarta.json.JsonObjectBuilder;
+import jakarta.json.JsonStructure;
+import jakarta.json.JsonValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Reads a sequence of JSON documents for the JSON-LD processor, with {@link JsonLdEscapes} applied
+ * to every string. A key with two different values is an error, since one of them would be lost.
+ */
+final class JsonReader {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  private final JsonParser parser;
+  private final RdfSource source;
+  private long documentLineNumber;
+  private boolean hasBaseKey;
+
+  JsonReader(InputStream input, RdfSource source) throws IOException {
+    parser = FACTORY.createParser(input);
+    this.source = source;
+  }
+
+  /** Returns null at the end of the input. */
+  @Nullable JsonStructure readDocument() throws IOException {
+    try {
+      JsonToken token = parser.nextToken();
+      if (token == null) {
+        return null;
+      }
+      if (!token.isStructStart()) {
+        throw createError("expected a JSON object or array, found " + parser.getText());
+      }
+      documentLineNumber = parser.currentTokenLocation().getLineNr();
+      return (JsonStructure) readValue(0);
+    } catch (StreamConstraintsException error) {
+      throw createLimitError(
+          "a number exceeds the limit of %d digits"
+              .formatted(StreamReadConstraints.DEFAULT_MAX_NUM_LEN));
+    } catch (JsonProcessingException error) {
+      JsonLocation location = error.getLocation();
+      throw source.createSyntaxError(
+          location.getLineNr(),
+          location.getColumnNr(),
+          "invalid JSON: " + removeLibraryHints(error.getOriginalMessage()));
+    }
+  }
+
+  private static String removeLibraryHints(String message) {
+    return message
+        .replaceAll("\\[Source: [^;]*; ([^]]*)]", "$1")
+        .replaceFirst("(?s)(: enable `| \\(not recognized as one since).*", "");
+  }
+
+  /** Returns the line on which the last document starts. */
+  long getDocumentLineNumber() {
+    return documentLineNumber;
+  }
+
+  /** Returns whether some object so far had the key {@code @base}. */
+  boolean hasBaseKey() {
+    return hasBaseKey;
+  }
+
+  private JsonValue readValue(int depth) throws IOException {
+    if (depth > ParseLimits.MAX_NESTING_DEPTH) {
+      throw createLimitError(ParseLimits.describeDeepNesting());
+    }
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> readObject(depth);
+      case START_ARRAY -> readArray(depth);
+      case VALUE_STRING ->
+          JsonProvider.instance().createValue(JsonLdEscapes.escapeText(parser.getText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+          JsonProvider.instance().createValue(parser.getDecimalValue());
+      case VALUE_TRUE -> JsonValue.TRUE;
+      case VALUE_FALSE -> JsonValue.FALSE;
+      default -> JsonValue.NULL;
+    };
+  }
+
+  private JsonValue readArray(int depth) throws IOException {
+    JsonArrayBuilder array = JsonProvider.instance().createArrayBuilder();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      array.add(readValue(depth + 1));
+    }
+    return array.build();
+  }
+
+  private JsonValue readObject(int depth) throws IOException {
+    JsonObjectBuilder object = JsonProvider.instance().createObjectBuilder();
+    Map<String, JsonValue> values = new HashMap<>();
+    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+      parser.nextToken();
+      JsonValue value = readValue(depth + 1);
+      JsonValue previousValue = values.put(key, value);
+      if (previousValue != null && !previousValue.equals(value)) {
+        throw createError(
+            "the key \"%s\" has two values in one object; put them in an array".formatted(key));
+      }
+      hasBaseKey |= key.equals("@base");
+      object.add(JsonLdEscapes.escapeText(key), value);
+    }
+    return object.build();
+  }
+
+  private StoreException createError(String message) {
+    JsonLocation location = parser.currentTokenLocation();
+    return source.createSyntaxError(location.getLineNr(), location.getColumnNr(), message);
+  }
+
+  private StoreException createLimitError(String message) {
+    JsonLocation location = parser.currentLocation();
+    return source.createLimitError(location.getLineNr(), location.getColumnNr(), message);
+  }
+}

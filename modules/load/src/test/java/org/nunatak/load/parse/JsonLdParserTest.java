@@ -1,0 +1,102 @@
+package org.nunatak.load.parse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.riot.Lang;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.load.ParsedQuads;
+
+/** The documents are written with single quotes. */
+class JsonLdParserTest {
+  private static final String BASE = "http://example.org/a%20b/file";
+
+  private static String toJson(String text) {
+    return text.replace('\'', '"');
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'@id': 'a', '@type': ['u:C', '_:t'], 'u:p': [true, 1, 2.0, -5.3, 1e21, 'x y', {'@id': '_:t'}]}",
+        "{'@context': {'@vocab': 'u:', '@language': 'en-GB'}, 'p': {'q': 'x'}, 'r': null}",
+        "{'@graph': [{'@id': 'u:g', '@graph': {'u:p': 1}, 'u:q': 2}, {'u:r': 3}]}",
+        "{'@id': 'u:s', 'u:p': [{'@list': [1, {'@list': []}, {'u:q': 2}]}, {'@list': []}]}",
+        "{'@id': 'u:s', '@reverse': {'u:p': [{'@id': 'u:t', 'u:q': 1}]}, '@included': [{'u:r': 2}]}",
+        "{'@context': {'j': {'@id': 'u:j', '@type': '@json'}}, 'j': {'b c': [1.0, null, 'x|y\\n'], 'a': {}}}",
+        "{'@context': {'l': {'@id': 'u:l', '@container': '@language'}}, 'l': {'de': 'a', '@none': 'b'}}",
+        "{'@context': {'d': {'@id': 'u:d', '@type': 'http://www.w3.org/2001/XMLSchema#double'}}, 'd': [0, 5, '1']}",
+        "{'@context': {'@base': 'http://other/a/', '@vocab': '#'}, '@id': '../b', 'p': {'@id': ''}}",
+        "{'@context': {'a b': 'u:p', 'i': {'@id': 'u:i', '@container': '@index'}}, 'a b': 1, 'i': {'k': 2}}",
+        "{'u:p': '\\uF700\\uF720\\uF780 \\u00A0#a#b%41'}",
+        "[]"
+      })
+  void agreesWithJena(String document) {
+    ParsedQuads.assertAgreesWithJena(
+        RdfFormat.JSON_LD, Lang.JSONLD, "http://example.org/file", toJson(document));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '→',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'@id': '_:a', 'u:p': 1} {'@id': '_:a', 'u:p': 2} → [] <u:p> 1 . [] <u:p> 2 .
+          {'u:p': {'@value': 'x', '@language': 'zh-classical'}} → [] <u:p> 'x'@zh-classical .
+          {'@id': 'c%2Fd|e#f#g', 'u:p': 1} → <http://example.org/a%20b/c%2Fd|e#f#g> <u:p> 1 .
+          {'@context': {'@base': 'u:/x/'}, '@id': 'c%2F[d]', 'u:p': 1} → <u:/x/c%2F[d]> <u:p> 1 .
+          {'@id': '#a:b', 'u:p': 1, 'u:p': 1} → <http://example.org/a%20b/file#a:b> <u:p> 1 .
+          {'u:p': [0.30000000000000004, -1e21]} → [] <u:p> 3.0000000000000004E-1, -1.0E21 .
+          {'u:p': [1e999999999, 1e-999999999]} → [] <u:p> 1.0E999999999, 1.0E-999999999 .
+          """)
+  void keepsWhatTitaniumDropsOrChanges(String document, String expectedTurtle) {
+    ParsedQuads.assertParsesAs(RdfFormat.JSON_LD, BASE, toJson(document), expectedTurtle);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '→',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'u:p': 1} garbage → invalid JSON: Unrecognized token 'garbage'
+          {'u:p': 1} 2 → line 1, column 12: expected a JSON object or array, found 2
+          {'u:p': 1,} → line 1, column 11: invalid JSON: Unexpected character ('}'
+          {'u:p': [1 → expected close marker for Array (start marker at line: 1, column: 9)
+          ` ` → the document is empty
+          {'u:p': 1, 'u:p': 2} → the key "u:p" has two values
+          {'u:p': {'@value': 'x', '@language': 'en_US'}} → 'en_us' is not a language tag
+          {'u:p': {'@value': 'x', '@direction': 'rtl'}} → base directions
+          {'_:p': 1} → the key "_:p" of a node is not an absolute IRI
+          {'@id': '@name', 'u:p': 1} → the form of a keyword
+          {'@id': 'a b', 'u:p': 1} → U+0020: <http://example.org/a%20b/a b>
+          {'@context': {'@base': null}, '@id': 'a', 'u:p': 1} → relative IRI <a>
+          {'u:p': '\\uD800'} → surrogate
+          """)
+  void refusesWhatWouldBeLost(String document, String message) {
+    assertThatThrownBy(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, toJson(document)))
+        .hasMessageContaining(message);
+  }
+
+  /** A node map compares each value with all earlier ones, which would take over an hour. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{'u:p': [%s]}", "{'u:p': {'@list': [%s]}}"})
+  void readsManyValuesOfOneProperty(String template) {
+    String values =
+        IntStream.range(0, 300_000).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    assertThat(ParsedQuads.parse(RdfFormat.JSON_LD, toJson(template.formatted(values))).size())
+        .isGreaterThanOrEqualTo(300_000);
+  }
+
+  @Test
+  void namesTheLineOfALaterDocument() {
+    assertThatThrownBy(() -> ParsedQuads.parse(RdfFormat.JSON_LD, toJson("{}\n{}\n{'@id': 1}")))
+        .hasMessageStartingWith("input, line 3: ");
+  }
+}

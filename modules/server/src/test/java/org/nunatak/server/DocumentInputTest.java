@@ -1,0 +1,144 @@
+package org.nunatak.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.apache.jena.datatypes.TypeMapper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Each upload is applied whole and unchanged, or refused with its cause. */
+@Timeout(120)
+class DocumentInputTest {
+  @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(3);
+
+  private static final String JSON_LD = "application/ld+json";
+  private static final String RDF_XML = "application/rdf+xml";
+  private static final String RDF_START =
+      "<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns:u='u:'>";
+
+  private static HttpResponse<String> putGraph(String graphIri, String mediaType, String body)
+      throws Exception {
+    return CLUSTER.createClient(0).sendText("PUT", "/data?graph=" + graphIri, mediaType, body);
+  }
+
+  private static List<String> readGraph(String graphIri) throws Exception {
+    return CLUSTER
+        .createClient(1)
+        .selectRows(
+            "SELECT ?s ?o (LANG(?o) AS ?tag) { GRAPH <%s> { ?s ?p ?o } }".formatted(graphIri));
+  }
+
+  private static void assertRefused(HttpResponse<String> response, int status, String message) {
+    assertThat(response.body()).contains(message);
+    assertThat(response.statusCode()).isEqualTo(status);
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  @Test
+  void readsEveryGzipMemberOrRefusesTheBody() throws Exception {
+    TestClient client =
+        CLUSTER
+            .createClient(0)
+            .withHeaders("Content-Type", "text/turtle", "Content-Encoding", "gzip");
+    byte[] first = compressText("<u:s> <u:p> 1 .\n");
+    byte[] second = compressText("<u:s> <u:p> 2 .\n");
+    byte[] damaged = second.clone();
+    damaged[0] ^= 1;
+    for (byte[] rest : List.of(damaged, Arrays.copyOf(second, 5), Arrays.copyOf(second, 15))) {
+      assertRefused(
+          client.sendRequest("PUT", "/data?graph=u:gzip", Bytes.concat(first, rest)),
+          400,
+          "not valid gzip");
+    }
+    assertThat(readGraph("u:gzip")).isEmpty();
+    client.sendRequest("PUT", "/data?graph=u:gzip", Bytes.concat(first, second));
+    assertThat(readGraph("u:gzip")).containsExactlyInAnyOrder("u:s,1,", "u:s,2,");
+  }
+
+  @Test
+  void readsEveryJsonDocumentAndLanguageTag() throws Exception {
+    String documents =
+        """
+        {"@id": "u:s", "u:p": 1}
+        {"@id": "u:s", "u:p": {"@value": "x", "@language": "zh-classical"}}
+        """;
+    assertRefused(putGraph("u:json", JSON_LD, documents + "garbage"), 400, "line 3");
+    assertThat(readGraph("u:json")).isEmpty();
+    putGraph("u:json", JSON_LD, documents);
+    assertThat(readGraph("u:json")).containsExactlyInAnyOrder("u:s,1,", "u:s,x,zh-classical");
+  }
+
+  @Test
+  void keepsAnIriWithTheSchemeOfItsBase() throws Exception {
+    String graphIri = "urn:graph:reactome/v88";
+    putGraph(
+        graphIri, RDF_XML, RDF_START + "<u:C rdf:about='urn:miriam:uniprot:P23458'/></rdf:RDF>");
+    assertThat(readGraph(graphIri)).containsExactly("urn:miriam:uniprot:P23458,u:C,");
+  }
+
+  @Test
+  void namesEachLimitWithStatus413() throws Exception {
+    assertRefused(
+        putGraph("u:g", RDF_XML, RDF_START + "<u:a><u:p>".repeat(200)), 413, "256 levels");
+    assertRefused(putGraph("u:g", JSON_LD, "[".repeat(300)), 413, "256 levels");
+    assertRefused(putGraph("u:g", JSON_LD, "[" + "1".repeat(2000) + "]"), 413, "1000 digits");
+    assertRefused(
+        putGraph("u:g", RDF_XML, "<!DOCTYPE r [<!ENTITY e '" + "x".repeat(5000) + "'>]><r/>"),
+        413,
+        "4096 characters");
+    assertRefused(
+        putGraph("u:g", RDF_XML, "<!--" + "x".repeat(1 << 20) + "--><r/>"), 413, "1048576 bytes");
+  }
+
+  @Test
+  void keepsNoRecordOfDatatypes() throws Exception {
+    putGraph("u:datatypes", "text/turtle", "<u:s> <u:p> '1'^^<u:loaded> .");
+    assertThat(
+            CLUSTER
+                .createClient(0)
+                .selectRows(
+                    "SELECT (STRDT('1', <u:built>) AS ?o) { FILTER(sameTerm('1'^^<u:parsed>, '1'^^<u:parsed>)) }"))
+        .hasSize(1);
+    assertThat(readGraph("u:datatypes")).hasSize(1);
+    assertThat(TypeMapper.getInstance().listTypes())
+        .toIterable()
+        .noneMatch(type -> type.getURI().startsWith("u:"));
+  }
+
+  @Test
+  void writesBlankNodesOfTheChangeFeedInAngleBrackets() throws Exception {
+    TestClient client = CLUSTER.createClient(2);
+    String before =
+        client.sendQuery("ASK {}").headers().firstValue("Nunatak-Snapshot").orElseThrow();
+    putGraph("u:blank", "text/turtle", "_:a <u:blank> '_:a' .");
+    String label =
+        client
+            .sendRequest("GET", "/export")
+            .body()
+            .lines()
+            .filter(line -> line.endsWith("<u:blank> ."))
+            .findFirst()
+            .orElseThrow()
+            .split(" ", -1)[0];
+    assertThat(label).startsWith("_:");
+    assertThat(client.sendRequest("GET", "/changes?after=" + before).body())
+        .contains("A <%s> <u:blank> \"_:a\" <u:blank> .".formatted(label));
+  }
+}
