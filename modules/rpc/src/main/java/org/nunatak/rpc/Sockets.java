@@ -1,17 +1,17 @@
 package org.nunatak.rpc;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.net.StandardSocketOptions;
-import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -19,21 +19,17 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.CorruptDataException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Accepts and opens sockets, on short-lived threads that may block, and passes each to a network
- * thread of its lane. The opening end first sends 4 bytes: a magic number (2 bytes), the protocol
- * version and the lane.
+ * thread of its lane. Both ends first exchange a {@link Preamble}.
  */
 final class Sockets implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sockets.class);
-  private static final int MAGIC = 0x4E75;
-  private static final int PROTOCOL_VERSION = 1;
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int PREAMBLE_TIMEOUT_MILLIS = 5000;
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_SETUP_THREAD_COUNT = 1024;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -43,6 +39,11 @@ final class Sockets implements AutoCloseable {
   private final ServerSocketChannel listener;
   private final InetSocketAddress address;
   private final Thread acceptor;
+
+  /** A refused peer tries again every few milliseconds, so repeated warnings are suppressed. */
+  private final Cache<String, Boolean> recentWarnings =
+      CacheBuilder.newBuilder().expireAfterWrite(WARNING_INTERVAL).maximumSize(1024).build();
+
   private final ExecutorService setupExecutor =
       new ThreadPoolExecutor(
           0,
@@ -106,13 +107,16 @@ final class Sockets implements AutoCloseable {
         socket.bind(new InetSocketAddress(address.getAddress(), 0));
       }
       socket.socket().connect(target, CONNECT_TIMEOUT_MILLIS);
-      socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, encodePreamble(lane)));
+      Preamble.send(socket.socket(), lane);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel,
           tls == null ? null : tls.clientContext().newHandler(channel.alloc(), host, port));
       threads.getGroup(lane).register(channel);
     } catch (IOException | RuntimeException failure) {
+      if (failure instanceof ProtocolException) {
+        logWarning("cannot connect to %s:%d: %s".formatted(host, port, failure.getMessage()));
+      }
       closeSocket(socket);
       connection.handleClose("cannot connect: " + failure.getMessage());
     }
@@ -137,15 +141,15 @@ final class Sockets implements AutoCloseable {
 
   private void adoptSocket(SocketChannel socket, Connection connection) {
     try {
-      socket.socket().setSoTimeout(PREAMBLE_TIMEOUT_MILLIS);
-      Lane lane = decodePreamble(new DataInputStream(socket.socket().getInputStream()).readInt());
+      Lane lane = Preamble.receive(socket.socket());
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel, tls == null ? null : tls.serverContext().newHandler(channel.alloc()));
       threads.getGroup(lane).register(channel);
-    } catch (CorruptDataException failure) {
-      LOGGER.warn(
-          "refusing {}: {}", socket.socket().getRemoteSocketAddress(), failure.getMessage());
+    } catch (ProtocolException failure) {
+      logWarning(
+          "refusing a connection from %s: %s"
+              .formatted(socket.socket().getInetAddress().getHostAddress(), failure.getMessage()));
       closeSocket(socket);
     } catch (IOException | RuntimeException failure) {
       closeSocket(socket);
@@ -162,18 +166,10 @@ final class Sockets implements AutoCloseable {
     return channel;
   }
 
-  private static int encodePreamble(Lane lane) {
-    return MAGIC << 16 | PROTOCOL_VERSION << 8 | lane.ordinal();
-  }
-
-  private static Lane decodePreamble(int preamble) {
-    return Arrays.stream(Lane.values())
-        .filter(lane -> encodePreamble(lane) == preamble)
-        .findFirst()
-        .orElseThrow(() ->
-            new CorruptDataException(
-                "expected magic number %04x and protocol version %02x, received %08x"
-                    .formatted(MAGIC, PROTOCOL_VERSION, preamble)));
+  private void logWarning(String message) {
+    if (recentWarnings.asMap().putIfAbsent(message, true) == null) {
+      LOGGER.warn("{}", message);
+    }
   }
 
   private static InetSocketAddress resolveAddress(String host, int port) throws IOException {
