@@ -3,16 +3,21 @@ package org.nunatak.node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
 
 /**
  * Lets a node that has no leader ask other nodes for their cluster and its leader. Both sides learn
@@ -45,6 +50,7 @@ final class Discovery {
       RpcMethod.of("node.discover", Request.class, Answer.class);
 
   private final RedirectingTransport transport;
+  private final Map<Peer, String> resultsBySeed = new ConcurrentHashMap<>();
   private volatile Supplier<Announcement> announcementSupplier;
   private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
 
@@ -78,10 +84,27 @@ final class Discovery {
           transport
               .call(peer.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
               .thenApply(this::learnFrom)
-              .handle((announcement, _) -> Optional.ofNullable(announcement)));
+              .handle((announcement, failure) -> {
+                if (peer.nodeId() == Peer.ANY_NODE) {
+                  resultsBySeed.put(
+                      peer,
+                      failure == null
+                          ? "%s:%d has no cluster".formatted(peer.host(), peer.port())
+                          : String.valueOf(StoreException.from(failure).getMessage()));
+                }
+                return Optional.ofNullable(announcement);
+              }));
     }
     return Futures.collect(answers)
         .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Says, for a node that has found no cluster, what the last call to each seed returned. */
+  String describeSeeds(List<Peer> seeds) {
+    return seeds.stream()
+        .map(resultsBySeed::get)
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining("; "));
   }
 
   void forgetAddresses() {

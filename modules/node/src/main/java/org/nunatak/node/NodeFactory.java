@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeFactory.class);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
-  private static final int DISCOVERY_ATTEMPTS_PER_WARNING = 100;
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
   private final Environment environment;
   private final RedirectingTransport transport;
@@ -37,6 +37,7 @@ public final class NodeFactory {
   private final boolean hasData;
   private final Discovery discovery;
   private final long startNanos;
+  private long lastWarningNanos;
 
   /** The last announcement that a member of a cluster sent to this node. */
   private volatile Discovery.@Nullable Announcement receivedAnnouncement;
@@ -55,6 +56,7 @@ public final class NodeFactory {
     hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
     discovery = new Discovery(this.transport, hasData);
     startNanos = loop.getNanoTime();
+    lastWarningNanos = startNanos;
     discovery.setRequestListener(request -> {
       if (request.announcement().clusterId() != 0) {
         receivedAnnouncement = request.announcement();
@@ -108,7 +110,7 @@ public final class NodeFactory {
       replaceIdentity(identity, failure);
       return;
     }
-    discoverCluster(0);
+    discoverCluster();
   }
 
   /** Treats damaged files as a lost disk, provided that there are other nodes to copy from. */
@@ -119,26 +121,28 @@ public final class NodeFactory {
     }
     LOGGER.error("the data directory is damaged; rejoining as a new node", failure);
     if (damaged == null) {
-      discoverCluster(0);
+      discoverCluster();
     } else {
       createNode(damaged.clusterId(), false, damaged.knownPeers());
     }
   }
 
-  private void discoverCluster(int attemptCount) {
+  private void discoverCluster() {
     List<Peer> otherSeeds = getOtherSeeds();
-    if (attemptCount % DISCOVERY_ATTEMPTS_PER_WARNING == DISCOVERY_ATTEMPTS_PER_WARNING - 1) {
-      LOGGER.warn("waiting for a member of the cluster at one of {}", otherSeeds);
+    if (loop.getNanoTime() - lastWarningNanos > WARNING_INTERVAL.toNanos()) {
+      lastWarningNanos = loop.getNanoTime();
+      LOGGER.warn(
+          "waiting for a member of a cluster at the join addresses, which must all name HTTP ports or all internal ports: {}",
+          discovery.describeSeeds(otherSeeds));
     }
     Futures.onCompletion(
         discovery.askPeers(otherSeeds),
         loop,
-        answers -> runStep(() -> handleAnswers(answers, otherSeeds.size(), attemptCount)),
+        answers -> runStep(() -> handleAnswers(answers, otherSeeds.size())),
         environment::halt);
   }
 
-  private void handleAnswers(
-      List<Discovery.Announcement> answers, int askedCount, int attemptCount) {
+  private void handleAnswers(List<Discovery.Announcement> answers, int askedCount) {
     for (Discovery.Announcement answer : answers) {
       if (answer.clusterId() != 0) {
         createNode(answer.clusterId(), false, List.of());
@@ -159,7 +163,7 @@ public final class NodeFactory {
       LOGGER.info("creating a new cluster");
       createNode(NodeIdentity.createId(environment.getRandom()), true, List.of());
     } else {
-      loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(attemptCount + 1));
+      loop.schedule(DISCOVERY_INTERVAL, this::discoverCluster);
     }
   }
 

@@ -185,8 +185,12 @@ class NettyTransportTest {
     CompletableFuture<Empty> slowCall = client.call(serverPeer, NOTIFY, "", Duration.ofDays(1));
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Peer silentPeer = new Peer(9, HOST, silent.getLocalPort());
-      assertThat(awaitFailure(client.call(silentPeer, ECHO, new byte[1], Duration.ofDays(1))))
-          .hasMessageContaining("does not answer");
+      CompletableFuture<byte[]> call =
+          client.call(silentPeer, ECHO, new byte[1], Duration.ofDays(1));
+      try (Socket socket = silent.accept()) {
+        Preamble.receive(socket);
+        assertThat(awaitFailure(call)).hasMessageContaining("does not answer");
+      }
     }
     assertFailure(client.call(serverPeer, NOTIFY, "", Duration.ofMillis(300)), Code.TIMEOUT);
     assertThat(slowCall).isNotDone();
