@@ -171,6 +171,15 @@ class RequestValidationTest {
     storeQuads();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "graph=urn:g1"})
+  void refusesToReplaceAGraphWithTheQuadsOfAnother(String target) throws Exception {
+    assertRefused(
+        client.sendText(
+            "PUT", "/data?" + target, "application/trig", "<urn:g2> {" + STATEMENT + "}"),
+        "none for the replaced graph");
+  }
+
   @Test
   void exportsTheSelectedGraphs() throws Exception {
     assertThat(client.sendRequest("GET", "/export?graph=urn:g1").body().lines())

@@ -124,7 +124,7 @@ public final class UpdateRunner {
       boolean existed = graphIri == null || transaction.hasStatements(graph);
       digest.setGraphExisted(existed);
       if (replaces && existed) {
-        transaction.clearGraph(graph);
+        transaction.prepareReplacement(graph);
       }
       for (RdfDocument document : documents) {
         RdfFormat format = RdfFormat.findByMediaType(document.mediaType());

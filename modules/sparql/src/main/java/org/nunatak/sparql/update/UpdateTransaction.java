@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.TemplateTerms;
 import org.nunatak.sparql.results.TermRows;
 import org.nunatak.sparql.syntax.DataUpdate;
+import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -47,6 +49,7 @@ final class UpdateTransaction implements AutoCloseable {
   /** Opened on first use: a request that only adds statements needs none. */
   private @Nullable CompletableFuture<Snapshot> snapshot;
 
+  private @Nullable ReplacementCheck replacementCheck;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
   UpdateTransaction(
@@ -164,6 +167,17 @@ final class UpdateTransaction implements AutoCloseable {
     transferGraph(graph, null, true);
   }
 
+  /** Clears {@code graph}, which has statements, for the documents that are added next. */
+  void prepareReplacement(Node graph) {
+    clearGraph(graph);
+    replacementCheck =
+        new ReplacementCheck(
+            GraphPatterns.isDefaultGraph(graph)
+                ? IndexOrder.DEFAULT_GRAPH
+                : dictionary
+                    .findIds(TermBatch.fromNodes(List.of(graph)), getSnapshot().getTimestamp())[0]);
+  }
+
   /** Adds the statements of {@code source} to {@code destination}, if any, and may retract them. */
   void transferGraph(Node source, @Nullable Node destination, boolean retracts) {
     modifyStatements(
@@ -188,6 +202,9 @@ final class UpdateTransaction implements AutoCloseable {
     Consumer<long[]> addQuads =
         quads -> {
           options.deadline().checkActive();
+          if (replacementCheck != null) {
+            replacementCheck.observeQuads(quads);
+          }
           changes.addQuads(quads, quads.length / WIDTH);
         };
     try {
@@ -206,6 +223,9 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Returns the commit timestamp. The transaction may be closed before the future completes. */
   CompletableFuture<Long> commitChanges() {
+    if (replacementCheck != null) {
+      replacementCheck.checkComplete();
+    }
     return keepSnapshotDuring(
         changes.commitChanges(
             snapshot == null ? 0 : getSnapshot().getTimestamp(),
