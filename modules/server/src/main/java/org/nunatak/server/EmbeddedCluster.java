@@ -82,7 +82,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     for (int index : indexes) {
       Map<String, String> values = new HashMap<>(settingValues);
       values.put("data-dir", directory.resolve("node-" + index).toString());
-      values.put("founding-delay", "0s");
+      values.put("founding-delay", "1ms");
       values.put("port", Integer.toString(basePort + index));
       values.put(
           "join",
