@@ -45,6 +45,11 @@ term is durable on a majority yet, so the acknowledgement waits for the lexicon 
 minted or templated ID in the commit. The price is that a commit needs those ranges' majorities even
 for old terms.
 
+**A key is bound to its request in the log.** The outcome of a keyed request is stored inside a wrapper
+with a 64-bit digest of the request and the one bit that decides between 201, 204 and 404. A new component
+in `Commit` would have made earlier logs unreadable, and a record of its own would have doubled the entries.
+Taking 32 bits of the transaction ID for the digest needed no new format, but left both too short.
+
 **Pull, not push.** Nodes fetch the log with a held request. That batches under load, applies
 backpressure without extra messages, and leaves the server with no state but a cached filter.
 Large clusters use [relays and streams](relays.md) on top of that.

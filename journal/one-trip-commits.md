@@ -25,9 +25,9 @@ index, and a window of their hashes shows that none had the same term. The leade
 terms and the commit back to back. The term record carries the predicted IDs: replicas start their
 search there, and halt if they mint anything else.
 
-A load's batches, and the terms of updates with variables in their templates, are opaque to the leader.
-A commit whose lookup is older than such a batch takes the old two trips: 4 to 10% of the commits in a
-scaled-down working day, none in runs without a load.
+In the first design, a load's batches and the terms of updates with variables in their templates were
+opaque to the leader. A commit whose lookup was older than such a batch took the old two trips: 4 to 10% of
+the commits in a scaled-down working day. [No batch is opaque](#no-opaque-batches) any more.
 
 ## What went wrong: the fallback fed itself
 
@@ -43,6 +43,43 @@ nodes at 2,000 commits/s and with no load, it closed the loop: per 5 s there wer
 stable state at some rate. Now there is none, and terms go ahead only if a separate batch touched one of
 their own shards, or the lookup is older than the leader's window. No fallback can cause another.
 Nine overloaded nodes on 8 cores then predicted 96 to 98% of the commits, with 9 to 16 repeated lookups per 100.
+
+## No opaque batches
+
+On 48 machines, updates with `WHERE` made commits repeat their lookup 1.3 times on average, and after a
+change of leader 100 commits per second took 1 to 5 s for 25 s. Each opaque batch made the commits in
+flight fall back, their batches spoiled further shards, and those victims could only retry.
+
+`CommitTraffic` reproduces the repetitions in the simulator: a round trip of 3 ms, 4 new terms per commit, a
+quarter of the commits interning their terms first, and 10 staged batches per second. It does not reproduce
+the seconds of latency, probably because it charges no CPU time, so that retries lengthen no queue.
+
+| 12 nodes | Repeated lookups per commit | p50, ms | Messages per commit |
+|---|---|---|---|
+| Before, 2,000 commits/s | 0.48 | 27.8 | 18.2 |
+| Before, 7,000 commits/s | 0.95 | 31.2 | 15.5 |
+| Before, 2,000 commits/s, after the loss of the leader | 0.53 | 28.5 | 17.3 |
+| Now, 2,000 commits/s, with or without that loss | 0 | 17.6 | 15.1 |
+
+| Option | Verdict |
+|---|---|
+| Placeholders for `WHERE` updates alone | Built, because it saves them a trip. Loads would still start the loop |
+| Admit opaque batches in bursts, and let their victims retry without a fallback | No loop, but a fifth of the commits would pay a second round at one burst per 100 ms. Not built |
+| A batch reserves one ID per submitted term, and duplicates leave holes | A shard would no longer be a dense sequence: new formats for the lexicon, its copies and backups. Not built |
+| Trust equal fingerprints to be equal terms | One collision would make the leader's count wrong, and halt every replica on a committed record |
+| The leader drops the terms whose fingerprints have occurred since their lookup (chosen) | Every term that enters the log is new, so counts are exact without holes. A collision costs its term one more lookup |
+
+A loader looks its terms up anyway. Its reference now comes with the shard sizes, the position of that lookup,
+and 8 bytes per term, none of which is logged. If fingerprints match, a `SkipStagedTerms` record before the
+reference lists them. The loader's final lookup finds the dropped terms, or submits them again.
+
+A lookup is repeated only if one of its own terms was minted meanwhile, or if it is older than the leader's
+window: 262,144 terms of small batches and 4 million of large ones. A refusal appends nothing, so it cannot
+cause another. A new leader starts with an empty window, which costs the commits that waited for it one
+lookup each. Rebuilding the window would need the fingerprints in the log, to save one round after an election.
+
+The lookup itself stays: only a holder of the shard can know that a term is absent. It is local on a node
+that has the shard, and may be seconds old.
 
 ## No snapshot for a write that reads nothing
 

@@ -39,7 +39,11 @@ public final class ClusterState {
     RangeMap ranges = rangeMap;
     long watermark = metadata.watermark();
     switch (record) {
-      case LogRecord.Commit _, LogRecord.Abort _, LogRecord.Intern _, LogRecord.InternStaged _ -> {
+      case LogRecord.Commit _,
+          LogRecord.Abort _,
+          LogRecord.Intern _,
+          LogRecord.SkipStagedTerms _,
+          LogRecord.InternStaged _ -> {
         return this;
       }
       case LogRecord.Checkpoint checkpoint -> {

@@ -3,7 +3,6 @@ package org.nunatak.cluster;
 import java.util.List;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
-import org.nunatak.term.TermBatch;
 
 /** The messages that the leader handles. Other nodes refuse them with {@code WRONG_NODE}. */
 public final class LeaderMethods {
@@ -22,15 +21,19 @@ public final class LeaderMethods {
   public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
       RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);
 
-  /** Orders a batch of terms and returns its committed position. */
-  public static final RpcMethod<TermBatch, Long> INTERN =
-      RpcMethod.ofControl("leader.intern", TermBatch.class, Long.class);
+  /** Like {@link #SUBMIT}, for a reference to staged terms, whose fingerprints are large. */
+  public static final RpcMethod<Submission, Submission.Result> SUBMIT_BULK =
+      RpcMethod.ofBulk("leader.submitBulk", Submission.class, Submission.Result.class);
+
+  /** Orders those terms that are certainly new, and returns the position for the next lookup. */
+  public static final RpcMethod<Submission.NewTerms, Long> INTERN =
+      RpcMethod.ofControl("leader.intern", Submission.NewTerms.class, Long.class);
 
   /**
    * Like {@link #INTERN}, for batches that must not crowd out commits and the log's own messages.
    */
-  public static final RpcMethod<TermBatch, Long> INTERN_BULK =
-      RpcMethod.ofBulk("leader.internBulk", TermBatch.class, Long.class);
+  public static final RpcMethod<Submission.NewTerms, Long> INTERN_BULK =
+      RpcMethod.ofBulk("leader.internBulk", Submission.NewTerms.class, Long.class);
 
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =

@@ -32,7 +32,8 @@ public sealed interface LogRecord extends LogPayload {
   /**
    * Mints the absent terms in batch order.
    *
-   * @param predictedIds the ID of each term, all of which are new, or empty if that is unknown
+   * @param predictedIds the ID of each term, all of which are new, or empty if an earlier release
+   *     did not predict them
    */
   record Intern(TermBatch terms, long[] predictedIds) implements LogRecord {
     public Intern(TermBatch terms) {
@@ -46,6 +47,12 @@ public sealed interface LogRecord extends LogPayload {
       return new Intern(TermShards.select(terms, indexes), selectedIds);
     }
   }
+
+  /**
+   * Removes terms from the batch that is staged under {@code batchId}, before its {@link
+   * InternStaged}. Each has the fingerprint of a term that was minted after the batch's lookup.
+   */
+  record SkipStagedTerms(TransactionId batchId, long[] fingerprints) implements LogRecord {}
 
   /** Mints the terms that are staged under {@code id} on every voter of {@code spans}. */
   record InternStaged(TransactionId id, List<Span> spans) implements Outcome {}

@@ -1,5 +1,6 @@
 package org.nunatak.cluster;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
@@ -24,16 +25,37 @@ public record Submission(
   public sealed interface Condition {}
 
   /**
-   * The distinct terms for which a commit holds {@link Placeholders}. None is a template.
+   * Distinct terms that a lookup did not find. A commit holds {@link Placeholders} for them.
    *
    * @param shardTermCounts for each term, the size of its shard at {@code lookupPosition} or later
    * @param lookupPosition a committed position at which all the terms were absent
    */
   public record NewTerms(TermBatch terms, long[] shardTermCounts, long lookupPosition)
-      implements Condition {}
+      implements Condition {
+    /** Returns the part with the terms at the distinct {@code indexes}. */
+    public NewTerms select(int[] indexes) {
+      return indexes.length == terms.getCount()
+          ? this
+          : new NewTerms(
+              TermShards.select(terms, indexes),
+              Arrays.stream(indexes).mapToLong(index -> shardTermCounts[index]).toArray(),
+              lookupPosition);
+    }
+  }
 
-  /** The nodes that have fsynced each span of a batch of terms. */
-  public record StagedOn(List<LogRecord.StagedSpan> spans) implements Condition {}
+  /**
+   * {@link NewTerms} that are staged on their replicas.
+   *
+   * @param spans the nodes that have fsynced each span of the batch
+   * @param fingerprints the sorted results of {@link TermShards#computeFingerprint}
+   * @param termCountByShard the size at {@code lookupPosition} or later of each shard of the batch
+   */
+  public record StagedOn(
+      List<LogRecord.StagedSpan> spans,
+      long[] fingerprints,
+      long[] termCountByShard,
+      long lookupPosition)
+      implements Condition {}
 
   /**
    * The statements that a load retracts.
@@ -58,7 +80,7 @@ public record Submission(
   /** There is no outcome for the ID. Only a lookup gets this answer. */
   public record Absent() implements Result {}
 
-  /** The commit was not ordered. Its new terms must be looked up at the committed position. */
+  /** The record was not ordered. Its new terms must be looked up at the committed position. */
   public record LookupRequired(long position) implements Result {}
 
   /**

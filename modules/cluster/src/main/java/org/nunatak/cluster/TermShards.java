@@ -1,5 +1,7 @@
 package org.nunatak.cluster;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.nunatak.term.IriTemplates;
@@ -23,6 +25,30 @@ public final class TermShards {
   /** Returns the shard of each term. */
   public static IntStream listShards(TermBatch terms) {
     return IntStream.range(0, terms.getCount()).map(index -> getShard(terms, index));
+  }
+
+  /** Returns a hash of the term at {@code index} from which its shard can be read. */
+  public static long computeFingerprint(TermBatch terms, int index) {
+    int start = terms.getStart(index);
+    long hash = TermBytes.computeHash(terms.data(), start, terms.getEnd(index));
+    return hash * TermIds.SHARD_COUNT + TermBytes.getShard(terms.data()[start], hash);
+  }
+
+  public static long[] computeFingerprints(TermBatch terms) {
+    long[] fingerprints = new long[terms.getCount()];
+    Arrays.setAll(fingerprints, index -> computeFingerprint(terms, index));
+    return fingerprints;
+  }
+
+  public static int getFingerprintShard(long fingerprint) {
+    return Math.floorMod(fingerprint, TermIds.SHARD_COUNT);
+  }
+
+  /** Returns the indexes of the terms that have none of {@code fingerprints}. */
+  public static int[] findOtherTerms(TermBatch terms, LongSet fingerprints) {
+    return IntStream.range(0, terms.getCount())
+        .filter(index -> !fingerprints.contains(computeFingerprint(terms, index)))
+        .toArray();
   }
 
   /** Returns the shard that is needed to decode {@code id}, or {@link #NONE}. */

@@ -20,7 +20,8 @@ final class ClusterTermResolver implements TermResolver {
   ClusterTermResolver(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
     mintedTerms = new MintedTermReader(context, reader, cacheBytes);
-    encoder = new TermEncoder(context, mintedTerms);
+    encoder =
+        new TermEncoder(context, mintedTerms, new NewTermFinder(context, reader, mintedTerms));
     decoder = new TermDecoder(mintedTerms);
     rowTerms = mintedTerms.createRowTerms();
   }
@@ -32,10 +33,6 @@ final class ClusterTermResolver implements TermResolver {
 
   TermEncoder getEncoder() {
     return encoder;
-  }
-
-  MintedTermReader getMintedTermReader() {
-    return mintedTerms;
   }
 
   @Override

@@ -68,7 +68,9 @@ public final class LeaderClient {
       Duration timeout) {
     return start(
         new Call<>(
-            LeaderMethods.SUBMIT,
+            condition instanceof Submission.StagedOn
+                ? LeaderMethods.SUBMIT_BULK
+                : LeaderMethods.SUBMIT,
             firstPosition ->
                 new Submission(record, binding, firstPosition, validatedPosition, condition),
             true,

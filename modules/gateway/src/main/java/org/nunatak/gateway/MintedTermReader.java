@@ -7,19 +7,18 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
-import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /**
@@ -79,22 +78,18 @@ final class MintedTermReader {
 
   /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
   CompletableFuture<long[]> findIds(TermBatch terms, long position) {
-    return findIds(terms, position, SearchStarts.NONE);
-  }
 
-  /** Like the other form; {@code starts} shortens the search of the local lexicon. */
-  CompletableFuture<long[]> findIds(TermBatch terms, long position, SearchStarts starts) {
     Replica replica = context.replica();
     boolean isCurrent = replica.getAppliedPosition() >= position;
     SpanSet served = replica.getServedSpans();
     // Even a shard that is not served holds only true mappings, so a hit needs no check.
-    long[] ids = lexicon.findIds(terms, starts);
+    long[] ids = lexicon.findIds(terms);
     SpanSet authoritative =
         isCurrent && served == replica.getServedSpans() ? served : SpanSet.EMPTY;
     if (authoritative.containsAll(Keyspace.LEXICON)) {
       return CompletableFuture.completedFuture(ids);
     }
-    boolean isCached = ids.length <= CACHED_LOOKUP_SIZE;
+
     IntArrayList indexes = new IntArrayList();
     IntArrayList shards = new IntArrayList();
     for (int index = 0; index < ids.length; index++) {
@@ -103,11 +98,8 @@ final class MintedTermReader {
         if (authoritative.containsShard(shard)) {
           continue;
         }
-        Long cachedId =
-            isCached || shard == 0 ? idsByTerm.getIfPresent(wrapTerm(terms, index)) : null;
-        if (cachedId != null) {
-          ids[index] = cachedId;
-        } else {
+        ids[index] = findCachedId(terms, index);
+        if (ids[index] == TermIds.UNBOUND) {
           indexes.add(index);
           shards.add(shard);
         }
@@ -126,7 +118,7 @@ final class MintedTermReader {
               for (int element = 0; element < selected.length; element++) {
                 long id = foundIds[element];
                 ids[selected[element]] = id;
-                if (id != TermIds.UNBOUND && (isCached || TermIds.getShard(id) == 0)) {
+                if (id != TermIds.UNBOUND) {
                   cacheId(terms, selected[element], id);
                 }
               }
@@ -140,17 +132,28 @@ final class MintedTermReader {
     if (!context.replica().getServedSpans().containsAll(Keyspace.LEXICON)) {
       for (int index = 0; index < ids.length; index++) {
         if (ids[index] == TermIds.UNBOUND) {
-          ids[index] =
-              Objects.requireNonNullElse(
-                  idsByTerm.getIfPresent(wrapTerm(terms, index)), TermIds.UNBOUND);
+          ids[index] = findCachedId(terms, index);
         }
       }
     }
     return ids;
   }
 
+  /** Returns the cached ID of the term at {@code index}, or 0. */
+  long findCachedId(TermBatch terms, int index) {
+    Long id = isCacheable(terms, index) ? idsByTerm.getIfPresent(wrapTerm(terms, index)) : null;
+    return id == null ? TermIds.UNBOUND : id;
+  }
+
   void cacheId(TermBatch terms, int index, long id) {
-    idsByTerm.put(ByteBuffer.wrap(terms.copyTerm(index)), id);
+    if (isCacheable(terms, index)) {
+      idsByTerm.put(ByteBuffer.wrap(terms.copyTerm(index)), id);
+    }
+  }
+
+  private static boolean isCacheable(TermBatch terms, int index) {
+    return terms.getCount() <= CACHED_LOOKUP_SIZE
+        || terms.data()[terms.getStart(index)] == TermBytes.TEMPLATE;
   }
 
   /** Returns the terms of the first {@code count} minted IDs. */

@@ -2,15 +2,16 @@ package org.nunatak.gateway;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Placeholders;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.term.TermBatch;
@@ -45,63 +46,77 @@ final class NewTermFinder {
             context,
             rangeReader,
             RpcMethod.of("lexicon.findNewTerms", TermBatch.class, Lookup.class),
-            (read, _, terms) -> lookUpTerms(read.getLexicon(), read.getTimestamp(), terms));
+            (read, _, terms) ->
+                new Lookup(
+                    read.getTimestamp(), lookUpTerms(read.getLexicon(), terms, SearchStarts.NONE)));
   }
 
-  /** Looks up the distinct minted {@code terms} at {@code position} or later. */
-  CompletableFuture<Result> findNewTerms(TermBatch terms, long position) {
+  /**
+   * Looks up the distinct minted {@code terms} at {@code position} or later: in the local lexicon,
+   * whose search {@code starts} shortens, then in the cache, and then on the replicas.
+   */
+  CompletableFuture<Result> findNewTerms(TermBatch terms, long position, SearchStarts starts) {
     if (terms.getCount() == 0) {
       return CompletableFuture.completedFuture(new Result(new long[0], null));
     }
-    int[] shards = TermShards.listShards(terms).toArray();
-    Lookup local = lookUpLocally(terms, shards, position);
-    return local != null
-        ? CompletableFuture.completedFuture(createResult(terms, local))
-        : lookUpOnReplicas(terms, shards, position)
-            .thenApply(lookup -> createResult(terms, lookup));
-  }
-
-  /** Returns null unless this node has applied {@code position} and serves all {@code shards}. */
-  private @Nullable Lookup lookUpLocally(TermBatch terms, int[] shards, long position) {
     Replica replica = context.replica();
     long appliedPosition = replica.getAppliedPosition();
     SpanSet served = replica.getServedSpans();
-    if (appliedPosition < position || !Arrays.stream(shards).allMatch(served::containsShard)) {
-      return null;
+    long[] values = lookUpTerms(replica.getLexicon(), terms, starts);
+    // Even a shard that is not served holds only true mappings, so a hit needs no check.
+    SpanSet authoritative =
+        appliedPosition >= position && served == replica.getServedSpans() ? served : SpanSet.EMPTY;
+    if (authoritative.containsAll(Keyspace.LEXICON)) {
+      return CompletableFuture.completedFuture(
+          createResult(terms, new Lookup(appliedPosition, values)));
     }
-    Lookup lookup = lookUpTerms(replica.getLexicon(), appliedPosition, terms);
-    return served == replica.getServedSpans() ? lookup : null;
+    LongAccumulator lookupPosition = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    IntArrayList indexes = new IntArrayList();
+    IntArrayList shards = new IntArrayList();
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] > 0) {
+        continue;
+      }
+      int shard = TermShards.getShard(terms, index);
+      if (authoritative.containsShard(shard)) {
+        lookupPosition.accumulate(appliedPosition);
+        continue;
+      }
+      values[index] = reader.findCachedId(terms, index);
+      if (values[index] == TermIds.UNBOUND) {
+        indexes.add(index);
+        shards.add(shard);
+      }
+    }
+    CompletableFuture<Void> remoteLookup =
+        indexes.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : lookupRead.read(
+                indexes.toIntArray(),
+                shards.toIntArray(),
+                position,
+                selected -> TermShards.select(terms, selected),
+                (selected, part) -> {
+                  lookupPosition.accumulate(part.position());
+                  for (int element = 0; element < selected.length; element++) {
+                    values[selected[element]] = part.values()[element];
+                    if (part.values()[element] > 0) {
+                      reader.cacheId(terms, selected[element], part.values()[element]);
+                    }
+                  }
+                });
+    return remoteLookup.thenApply(
+        _ -> createResult(terms, new Lookup(lookupPosition.get(), values)));
   }
 
-  private CompletableFuture<Lookup> lookUpOnReplicas(TermBatch terms, int[] shards, long position) {
-    long[] values = new long[shards.length];
-    LongArrayList positions = new LongArrayList();
-    return lookupRead
-        .read(
-            IntStream.range(0, shards.length).toArray(),
-            shards,
-            position,
-            selected -> TermShards.select(terms, selected),
-            (selected, part) -> {
-              positions.add(part.position());
-              for (int element = 0; element < selected.length; element++) {
-                values[selected[element]] = part.values()[element];
-                if (part.values()[element] > 0) {
-                  reader.cacheId(terms, selected[element], part.values()[element]);
-                }
-              }
-            })
-        .thenApply(_ -> new Lookup(positions.longStream().min().orElseThrow(), values));
-  }
-
-  private static Lookup lookUpTerms(Lexicon lexicon, long position, TermBatch terms) {
-    long[] values = lexicon.findIds(terms);
+  private static long[] lookUpTerms(Lexicon lexicon, TermBatch terms, SearchStarts starts) {
+    long[] values = lexicon.findIds(terms, starts);
     for (int index = 0; index < values.length; index++) {
       if (values[index] == TermIds.UNBOUND) {
         values[index] = ~lexicon.getTermCount(TermShards.getShard(terms, index));
       }
     }
-    return new Lookup(position, values);
+    return values;
   }
 
   private static Result createResult(TermBatch terms, Lookup lookup) {

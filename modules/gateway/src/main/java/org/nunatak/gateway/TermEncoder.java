@@ -1,18 +1,12 @@
 package org.nunatak.gateway;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.nunatak.cluster.Placeholders;
+import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.term.InlineLiterals;
@@ -26,23 +20,21 @@ final class TermEncoder {
   /** Most larger batches have too many unknown terms, and would be looked up twice. */
   private static final int KNOWN_TERM_LIMIT = 1_024;
 
-  /**
-   * Terms of which some have no known ID.
-   *
-   * @param ids for each term, its ID or its placeholder in {@code unknownTerms}
-   * @param unknownTerms a small batch of distinct terms that are neither inline nor templated
-   */
-  record PartialEncoding(long[] ids, TermBatch unknownTerms) {}
-
   private final GatewayContext context;
   private final MintedTermReader reader;
+  private final NewTermFinder finder;
   private final TermMinter minter;
   private final HotTermCache hotTerms = new HotTermCache();
 
-  TermEncoder(GatewayContext context, MintedTermReader reader) {
+  TermEncoder(GatewayContext context, MintedTermReader reader, NewTermFinder finder) {
     this.context = context;
+    this.finder = finder;
     this.reader = reader;
     minter = new TermMinter(context);
+  }
+
+  NewTermFinder getNewTermFinder() {
+    return finder;
   }
 
   CompletableFuture<long[]> findIds(TermBatch terms, long snapshot) {
@@ -66,29 +58,18 @@ final class TermEncoder {
   }
 
   private CompletableFuture<PartialEncoding> addPlaceholders(TermBatch terms, long[] ids) {
-    Map<ByteBuffer, Long> placeholdersByTerm = new HashMap<>();
-    IntArrayList unknownIndexes = new IntArrayList();
     for (int index = 0; index < ids.length; index++) {
-      if (ids[index] != TermIds.UNBOUND) {
-        continue;
-      }
-      int start = terms.getStart(index);
-      int end = terms.getEnd(index);
-      if (IriTemplates.findNumberStart(terms.data(), start, end) >= 0) {
+      if (ids[index] == TermIds.UNBOUND
+          && IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index))
+              >= 0) {
         return internCompletely(terms);
       }
-      ids[index] =
-          placeholdersByTerm.computeIfAbsent(
-              ByteBuffer.wrap(terms.data(), start, end - start),
-              _ -> Placeholders.create(unknownIndexes.size()));
-      if (placeholdersByTerm.size() > unknownIndexes.size()) {
-        unknownIndexes.add(index);
-      }
     }
-    TermBatch unknownTerms = TermShards.select(terms, unknownIndexes.toIntArray());
+    PartialEncoding encoding = PartialEncoding.addPlaceholders(terms, ids);
+    TermBatch unknownTerms = encoding.unknownTerms();
     return TermMinter.isSmall(unknownTerms)
             && unknownTerms.getCount() <= ShardedRead.SMALL_BATCH_SIZE
-        ? CompletableFuture.completedFuture(new PartialEncoding(ids, unknownTerms))
+        ? CompletableFuture.completedFuture(encoding)
         : internCompletely(terms);
   }
 
@@ -142,45 +123,40 @@ final class TermEncoder {
   }
 
   private CompletableFuture<long[]> internMintedTerms(TermBatch terms) {
-    Supplier<SearchStarts> shardEnds = context.replica().getLexicon().recordShardEnds();
-    return reader
-        .findIds(terms, RangeReader.ANY_SNAPSHOT)
-        .thenCompose(ids -> {
-          int[] missing =
-              IntStream.range(0, ids.length)
-                  .filter(index -> ids[index] == TermIds.UNBOUND)
-                  .toArray();
-          if (missing.length == 0) {
-            return CompletableFuture.completedFuture(ids);
-          }
-          SearchStarts starts = shardEnds.get();
-          return resolveInto(
-              ids,
-              terms,
-              missing,
-              newTerms ->
-                  minter
-                      .mintTerms(newTerms, starts)
-                      .thenCompose(position -> findMintedIds(newTerms, position, starts)));
-        });
+    PartialEncoding distinct = PartialEncoding.addPlaceholders(terms, new long[terms.getCount()]);
+    return internDistinctTerms(distinct.unknownTerms(), RangeReader.ANY_SNAPSHOT, SearchStarts.NONE)
+        .thenApply(ids -> Placeholders.resolve(distinct.ids(), ids));
   }
 
-  private CompletableFuture<long[]> findMintedIds(
-      TermBatch terms, long position, SearchStarts starts) {
-    // A long lookup must not run on the apply loop, which completes the wait.
+  /**
+   * Looks {@code terms} up at {@code position} or later, and mints the absent ones. The next lookup
+   * finds them all, unless the leader changed or a fingerprint collided.
+   */
+  private CompletableFuture<long[]> internDistinctTerms(
+      TermBatch terms, long position, SearchStarts knownStarts) {
+    // Long work must not run on the network thread or the apply loop that completes a wait.
     Executor executor =
         terms.getCount() > ShardedRead.SMALL_BATCH_SIZE
             ? context.environment().getIoExecutor()
             : Runnable::run;
-    return context
-        .waitBrieflyForApplied(position)
-        .thenComposeAsync(_ -> reader.findIds(terms, position, starts), executor)
-        .thenApply(ids -> {
-          checkState(
-              Arrays.stream(ids).allMatch(id -> id != TermIds.UNBOUND),
-              "a term that was minted by position %s has no ID",
-              position);
-          return ids;
+    Supplier<SearchStarts> shardEnds = context.replica().getLexicon().recordShardEnds();
+    return finder
+        .findNewTerms(terms, position, knownStarts)
+        .thenCompose(found -> {
+          Submission.NewTerms newTerms = found.newTerms();
+          if (newTerms == null) {
+            return CompletableFuture.completedFuture(found.ids());
+          }
+          SearchStarts starts = shardEnds.get();
+          return CompletableFuture.completedFuture(newTerms)
+              .thenComposeAsync(_ -> minter.mintTerms(newTerms, starts), executor)
+              .thenCompose(mintPosition ->
+                  context
+                      .waitBrieflyForApplied(mintPosition)
+                      .thenComposeAsync(
+                          _ -> internDistinctTerms(newTerms.terms(), mintPosition, starts),
+                          executor))
+              .thenApply(ids -> Placeholders.resolve(found.ids(), ids));
         });
   }
 

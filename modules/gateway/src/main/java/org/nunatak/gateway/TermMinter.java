@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.SearchStarts;
@@ -61,22 +63,23 @@ final class TermMinter {
   }
 
   /**
-   * Returns a committed position at which all {@code terms} have IDs. Terms of one shard that fit
-   * into one batch are minted in the given order, on which a restore relies.
+   * Returns a committed position at which {@code terms} have IDs, unless the leader could not rule
+   * out that they had been minted since their lookup. Terms of one shard that fit into one batch
+   * are minted in the given order, on which a restore relies.
    */
-  CompletableFuture<Long> mintTerms(TermBatch terms, SearchStarts starts) {
+  CompletableFuture<Long> mintTerms(NewTerms terms, SearchStarts starts) {
     // The limits apply to a replica's part, which shrinks as the cluster grows.
     ClusterState state = context.getState();
     int scale = Math.max(1, state.getNodes().size() / Math.max(1, state.getReplicationFactor()));
     return orderBatches(terms, scale, batch -> stageBatch(batch, starts, STAGING_ATTEMPT_LIMIT));
   }
 
-  private CompletableFuture<Long> logTerms(TermBatch terms) {
+  private CompletableFuture<Long> logTerms(NewTerms terms) {
     return orderBatches(terms, 1, this::logBatch);
   }
 
-  private CompletableFuture<Long> logBatch(TermBatch terms) {
-    return isSmall(terms)
+  private CompletableFuture<Long> logBatch(NewTerms terms) {
+    return isSmall(terms.terms())
         ? context.leader().call(LeaderMethods.INTERN, terms, TIMEOUT)
         : bulkInterns.submit(() ->
             context.leader().call(LeaderMethods.INTERN_BULK, terms, TIMEOUT, STAGING_TIMEOUT));
@@ -92,15 +95,15 @@ final class TermMinter {
    * position.
    */
   private static CompletableFuture<Long> orderBatches(
-      TermBatch terms, int scale, Function<TermBatch, CompletableFuture<Long>> orderBatch) {
+      NewTerms newTerms, int scale, Function<NewTerms, CompletableFuture<Long>> orderBatch) {
+    TermBatch terms = newTerms.terms();
     List<CompletableFuture<Long>> positions = new ArrayList<>();
     int first = 0;
     for (int end = 1; end <= terms.getCount(); end++) {
       if (end == terms.getCount()
           || end - first == scale * BATCH_TERM_LIMIT
           || terms.getStart(end) - terms.getStart(first) >= scale * BATCH_BYTE_LIMIT) {
-        positions.add(
-            orderBatch.apply(TermShards.select(terms, IntStream.range(first, end).toArray())));
+        positions.add(orderBatch.apply(newTerms.select(IntStream.range(first, end).toArray())));
         first = end;
       }
     }
@@ -108,14 +111,15 @@ final class TermMinter {
   }
 
   private CompletableFuture<Long> stageBatch(
-      TermBatch terms, SearchStarts starts, int attemptsLeft) {
-    if (attemptsLeft == 0 || isSmall(terms)) {
+      NewTerms terms, SearchStarts starts, int attemptsLeft) {
+    if (attemptsLeft == 0 || isSmall(terms.terms())) {
       return logTerms(terms);
     }
     long basePosition = context.replica().getAppliedPosition();
     ClusterState state = context.getState();
-    Map<Range, IntArrayList> indexesByRange = groupByRange(terms, state.getRangeMap());
+    Map<Range, IntArrayList> indexesByRange = groupByRange(terms.terms(), state.getRangeMap());
     IntArrayList loggedIndexes = new IntArrayList();
+    IntArrayList stagedIndexes = new IntArrayList();
     Map<Long, IntArrayList> indexesByNode = new TreeMap<>();
     List<LogRecord.StagedSpan> spans = new ArrayList<>();
     Map<Long, List<Span>> spansByNode = new HashMap<>();
@@ -123,6 +127,7 @@ final class TermMinter {
       if (range.getReplicas().stream().anyMatch(context.leaderTracker()::isSuspected)) {
         loggedIndexes.addAll(indexes);
       } else {
+        stagedIndexes.addAll(indexes);
         spans.add(new LogRecord.StagedSpan(range.span(), range.getReplicas()));
         for (long nodeId : range.getReplicas()) {
           indexesByNode.computeIfAbsent(nodeId, _ -> new IntArrayList()).addAll(indexes);
@@ -139,7 +144,10 @@ final class TermMinter {
     indexesByNode.forEach((nodeId, indexes) -> {
       ReplicaMethods.StagedTerms staged =
           new ReplicaMethods.StagedTerms(
-              id, basePosition, requireNonNull(spansByNode.get(nodeId)), select(terms, indexes));
+              id,
+              basePosition,
+              requireNonNull(spansByNode.get(nodeId)),
+              select(terms.terms(), indexes));
       peers.add(requireNonNull(state.findNode(nodeId)).peer());
       receipts.add(
           context
@@ -150,9 +158,13 @@ final class TermMinter {
                   new ReplicaMethods.TermStaging(staged, starts),
                   STAGING_TIMEOUT));
     });
+    Submission.StagedOn condition = describeStagedTerms(terms, stagedIndexes, spans);
+    Runnable discard =
+        () ->
+            peers.forEach(peer -> context.transport().send(peer, ReplicaMethods.DISCARD_TERMS, id));
     Function<Long, CompletableFuture<Long>> retry =
         position -> {
-          peers.forEach(peer -> context.transport().send(peer, ReplicaMethods.DISCARD_TERMS, id));
+          discard.run();
           return context
               .waitBrieflyForApplied(position)
               .thenComposeAsync(
@@ -162,29 +174,54 @@ final class TermMinter {
     CompletableFuture<Long> stagedPosition =
         Futures.collect(receipts)
             .handle((_, failure) ->
-                failure == null ? submitReference(id, spans, basePosition, retry) : retry.apply(0L))
+                failure == null
+                    ? submitReference(id, condition, basePosition, retry, discard)
+                    : retry.apply(0L))
             .thenCompose(position -> position);
     return loggedIndexes.isEmpty()
         ? stagedPosition
-        : findLastPosition(List.of(stagedPosition, logTerms(select(terms, loggedIndexes))));
+        : findLastPosition(
+            List.of(stagedPosition, logTerms(terms.select(loggedIndexes.toIntArray()))));
   }
 
-  /** Calls {@code retry} only if the reference was certainly not ordered. */
+  /** Calls {@code retry} or {@code discard} only if the reference was certainly not ordered. */
   private CompletableFuture<Long> submitReference(
       TransactionId id,
-      List<LogRecord.StagedSpan> spans,
+      Submission.StagedOn condition,
       long basePosition,
-      Function<Long, CompletableFuture<Long>> retry) {
+      Function<Long, CompletableFuture<Long>> retry,
+      Runnable discard) {
     LogRecord.InternStaged reference =
         new LogRecord.InternStaged(
-            id, SpanSet.of(Lists.transform(spans, LogRecord.StagedSpan::span)).getSpans());
+            id,
+            SpanSet.of(Lists.transform(condition.spans(), LogRecord.StagedSpan::span)).getSpans());
     return context
         .leader()
-        .submit(reference, null, basePosition, new Submission.StagedOn(spans), TIMEOUT)
+        .submit(reference, null, basePosition, condition, TIMEOUT)
         .thenCompose(result ->
-            result instanceof Submission.ValidationRequired(long position)
-                ? retry.apply(position)
-                : CompletableFuture.completedFuture(((Submission.Committed) result).timestamp()));
+            switch (result) {
+              case Submission.ValidationRequired(long position) -> retry.apply(position);
+              case Submission.LookupRequired(long position) -> {
+                discard.run();
+                yield CompletableFuture.completedFuture(position);
+              }
+              default ->
+                  CompletableFuture.completedFuture(((Submission.Committed) result).timestamp());
+            });
+  }
+
+  private static Submission.StagedOn describeStagedTerms(
+      NewTerms terms, IntArrayList indexes, List<LogRecord.StagedSpan> spans) {
+    long[] fingerprints = new long[indexes.size()];
+    long[] termCountByShard = new long[TermIds.SHARD_COUNT];
+    for (int element = 0; element < fingerprints.length; element++) {
+      int index = indexes.getInt(element);
+      fingerprints[element] = TermShards.computeFingerprint(terms.terms(), index);
+      termCountByShard[TermShards.getFingerprintShard(fingerprints[element])] =
+          terms.shardTermCounts()[index];
+    }
+    Arrays.sort(fingerprints);
+    return new Submission.StagedOn(spans, fingerprints, termCountByShard, terms.lookupPosition());
   }
 
   private static Map<Range, IntArrayList> groupByRange(TermBatch terms, RangeMap rangeMap) {

@@ -12,6 +12,7 @@ import org.nunatak.cluster.Placeholders;
 import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TransactionId;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -38,7 +39,7 @@ final class TransactionService {
     this.snapshots = snapshots;
     this.committer = committer;
     encoder = resolver.getEncoder();
-    newTermFinder = new NewTermFinder(context, reader, resolver.getMintedTermReader());
+    newTermFinder = encoder.getNewTermFinder();
     collisionFinder = new CollisionFinder(context, reader);
   }
 
@@ -73,10 +74,7 @@ final class TransactionService {
     private final Duration timeout;
 
     RunningCommit(
-        Transaction transaction,
-        TermEncoder.PartialEncoding encoding,
-        long startNanos,
-        Duration timeout) {
+        Transaction transaction, PartialEncoding encoding, long startNanos, Duration timeout) {
       IdempotencyKey key = transaction.idempotencyKey();
       id = context.createTransactionId(key);
       binding = key == null ? null : key.binding();
@@ -147,7 +145,7 @@ final class TransactionService {
     private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
       return context
           .waitBrieflyForApplied(position)
-          .thenCompose(_ -> newTermFinder.findNewTerms(unknownTerms, position));
+          .thenCompose(_ -> newTermFinder.findNewTerms(unknownTerms, position, SearchStarts.NONE));
     }
 
     private LogRecord.Commit createRecord(long[] ids) {

@@ -144,6 +144,7 @@ final class RecordApplier {
         addVersions(commit.retractions(), position, true);
       }
       case LogRecord.Intern intern -> internTerms(intern, findSearchStarts(intern.predictedIds()));
+      case LogRecord.SkipStagedTerms skip -> stagedBatches.removeTerms(skip);
       case LogRecord.InternStaged intern -> internStagedTerms(intern, position);
       case LogRecord.Publish publish -> publishLoad(publish, position);
       case LogRecord.AbortLoad _ -> discardEndedLoads(position);

@@ -1,9 +1,12 @@
 package org.nunatak.replica;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.SearchStarts;
 
@@ -32,6 +35,23 @@ final class StagedBatches {
       byteCount -= batch.getByteCount();
     }
     return batch;
+  }
+
+  /** Removes the terms that {@code skip} names from their batch, if this node has it. */
+  void removeTerms(LogRecord.SkipStagedTerms skip) {
+    Batch batch = removeBatch(skip.batchId());
+    if (batch != null) {
+      ReplicaMethods.StagedTerms staged = batch.staged();
+      int[] indexes =
+          TermShards.findOtherTerms(staged.terms(), new LongOpenHashSet(skip.fingerprints()));
+      addBatch(
+          new ReplicaMethods.StagedTerms(
+              staged.id(),
+              staged.basePosition(),
+              staged.spans(),
+              TermShards.select(staged.terms(), indexes)),
+          batch.starts());
+    }
   }
 
   /** Removes the batches that were staged before {@code watermark}, which the leader refuses. */

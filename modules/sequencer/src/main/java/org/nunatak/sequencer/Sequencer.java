@@ -135,6 +135,7 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
+    register(LeaderMethods.SUBMIT_BULK, (leader, request) -> leader.getAdmission().submit(request));
     register(
         LeaderMethods.FIND_OUTCOME, (leader, query) -> leader.getAdmission().findOutcome(query));
     register(

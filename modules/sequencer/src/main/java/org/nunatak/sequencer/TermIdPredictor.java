@@ -1,11 +1,12 @@
 package org.nunatak.sequencer;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Submission;
+import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /**
@@ -13,81 +14,83 @@ import org.nunatak.term.TermIds;
  * terms in the log without waiting for them (journal/one-trip-commits.md).
  *
  * <p>A submission states that its terms were absent at some position, and how many terms their
- * shards had then. The IDs follow from that if every later batch for those shards was predicted
- * too, and none of them had one of these terms.
+ * shards had then. Only terms whose fingerprints have not occurred since enter the log, so every
+ * term of every batch is new, and the size of each shard after each batch is known.
  */
 final class TermIdPredictor {
-  private final PositionWindow predictedTerms = new PositionWindow(1 << 12, 4);
+  private final RecentTerms recentTerms;
+  private final long[] lastBatchPositionByShard = new long[TermIds.SHARD_COUNT];
+  private final long[] termCountByShard = new long[TermIds.SHARD_COUNT];
 
-  /** The last batch of each shard of which an unknown number of terms was new. */
-  private final long[] unknownPositionByShard = new long[TermIds.SHARD_COUNT];
-
-  private final long[] predictedPositionByShard = new long[TermIds.SHARD_COUNT];
-  private final long[] nextCounterByShard = new long[TermIds.SHARD_COUNT];
+  /** All zero between calls of {@link #predictIds}. */
+  private final int[] batchTermCountByShard = new int[TermIds.SHARD_COUNT];
 
   /** Creates a predictor that knows nothing about the log up to {@code lastPosition}. */
   TermIdPredictor(long lastPosition) {
-    Arrays.fill(unknownPositionByShard, lastPosition);
+    recentTerms = new RecentTerms(lastPosition);
   }
 
-  /** Records a batch at {@code position} that may mint any terms in {@code shard}. */
-  void addUnknownBatch(int shard, long position) {
-    unknownPositionByShard[shard] = position;
+  /** Returns whether a lookup at {@code lookupPosition} is too old for any prediction. */
+  boolean isExpired(long lookupPosition) {
+    return lookupPosition < recentTerms.getHorizon();
   }
 
-  /** Returns the position before which a lookup is too old for any prediction. */
-  long getHorizon() {
-    return predictedTerms.getHorizon();
+  /** Returns the fingerprints of terms that may have been minted since an unexpired lookup. */
+  LongSet findMatches(long[] fingerprints, long lookupPosition) {
+    return recentTerms.findMatches(fingerprints, lookupPosition);
   }
 
-  /**
-   * Returns the position from which a lookup of {@code newTerms} allows a prediction. One is
-   * possible now if that is at most the position of their last lookup.
-   */
-  long findRequiredPosition(Submission.NewTerms newTerms) {
-    TermBatch terms = newTerms.terms();
-    long position = getHorizon();
-    for (int index = 0; index < terms.getCount(); index++) {
-      long hash = computeHash(terms, index);
-      position =
-          Math.max(
-              position,
-              unknownPositionByShard[
-                  TermBytes.getShard(terms.data()[terms.getStart(index)], hash)]);
-      position = Math.max(position, predictedTerms.getAfter(hash, newTerms.lookupPosition()));
-    }
-    return position;
-  }
-
-  /** Returns the IDs that {@code newTerms} get if they are the next batch of the log. */
-  long[] predictIds(Submission.NewTerms newTerms) {
+  /** Returns the IDs that {@code newTerms}, which have no matches, get as the next batch. */
+  long[] predictIds(NewTerms newTerms) {
     TermBatch terms = newTerms.terms();
     long[] ids = new long[terms.getCount()];
     for (int index = 0; index < ids.length; index++) {
       int shard = TermShards.getShard(terms, index);
       long counter =
-          predictedPositionByShard[shard] > newTerms.lookupPosition()
-              ? nextCounterByShard[shard]
-              : newTerms.shardTermCounts()[index];
-      for (int earlier = 0; earlier < index; earlier++) {
-        counter += TermIds.getShard(ids[earlier]) == shard ? 1 : 0;
-      }
+          getTermCount(shard, newTerms.shardTermCounts()[index], newTerms.lookupPosition())
+              + batchTermCountByShard[shard]++;
       ids[index] = TermIds.createMintedId(terms.data()[terms.getStart(index)], counter, shard);
+    }
+    for (long id : ids) {
+      batchTermCountByShard[TermIds.getShard(id)] = 0;
     }
     return ids;
   }
 
   /** Records that a batch with the result of {@link #predictIds} is at {@code position}. */
-  void addPredictedBatch(LogRecord.Intern batch, long position) {
-    for (int index = 0; index < batch.predictedIds().length; index++) {
-      long id = batch.predictedIds()[index];
-      nextCounterByShard[TermIds.getShard(id)] = TermIds.getCounter(id) + 1;
-      predictedPositionByShard[TermIds.getShard(id)] = position;
-      predictedTerms.put(computeHash(batch.terms(), index), position);
+  void addLoggedBatch(LogRecord.Intern batch, long position) {
+    for (long id : batch.predictedIds()) {
+      setTermCount(TermIds.getShard(id), TermIds.getCounter(id) + 1, position);
     }
+    recentTerms.addBatch(TermShards.computeFingerprints(batch.terms()), position);
   }
 
-  private static long computeHash(TermBatch terms, int index) {
-    return TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
+  /** Records the terms of {@code staged}, apart from its {@code matches}, at {@code position}. */
+  void addStagedBatch(Submission.StagedOn staged, LongSet matches, long position) {
+    long[] fingerprints =
+        matches.isEmpty()
+            ? staged.fingerprints()
+            : Arrays.stream(staged.fingerprints())
+                .filter(fingerprint -> !matches.contains(fingerprint))
+                .toArray();
+    for (long fingerprint : fingerprints) {
+      int shard = TermShards.getFingerprintShard(fingerprint);
+      setTermCount(
+          shard,
+          getTermCount(shard, staged.termCountByShard()[shard], staged.lookupPosition()) + 1,
+          position);
+    }
+    recentTerms.addBatch(fingerprints, position);
+  }
+
+  private long getTermCount(int shard, long lookupTermCount, long lookupPosition) {
+    return lastBatchPositionByShard[shard] > lookupPosition
+        ? termCountByShard[shard]
+        : lookupTermCount;
+  }
+
+  private void setTermCount(int shard, long termCount, long position) {
+    termCountByShard[shard] = termCount;
+    lastBatchPositionByShard[shard] = position;
   }
 }

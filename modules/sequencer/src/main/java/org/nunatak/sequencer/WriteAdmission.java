@@ -2,7 +2,6 @@ package org.nunatak.sequencer;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -132,6 +131,9 @@ final class WriteAdmission {
           .waitForCommit(context.appender().getLastPosition())
           .thenApply(Submission.ValidationRequired::new);
     }
+    if (submission.condition() instanceof Submission.StagedOn staged) {
+      return terms.admitStagedTerms((LogRecord.InternStaged) record, staged);
+    }
     RequestBinding binding = submission.binding();
     long position =
         context
@@ -142,8 +144,6 @@ final class WriteAdmission {
       conflicts.addChanges(commit.retractions(), position);
     } else if (record instanceof LogRecord.Publish) {
       conflicts.addUnknownChanges(position);
-    } else if (record instanceof LogRecord.InternStaged staged) {
-      terms.addStagedBatch(staged, position);
     }
     endPause(record.id(), pausesById.get(record.id()));
     return awaitOutcome(record, binding, position);
@@ -158,9 +158,8 @@ final class WriteAdmission {
       // Replicas discard staged terms that are older than the watermark.
       case LogRecord.InternStaged _ ->
           position >= context.getState().getWatermark()
-              && submission.condition()
-                  instanceof Submission.StagedOn(List<LogRecord.StagedSpan> spans)
-              && spans.stream().allMatch(this::isStagedOnAllVoters);
+              && submission.condition() instanceof Submission.StagedOn staged
+              && staged.spans().stream().allMatch(this::isStagedOnAllVoters);
       case LogRecord.Publish publish -> {
         checkPublishable(publish);
         yield !(submission.condition() instanceof Submission.Fence fence)

@@ -2,10 +2,22 @@ package org.nunatak.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.term.MemoryDictionary;
@@ -17,53 +29,85 @@ class TermIdPredictorTest {
 
   private final TermIdPredictor predictor = new TermIdPredictor(START_POSITION);
 
+  /** Small and large batches overlap, logged and staged ones alternate, and no lookup is recent. */
   @Test
   void predictsTheIdsOfALexiconFromOldLookups() {
     MemoryDictionary lexicon = new MemoryDictionary();
-    long position = START_POSITION;
-    for (int batchIndex = 0; batchIndex < 200; batchIndex++) {
-      TermBatch terms = createTerms(batchIndex * 10, 10);
-      NewTerms newTerms = new NewTerms(terms, new long[terms.getCount()], START_POSITION);
+    RandomGenerator random = new SplittableRandom(1);
+    Set<Long> minted = new HashSet<>();
+    for (long position = START_POSITION + 1; position < 300; position++) {
+      TermBatch terms =
+          createTerms(random.nextInt(50_000), 1 + random.nextInt(random.nextBoolean() ? 20 : 600));
+      long[] fingerprints = TermShards.computeFingerprints(terms);
 
-      assertThat(predictor.findRequiredPosition(newTerms)).isEqualTo(START_POSITION);
-      assertThat(appendBatch(newTerms, ++position)).isEqualTo(lexicon.internTerms(terms));
+      LongSet matches = predictor.findMatches(fingerprints, START_POSITION);
+
+      assertThat(Set.copyOf(matches))
+          .isEqualTo(
+              Arrays.stream(fingerprints)
+                  .boxed()
+                  .filter(minted::contains)
+                  .collect(Collectors.toSet()));
+      TermBatch others = TermShards.select(terms, TermShards.findOtherTerms(terms, matches));
+      long[] expectedIds = lexicon.internTerms(others);
+      if (random.nextBoolean()) {
+        assertThat(
+                appendBatch(
+                    new NewTerms(others, new long[others.getCount()], START_POSITION), position))
+            .isEqualTo(expectedIds);
+      } else {
+        addStagedBatch(fingerprints, matches, position);
+      }
+      Arrays.stream(fingerprints).forEach(minted::add);
     }
   }
 
   @Test
-  void requiresALookupAfterABatchWithTheSameTerm() {
-    appendBatch(describeTerm(0, START_POSITION), 11);
-
-    assertThat(predictor.findRequiredPosition(describeTerm(0, START_POSITION))).isEqualTo(11);
+  void continuesFromTheSubmittedCountOfAShardThatItHasNotSeen() {
+    assertThat(
+            TermIds.getCounter(
+                appendBatch(new NewTerms(createTerms(0, 1), new long[] {70}, START_POSITION), 11)[
+                    0]))
+        .isEqualTo(70);
   }
 
-  @Test
-  void continuesFromTheSubmittedCountAfterAnUnknownBatch() {
-    appendBatch(new NewTerms(createTerms(1, 2_000), new long[2_000], START_POSITION), 11);
-    predictor.addUnknownBatch(TermShards.getShard(createTerms(0, 1), 0), 12);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void matchesOnlyTermsAfterTheLookup(int termCount) {
+    long[] fingerprints = TermShards.computeFingerprints(createTerms(0, termCount));
+    addStagedBatch(fingerprints, LongSet.of(), 11);
 
-    assertThat(predictor.findRequiredPosition(describeTerm(70, 11))).isEqualTo(12);
-    assertThat(predictor.findRequiredPosition(describeTerm(70, 12))).isEqualTo(12);
-    assertThat(TermIds.getCounter(appendBatch(describeTerm(70, 12), 13)[0])).isEqualTo(70);
+    assertThat(predictor.findMatches(fingerprints, 10).size()).isEqualTo(termCount);
+    assertThat(predictor.findMatches(fingerprints, 11).size()).isZero();
   }
 
-  @Test
-  void requiresALookupOnceATermIsForgotten() {
-    appendBatch(describeTerm(0, START_POSITION), 11);
-    appendBatch(new NewTerms(createTerms(1, 20_000), new long[20_000], 11), 12);
+  @ParameterizedTest
+  @ValueSource(ints = {200, 100_000})
+  void aLookupExpiresBeforeALaterTermIsForgotten(int batchSize) {
+    assertThat(predictor.isExpired(START_POSITION - 1)).isTrue();
+    long position = START_POSITION;
+    while (!predictor.isExpired(START_POSITION)) {
+      long first = (position - START_POSITION) * batchSize;
+      assertThat(predictor.findMatches(new long[] {0}, START_POSITION).size())
+          .isEqualTo(first == 0 ? 0 : 1);
+      addStagedBatch(
+          LongStream.range(first, first + batchSize).toArray(), LongSet.of(), ++position);
+    }
+    assertThat(predictor.isExpired(position - 1)).isFalse();
+  }
 
-    assertThat(predictor.findRequiredPosition(describeTerm(0, START_POSITION)))
-        .isGreaterThan(START_POSITION);
+  private void addStagedBatch(long[] fingerprints, LongSet matches, long position) {
+    predictor.addStagedBatch(
+        new Submission.StagedOn(
+            List.of(), fingerprints, new long[TermIds.SHARD_COUNT], START_POSITION),
+        matches,
+        position);
   }
 
   private long[] appendBatch(NewTerms newTerms, long position) {
     long[] ids = predictor.predictIds(newTerms);
-    predictor.addPredictedBatch(new LogRecord.Intern(newTerms.terms(), ids), position);
+    predictor.addLoggedBatch(new LogRecord.Intern(newTerms.terms(), ids), position);
     return ids;
-  }
-
-  private static NewTerms describeTerm(long shardTermCount, long lookupPosition) {
-    return new NewTerms(createTerms(0, 1), new long[] {shardTermCount}, lookupPosition);
   }
 
   private static TermBatch createTerms(int firstNumber, int count) {

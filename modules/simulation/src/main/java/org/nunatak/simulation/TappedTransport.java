@@ -47,7 +47,7 @@ final class TappedTransport implements Transport {
   public <Q, R> void register(
       RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
     registrationsByName.put(method.name(), new Registration<>(executor, handler));
-    if (!method.name().equals(LeaderMethods.SUBMIT.name())) {
+    if (!method.name().startsWith(LeaderMethods.SUBMIT.name())) {
       transport.register(method, executor, handler);
       return;
     }

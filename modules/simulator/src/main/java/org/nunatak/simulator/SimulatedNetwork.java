@@ -3,9 +3,11 @@ package org.nunatak.simulator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ public final class SimulatedNetwork {
   private final Map<String, Long> messageCountsByMethod = new TreeMap<>();
   private final Map<String, Long> byteCountsByMethod = new TreeMap<>();
 
+  private final Map<String, Long> messageCountsByHost = new TreeMap<>();
+  private final Map<Link, Long> lastArrivalNanosByLink = new HashMap<>();
+  private @Nullable Latency orderedLatency;
   private Latency stragglerLatency = USUAL_LATENCY;
   private double stragglerProbability;
   private double lossProbability;
@@ -35,6 +40,11 @@ public final class SimulatedNetwork {
   public void setStragglers(double probability, Latency latency) {
     stragglerProbability = probability;
     stragglerLatency = latency;
+  }
+
+  /** Replaces the usual latency, and makes each link deliver in order, as one connection does. */
+  public void setOrderedLatency(Latency latency) {
+    orderedLatency = latency;
   }
 
   public void setLossProbability(double probability) {
@@ -78,6 +88,11 @@ public final class SimulatedNetwork {
     return new TreeMap<>(byteCountsByMethod);
   }
 
+  /** Returns the number of messages that each host has sent or been sent so far. */
+  public Map<String, Long> getMessageCountsByHost() {
+    return new TreeMap<>(messageCountsByHost);
+  }
+
   void addNode(SimulatedNode node) {
     checkArgument(nodesByHost.putIfAbsent(node.getHost(), node) == null, "host %s exists", node);
   }
@@ -101,11 +116,18 @@ public final class SimulatedNetwork {
     if (blockedLinks.contains(link) || drawEvent(lossProbability)) {
       return;
     }
-    long delayNanos =
-        (drawEvent(stragglerProbability) ? stragglerLatency : USUAL_LATENCY)
-            .drawNanos(simulation.getRandom());
+    messageCountsByHost.merge(sender.getHost(), 1L, Long::sum);
+    messageCountsByHost.merge(receiver.getHost(), 1L, Long::sum);
+    Latency latency =
+        drawEvent(stragglerProbability)
+            ? stragglerLatency
+            : Objects.requireNonNullElse(orderedLatency, USUAL_LATENCY);
+    long arrivalNanos = simulation.getNanoTime() + latency.drawNanos(simulation.getRandom());
+    if (orderedLatency != null) {
+      arrivalNanos = lastArrivalNanosByLink.merge(link, arrivalNanos, Math::max);
+    }
     simulation.scheduleAt(
-        simulation.getNanoTime() + delayNanos,
+        arrivalNanos,
         () -> {
           if (!blockedLinks.contains(link)) {
             delivery.run();

@@ -171,6 +171,35 @@ class UpdateTest {
   }
 
   @Test
+  void aTemplateCommitsItsNewTermsInOneTrip() {
+    cluster.runUpdate("INSERT DATA { :a :p 1 . :b :p 2 }");
+    String update =
+        "DELETE { ?s :q ?text } INSERT { ?s :q ?text, 'shared', [] } WHERE { ?s :p ?o BIND(CONCAT('new ', STR(?o)) AS ?text) }";
+
+    cluster.runUpdate(update);
+    cluster.runUpdate(update + "; DELETE DATA { :a :q 'shared' }");
+
+    assertThat(cluster.selectLines("SELECT ?s ?o { ?s :q ?o FILTER(isLiteral(?o)) }"))
+        .containsExactlyInAnyOrder(":a \"new 1\"", ":b \"new 2\"", ":b \"shared\"");
+    assertThat(cluster.selectLines("SELECT DISTINCT ?o { ?s :q ?o FILTER(isBlank(?o)) }"))
+        .hasSize(4);
+  }
+
+  @Test
+  void newTermsOfASmallOperationJoinALargeUpdate() {
+    String values =
+        IntStream.range(0, 250).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+
+    cluster.runUpdate(
+        "INSERT { :s :label ?text } WHERE { VALUES ?a { %s } VALUES ?b { %s } BIND(?a * 1000 + ?b AS ?text) }; INSERT { :t :label ?text } WHERE { BIND(CONCAT('de', 'ferred') AS ?text) }"
+            .formatted(values, values));
+
+    assertThat(cluster.selectLines("SELECT ?o { :t :label ?o }")).containsExactly("\"deferred\"");
+    assertThat(cluster.selectLines("SELECT (COUNT(*) AS ?n) { :s :label ?o }"))
+        .containsExactly("62500");
+  }
+
+  @Test
   void updatesLargerThanLogRecordAreAtomic() {
     String values =
         IntStream.range(0, 300).mapToObj(Integer::toString).collect(Collectors.joining(" "));

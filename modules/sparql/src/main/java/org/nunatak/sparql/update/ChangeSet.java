@@ -1,6 +1,9 @@
 package org.nunatak.sparql.update;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -8,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.IdempotencyKey;
+import org.nunatak.cluster.Placeholders;
 import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Transaction;
 import org.nunatak.load.write.BulkWriter;
@@ -15,6 +19,8 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.storage.IndexOrder;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 
 /**
  * The net changes of one request. They stay on the heap, where later operations can read and undo
@@ -24,6 +30,9 @@ import org.nunatak.storage.IndexOrder;
 final class ChangeSet implements AutoCloseable {
   /** The most changes that later operations can depend on. */
   private static final int RETAINED_LIMIT = 1_000_000;
+
+  /** The most added quads whose new terms get their IDs with the commit. */
+  private static final int DEFERRED_LIMIT = 1_000;
 
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
@@ -40,6 +49,11 @@ final class ChangeSet implements AutoCloseable {
 
   /** Includes quads that were added again, so that their retraction is still checked. */
   private final Set<Quad> retractions = new LinkedHashSet<>();
+
+  /** Added quads that hold placeholders for {@link #deferredTerms}. */
+  private final LongArrayList deferredAdds = new LongArrayList(0);
+
+  private final TermBatchBuilder deferredTerms = new TermBatchBuilder();
 
   private @Nullable BulkWriter bulkWriter;
   private int operationIndex;
@@ -72,6 +86,22 @@ final class ChangeSet implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@link #deferQuads} may take {@code quadCount} quads. */
+  boolean canDefer(int quadCount) {
+    return !retainsAdds && deferredAdds.size() / WIDTH + quadCount <= DEFERRED_LIMIT;
+  }
+
+  /** Adds quads that hold placeholders for {@code terms}, which saves a trip through the log. */
+  void deferQuads(long[] ids, int quadCount, TermBatch terms) {
+    long[] placeholders = new long[terms.getCount()];
+    for (int index = 0; index < placeholders.length; index++) {
+      placeholders[index] = Placeholders.create(deferredTerms.addTerm(terms, index));
+    }
+    deferredAdds.addElements(
+        deferredAdds.size(),
+        Placeholders.resolve(Arrays.copyOf(ids, quadCount * WIDTH), placeholders));
+  }
+
   void retractQuads(long[] ids, int quadCount) {
     boolean spills = mustSpill(quadCount, retainsRetractions);
     if (spills) {
@@ -98,14 +128,18 @@ final class ChangeSet implements AutoCloseable {
   CompletableFuture<Long> commitChanges(
       long baseSnapshot, @Nullable IdempotencyKey key, Deadline deadline) {
     deadline.checkActive();
-    long[] addedIds = toIds(adds.keySet());
+    long[] addedIds = Longs.concat(toIds(adds.keySet()), deferredAdds.toLongArray());
+    int addCount = addedIds.length / WIDTH;
+    TermBatch terms = deferredTerms.buildView();
     long[] retractedIds = toIds(retractions);
-    if (bulkWriter == null && adds.size() + retractions.size() <= Transaction.QUAD_LIMIT) {
-      Transaction transaction = new Transaction(key, baseSnapshot, addedIds, retractedIds);
+    if (bulkWriter == null && addCount + retractions.size() <= Transaction.QUAD_LIMIT) {
+      Transaction transaction = new Transaction(key, baseSnapshot, addedIds, retractedIds, terms);
       return bulkWriters.getGateway().commit(transaction, deadline.getRemaining());
     }
     BulkWriter writer = getBulkWriter();
-    writer.addQuads(addedIds, adds.size());
+    writer.addQuads(
+        Placeholders.resolve(addedIds, bulkWriters.getGateway().getDictionary().internTerms(terms)),
+        addCount);
     writer.retractQuads(retractedIds, retractions.size());
     return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key));
   }

@@ -145,17 +145,11 @@ final class UpdateTransaction implements AutoCloseable {
     ResultSink deleter =
         modification
             .deleted()
-            .createInstantiator(
-                evaluation,
-                terms,
-                (ids, count) -> changes.retractQuads(internNewTerms(terms, ids, count), count));
+            .createInstantiator(evaluation, terms, (ids, count) -> retractQuads(terms, ids, count));
     ResultSink inserter =
         modification
             .inserted()
-            .createInstantiator(
-                evaluation,
-                terms,
-                (ids, count) -> changes.addQuads(internNewTerms(terms, ids, count), count));
+            .createInstantiator(evaluation, terms, (ids, count) -> addQuads(terms, ids, count));
     evaluation.runPlan(
         modification.plan(),
         (columns, rowCount) ->
@@ -263,23 +257,46 @@ final class UpdateTransaction implements AutoCloseable {
     return snapshot;
   }
 
+  private void addQuads(TemplateTerms terms, long[] ids, int quadCount) {
+    TermBatch newTerms = addPlaceholders(terms, ids, quadCount);
+    if (newTerms.getCount() > 0 && changes.canDefer(quadCount)) {
+      changes.deferQuads(ids, quadCount, newTerms);
+    } else {
+      changes.addQuads(internTerms(newTerms, ids, quadCount), quadCount);
+    }
+  }
+
   /**
-   * Replaces local IDs and new blank nodes with store IDs. Retracted terms are interned too, since
-   * retracting a statement that is absent at the snapshot can still collide with a later add.
+   * Retracted terms are interned too, since retracting a statement that is absent at the snapshot
+   * can still collide with a later add.
    */
-  private long[] internNewTerms(TemplateTerms terms, long[] ids, int quadCount) {
+  private void retractQuads(TemplateTerms terms, long[] ids, int quadCount) {
+    changes.retractQuads(
+        internTerms(addPlaceholders(terms, ids, quadCount), ids, quadCount), quadCount);
+  }
+
+  /** Returns the quads with store IDs in place of the placeholders for {@code newTerms}. */
+  private long[] internTerms(TermBatch newTerms, long[] ids, int quadCount) {
+    return newTerms.getCount() == 0
+        ? ids
+        : Placeholders.resolve(
+            Arrays.copyOf(ids, quadCount * WIDTH), dictionary.internTerms(newTerms));
+  }
+
+  /** Replaces local IDs and new blank nodes with placeholders, and returns their terms. */
+  private static TermBatch addPlaceholders(TemplateTerms terms, long[] ids, int quadCount) {
     int[] cells =
         IntStream.range(0, quadCount * WIDTH)
             .filter(cell -> ids[cell] < 0 || TermIds.isLocal(ids[cell]))
             .toArray();
-    if (cells.length > 0) {
-      long[] newIds = Arrays.stream(cells).mapToLong(cell -> ids[cell]).toArray();
-      TermRows distinct = TermRows.decodeCells(terms, newIds, 1, cells.length);
-      long[] storeIds = dictionary.internTerms(distinct.terms());
-      for (int index = 0; index < cells.length; index++) {
-        ids[cells[index]] = storeIds[distinct.termIndexes()[index]];
-      }
+    if (cells.length == 0) {
+      return TermBatch.EMPTY;
     }
-    return ids;
+    long[] newIds = Arrays.stream(cells).mapToLong(cell -> ids[cell]).toArray();
+    TermRows distinct = TermRows.decodeCells(terms, newIds, 1, cells.length);
+    for (int index = 0; index < cells.length; index++) {
+      ids[cells[index]] = Placeholders.create(distinct.termIndexes()[index]);
+    }
+    return distinct.terms();
   }
 }

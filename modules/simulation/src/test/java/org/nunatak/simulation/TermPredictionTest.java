@@ -1,0 +1,30 @@
+package org.nunatak.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** New terms get their IDs without repeated lookups that cause further ones. */
+final class TermPredictionTest {
+  private static final int COMMITS_PER_SECOND = 2000;
+
+  @Test
+  void onlyAChangeOfLeaderRepeatsLookups() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    traffic.setSeparateTermFraction(0.25);
+    traffic.startLoad(Duration.ofMillis(50));
+
+    CommitTraffic.Result steady = traffic.runCommits(COMMITS_PER_SECOND, Duration.ofMillis(500));
+    traffic.findLeader().getMachine().crash();
+    CommitTraffic.Result failover = traffic.runCommits(COMMITS_PER_SECOND, Duration.ofMillis(1500));
+    CommitTraffic.Result recovered = traffic.runCommits(COMMITS_PER_SECOND, Duration.ofMillis(500));
+
+    assertThat(steady.repeatedLookupCount()).isZero();
+    // Only the commits that waited for the new leader repeat their lookups, once each.
+    assertThat(failover.repeatedLookupCount()).isBetween(1, COMMITS_PER_SECOND);
+    assertThat(recovered.repeatedLookupCount()).isZero();
+    assertThat(List.of(steady, failover, recovered)).allMatch(result -> result.failureCount() == 0);
+  }
+}
