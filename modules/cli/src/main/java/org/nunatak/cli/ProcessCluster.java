@@ -76,7 +76,7 @@ final class ProcessCluster {
         Map<String, String> nodeValues = createNodeValues(node, members, values, baseSettings);
         if (isNew) {
           // No node has ever run here, so there is no earlier cluster to listen for.
-          nodeValues.put("founding-delay", "0s");
+          nodeValues.put("founding-delay", "1ms");
         }
         starter.addNode(node, nodeValues);
       }
