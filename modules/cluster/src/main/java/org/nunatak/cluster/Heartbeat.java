@@ -8,6 +8,7 @@ import org.nunatak.rpc.Peer;
  * The leader's periodic message to each node, which answers with a {@link ProgressReport} along the
  * same path.
  *
+ * @param term distinguishes successive leaderships of one node
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param suspectedNodeIds the nodes that have missed several heartbeats
  * @param relayCount the number of relays, which is 0 in a small cluster
@@ -16,6 +17,7 @@ import org.nunatak.rpc.Peer;
  */
 public record Heartbeat(
     Peer leader,
+    long term,
     long committedPosition,
     long snapshot,
     List<Long> suspectedNodeIds,
@@ -24,6 +26,13 @@ public record Heartbeat(
     boolean isRelayed) {
   public Heartbeat withRelay(@Nullable Peer newRelay, boolean newIsRelayed) {
     return new Heartbeat(
-        leader, committedPosition, snapshot, suspectedNodeIds, relayCount, newRelay, newIsRelayed);
+        leader,
+        term,
+        committedPosition,
+        snapshot,
+        suspectedNodeIds,
+        relayCount,
+        newRelay,
+        newIsRelayed);
   }
 }

@@ -51,6 +51,12 @@ public final class LeaderTracker {
         : heartbeat.leader();
   }
 
+  /** Returns the term in the last heartbeat, or 0. */
+  public long getTerm() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? 0 : heartbeat.term();
+  }
+
   /** Returns the relay of this node, which may be this node, or null if it has none. */
   public @Nullable Peer getRelay() {
     Heartbeat heartbeat = lastHeartbeat;

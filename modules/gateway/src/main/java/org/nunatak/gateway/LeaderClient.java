@@ -32,6 +32,7 @@ public final class LeaderClient {
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final int TIMEOUT_FACTOR_LIMIT = 4;
+  private static final long NO_TERM = -1;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -129,7 +130,10 @@ public final class LeaderClient {
 
     private int attemptNumber;
     private long firstAttemptPosition;
-    private @Nullable Peer awaitedLeader;
+
+    /** The term of the leader that has the current attempt. A node may lead again after a crash. */
+    private long awaitedTerm = NO_TERM;
+
     private String lastProblem = "no leader is reachable";
 
     Call(
@@ -147,6 +151,8 @@ public final class LeaderClient {
 
     /** Gives up, starts an attempt, or keeps waiting for the current one. */
     void advance() {
+      // In this order, a change of leader in between causes one more attempt instead of a wait.
+      long term = leaderTracker.getTerm();
       Peer leader = leaderTracker.getLeader();
       StoreException failure;
       int number;
@@ -154,8 +160,7 @@ public final class LeaderClient {
       Duration currentTimeout;
       synchronized (LeaderClient.this) {
         failure = findReasonToStop();
-        if (!calls.contains(this)
-            || (failure == null && (leader == null || leader.equals(awaitedLeader)))) {
+        if (!calls.contains(this) || (failure == null && (leader == null || term == awaitedTerm))) {
           return;
         }
         if (failure != null) {
@@ -164,7 +169,7 @@ public final class LeaderClient {
         if (uncertainAttemptCount++ == 0) {
           firstAttemptPosition = leaderTracker.getCommittedPosition();
         }
-        awaitedLeader = leader;
+        awaitedTerm = term;
         number = ++attemptNumber;
         position = firstAttemptPosition;
         // Repeating a request at a fixed rate would keep an overloaded leader overloaded.
@@ -210,7 +215,7 @@ public final class LeaderClient {
       synchronized (LeaderClient.this) {
         lastProblem = String.valueOf(failure.getMessage());
         if (number == attemptNumber) {
-          awaitedLeader = null;
+          awaitedTerm = NO_TERM;
         }
         isFinal =
             switch (failure.getCode()) {

@@ -34,7 +34,8 @@ final class CommittedLog {
     long position = head.position();
     for (LogEntry entry : entries) {
       if (entry.position() != position + 1) {
-        forgetBefore(entry.position());
+        outcomes.forgetThrough(entry.position() - 1);
+        releaseBefore(entry.position());
       }
       position = entry.position();
       if (entry.payload().length == 0) {
@@ -48,7 +49,7 @@ final class CommittedLog {
       } else if (record instanceof LogRecord.Checkpoint checkpoint) {
         byteOffsetsByCheckpoint.put(position, deliveredBytes);
         if (checkpoint.firstRetainedPosition() > log.getFirstPosition()) {
-          forgetBefore(checkpoint.firstRetainedPosition());
+          releaseBefore(checkpoint.firstRetainedPosition());
           log.truncateBefore(checkpoint.firstRetainedPosition());
         }
       }
@@ -98,8 +99,8 @@ final class CommittedLog {
     return checkpoint == null ? 0 : deliveredBytes - checkpoint.getValue();
   }
 
-  private void forgetBefore(long position) {
-    outcomes.forgetThrough(position - 1);
+  private void releaseBefore(long position) {
+    outcomes.releaseThrough(position - 1);
     byteOffsetsByCheckpoint.headMap(position).clear();
   }
 }

@@ -59,7 +59,15 @@ final class HeartbeatSender {
         .removeIf(nanos -> nowNanos - nanos > RELAY_SILENCE_TIMEOUT.toNanos());
     long position = context.committedLog().getHead().position();
     Heartbeat heartbeat =
-        new Heartbeat(self, position, snapshot, suspectedIds, groups.size(), null, false);
+        new Heartbeat(
+            self,
+            context.log().getTerm(),
+            position,
+            snapshot,
+            suspectedIds,
+            groups.size(),
+            null,
+            false);
     for (List<Peer> group : groups) {
       Peer relay = group.getFirst();
       transport.send(

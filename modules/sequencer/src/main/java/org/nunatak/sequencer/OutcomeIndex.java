@@ -14,21 +14,40 @@ final class OutcomeIndex {
 
   private final PositionWindow internalIds = new PositionWindow(GENERATION_SIZE, 4);
 
+  /** The last position that the log has released, and whose record cannot be verified. */
+  private long releasedPosition;
+
   void add(TransactionId id, long position) {
     getWindow(id).put(id.low(), position);
   }
 
-  /** Returns the position of the last outcome that may have {@code id}, or 0. */
+  /** Returns the position of the last retained outcome that may have {@code id}, or 0. */
   long findPosition(TransactionId id) {
-    return getWindow(id).get(id.low());
+    return getWindow(id).getAfter(id.low(), releasedPosition);
   }
 
-  /** Returns the position after which the outcomes of IDs like {@code id} are all known. */
-  long getHorizon(TransactionId id) {
-    return getWindow(id).getHorizon();
+  /**
+   * Returns whether an attempt after {@code firstAttemptPosition} may have an outcome that {@link
+   * #findPosition} no longer finds.
+   */
+  boolean mayHaveLostOutcome(TransactionId id, long firstAttemptPosition) {
+    PositionWindow window = getWindow(id);
+    long position = window.getAfter(id.low(), firstAttemptPosition);
+    return firstAttemptPosition < window.getHorizon()
+        || (position != 0 && position <= releasedPosition);
   }
 
+  /**
+   * Records that the log has released its entries through {@code position}. Their IDs stay, since
+   * they still prove that a resubmission is not a duplicate, however short the log has become.
+   */
+  void releaseThrough(long position) {
+    releasedPosition = Math.max(releasedPosition, position);
+  }
+
+  /** Records that outcomes through {@code position} may never have been added. */
   void forgetThrough(long position) {
+    releaseThrough(position);
     clientKeys.forgetThrough(position);
     internalIds.forgetThrough(position);
   }

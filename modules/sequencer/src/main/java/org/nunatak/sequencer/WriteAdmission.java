@@ -96,8 +96,10 @@ final class WriteAdmission {
 
   private CompletableFuture<Submission.Result> admit(Submission submission) {
     LogRecord.Outcome record = submission.record();
-    if (submission.firstAttemptPosition()
-        < context.committedLog().getOutcomes().getHorizon(record.id())) {
+    if (context
+        .committedLog()
+        .getOutcomes()
+        .mayHaveLostOutcome(record.id(), submission.firstAttemptPosition())) {
       throw WriteGuard.createRefusal(
           "the submission is older than the retained transaction outcomes");
     }

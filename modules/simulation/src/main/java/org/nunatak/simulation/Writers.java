@@ -91,7 +91,7 @@ final class Writers {
   }
 
   /** Commits {@code draft} with further terms, and sometimes without its base snapshot. */
-  private CompletableFuture<Long> commitChange(Session session, Change draft, Duration timeout) {
+  CompletableFuture<Long> commitChange(Session session, Change draft, Duration timeout) {
     boolean isBaseExact = random.nextInt(3) > 0;
     Change change =
         new Change(

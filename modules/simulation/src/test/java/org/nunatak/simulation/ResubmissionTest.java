@@ -1,0 +1,102 @@
+package org.nunatak.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.Heartbeat;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.gateway.LeaderClient;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.simulator.SimulatedNode;
+import org.nunatak.simulator.Simulation;
+
+/** Commits whose first attempt never reaches the leader. */
+final class ResubmissionTest {
+  private RunContext context;
+  private Simulation simulation;
+  private Writers writers;
+  private Member leader;
+  private Session client;
+
+  @Test
+  void commitsAfterTheLogHasReleasedThePositionOfTheFirstAttempt() {
+    startCluster(Duration.ofMillis(100));
+    Change change = simulation.await(writers.createChange(client, 1, 0));
+    simulation.getNetwork().blockLink(client.getMember().getMachine(), leader.getMachine());
+    CompletableFuture<Long> commit = writers.commitChange(client, change, Readers.TIMEOUT);
+    simulation.runFor(Duration.ofMillis(1500));
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void repeatsARequestAsSoonAsTheSameNodeLeadsAgain() {
+    simulation = new Simulation(1);
+    SimulatedNode node = simulation.addNode("node");
+    Transport transport = node.getTransport();
+    transport.setIdentity(1, 1);
+    Peer peer = node.createPeer(1);
+    EventLoop loop = node.getEnvironment().createEventLoop("control");
+    LeaderClient leaderClient =
+        new LeaderClient(loop, transport, new LeaderTracker(loop, transport));
+    AtomicInteger attemptCount = new AtomicInteger();
+    transport.register(
+        LeaderMethods.BEGIN_LOAD,
+        loop,
+        _ -> {
+          attemptCount.incrementAndGet();
+          return new CompletableFuture<>();
+        });
+    leaderClient.call(LeaderMethods.BEGIN_LOAD, Empty.INSTANCE, Readers.TIMEOUT);
+
+    for (long term : List.of(1L, 1L, 2L, 2L)) {
+      transport.send(
+          peer,
+          LeaderTracker.HEARTBEAT,
+          new Heartbeat(peer, term, 1, 1, List.of(), 0, null, false));
+      simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
+
+      assertThat(attemptCount).hasValue((int) term);
+    }
+  }
+
+  private void startCluster(Duration retention) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            retention,
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true);
+    context = RunContext.create(Scenario.createLarge(1, 3, settings), _ -> {});
+    simulation = context.simulation();
+    Checkers checkers = Checkers.start(context);
+    Workload workload = new Workload(context, checkers);
+    writers = workload.getWriters();
+    context.cluster().start();
+    ClusterStatus status = new Recovery(context, checkers, workload).awaitSettled();
+    leader = context.cluster().findMember(status.leaderId());
+    client =
+        context.cluster().listSessions().stream()
+            .filter(session -> !session.getMember().equals(leader))
+            .findFirst()
+            .orElseThrow();
+  }
+}
