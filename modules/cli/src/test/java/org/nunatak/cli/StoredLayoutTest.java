@@ -28,7 +28,7 @@ class StoredLayoutTest {
           "log.Entry",
           "log.LogFiles$StateFile",
           "node.NodeIdentity",
-          "replica.ReplicaCheckpoint",
+          "replica.SavedCheckpoint",
           "replica.WalRecord",
           "storage.Manifest",
           "storage.SealedLoad$Contents");

@@ -112,6 +112,7 @@ final class ReadEndpoint<Q, R> {
     Replica replica = context.replica();
     // The lexicon is never collected, so any position from the snapshot on can answer for it.
     boolean isLexicon = !spans.isEmpty() && Iterables.all(spans, Span::isLexicon);
+    long dropCount = replica.getLexicon().getDropCount();
     try (LocalRead read =
         isLexicon || snapshot == RangeReader.ANY_SNAPSHOT
             ? replica.openLatestRead()
@@ -120,7 +121,11 @@ final class ReadEndpoint<Q, R> {
       T result = readData.apply(read);
       if (isLexicon) {
         // Unlike a store view, the lexicon does not keep a shard that is dropped during the read.
-        checkServed(replica.getServedSpans(), spans);
+        checkServed(
+            replica.getLexicon().getDropCount() == dropCount
+                ? replica.getServedSpans()
+                : SpanSet.EMPTY,
+            spans);
       }
       return result;
     }

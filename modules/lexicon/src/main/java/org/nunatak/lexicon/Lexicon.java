@@ -1,7 +1,9 @@
 package org.nunatak.lexicon;
 
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -12,7 +14,7 @@ import org.nunatak.term.TermBatch;
  * <p>One writer thread calls the methods that are not marked thread-safe; none of its calls waits
  * for a disk write. Thread-safe methods take no lock and see every completed {@link #intern}.
  */
-public interface Lexicon extends AutoCloseable {
+public interface Lexicon extends VerifiableFiles, AutoCloseable {
   /** Returns the ID of each term, minting IDs for absent terms in batch order. */
   default long[] intern(TermBatch terms) {
     return intern(terms, SearchStarts.NONE);
@@ -35,6 +37,26 @@ public interface Lexicon extends AutoCloseable {
 
   /** Empties a shard. Only a later checkpoint makes this durable. */
   void dropShard(int shard);
+
+  /** Returns a number that changes whenever a shard is dropped. Thread-safe. */
+  long getDropCount();
+
+  /**
+   * Returns the shards in which a read or a verification has found damage, until they are dropped.
+   */
+  BitSet findDamagedShards();
+
+  /**
+   * Returns whether the recovery lost a segment, so that some shards hold only a prefix of their
+   * checkpoint.
+   */
+  boolean hasLostSegments();
+
+  /**
+   * Deletes the files that a crash left behind, once the caller has accepted the recovered state.
+   * Blocking.
+   */
+  void deleteUnusedFiles();
 
   /**
    * Makes all earlier calls durable. After a crash, each shard holds a prefix of its sequence that

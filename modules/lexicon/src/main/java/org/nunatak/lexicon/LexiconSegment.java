@@ -1,15 +1,21 @@
 package org.nunatak.lexicon;
 
+import com.google.common.primitives.Longs;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.MappedFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An immutable, memory-mapped file with a {@link SegmentRun} for each of several shards.
@@ -24,6 +30,8 @@ import org.nunatak.runtime.MappedFile;
  * Opening reads only the metadata. Everything else is verified on every read.
  */
 final class LexiconSegment implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LexiconSegment.class);
+  private static final String SUFFIX = ".terms";
   static final FileFormat FORMAT = new FileFormat("lexicon segment", 2);
   static final int TRAILER_SIZE = 2 * Integer.BYTES;
 
@@ -33,6 +41,7 @@ final class LexiconSegment implements AutoCloseable {
   private final SymbolTables symbolTables;
   private final List<SegmentRun> runs = new ArrayList<>();
 
+  private final Set<SegmentRun> damagedRuns = ConcurrentHashMap.newKeySet();
   private long cachedByteCount;
 
   private LexiconSegment(long number, MappedFile file) {
@@ -58,11 +67,22 @@ final class LexiconSegment implements AutoCloseable {
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
+    } catch (InternalError failure) {
+      file.close();
+      throw new CorruptDataException("cannot read a page of " + getFileName(number), failure);
     }
   }
 
   static String getFileName(long number) {
-    return number + ".terms";
+    return number + SUFFIX;
+  }
+
+  /** Returns the number in {@code fileName}, or -1 if that is not the name of a segment. */
+  static long parseNumber(String fileName) {
+    return fileName.endsWith(SUFFIX)
+        ? Objects.requireNonNullElse(
+            Longs.tryParse(fileName.substring(0, fileName.length() - SUFFIX.length())), -1L)
+        : -1;
   }
 
   long getNumber() {
@@ -106,6 +126,29 @@ final class LexiconSegment implements AutoCloseable {
       }
       cachedByteCount = wordCount * Long.BYTES;
     }
+  }
+
+  /** Thread-safe. */
+  void reportDamage(SegmentRun run, Throwable failure) {
+    if (damagedRuns.add(run)) {
+      LOGGER.error(
+          "shard {} of lexicon segment {} is damaged: {}",
+          run.getShard(),
+          name,
+          failure.getMessage());
+    }
+  }
+
+  /** Reports damage of the whole file. Thread-safe. */
+  void reportDamage(Throwable failure) {
+    if (damagedRuns.addAll(runs)) {
+      LOGGER.error("lexicon segment {} is damaged: {}", name, failure.getMessage());
+    }
+  }
+
+  /** Returns the damaged runs, in no order. Thread-safe. */
+  Set<SegmentRun> getDamagedRuns() {
+    return damagedRuns;
   }
 
   long getCachedByteCount() {

@@ -27,7 +27,8 @@ import org.nunatak.term.TermIds;
 /**
  * A log-structured {@link Lexicon}. New terms go to a {@link MemoryRun} per shard, a checkpoint
  * writes those of all shards to one compressed {@link LexiconSegment}, and segments are merged in
- * the background. Reads of damaged data halt the node and throw {@link CorruptDataException}.
+ * the background. A read of damaged data throws {@link CorruptDataException}, and records the shard
+ * for {@link #findDamagedShards}.
  */
 public final class LexiconStore implements Lexicon {
   private final Environment environment;
@@ -35,6 +36,7 @@ public final class LexiconStore implements Lexicon {
   private final ShardTable shards = new ShardTable();
   private final MemoryRunPool runPool;
   private final SegmentSet segments;
+  private final LexiconVerifier verifier;
   private final Executor flushExecutor;
   private final Executor mergeExecutor;
 
@@ -57,6 +59,7 @@ public final class LexiconStore implements Lexicon {
     runPool = new MemoryRunPool(memoryByteLimit / 8);
     Executor executor = environment.getBackgroundExecutor();
     segments = new SegmentSet(directory, executor, shards, memoryByteLimit / 4);
+    verifier = new LexiconVerifier(directory, segments);
     flushExecutor = MoreExecutors.newSequentialExecutor(executor);
     mergeExecutor = MoreExecutors.newSequentialExecutor(executor);
   }
@@ -65,10 +68,17 @@ public final class LexiconStore implements Lexicon {
    * Recovers the last checkpoint in {@code directory}, which the lexicon uses exclusively.
    *
    * @param memoryByteLimit the heap for terms that are not yet in a segment, and for filters
-   * @throws CorruptDataException if the manifest or the metadata of a segment is damaged
+   * @throws CorruptDataException if the manifest is damaged
    */
   public static Lexicon open(Environment environment, Disk directory, long memoryByteLimit) {
     return new LexiconStore(environment, directory, memoryByteLimit);
+  }
+
+  /**
+   * Returns whether {@code directory} has a manifest, which the first checkpoint of a term creates.
+   */
+  public static boolean hasManifest(Disk directory) {
+    return SegmentSet.hasManifest(directory);
   }
 
   @Override
@@ -126,6 +136,36 @@ public final class LexiconStore implements Lexicon {
     dropCount.incrementAndGet();
     shards.clearShard(shard);
     dropCount.incrementAndGet();
+  }
+
+  @Override
+  public long getDropCount() {
+    return dropCount.get();
+  }
+
+  @Override
+  public BitSet findDamagedShards() {
+    return segments.findDamagedShards();
+  }
+
+  @Override
+  public boolean hasLostSegments() {
+    return segments.hasLostSegments();
+  }
+
+  @Override
+  public void deleteUnusedFiles() {
+    segments.deleteUnusedFiles();
+  }
+
+  @Override
+  public void checkFileSizes() {
+    verifier.checkFileSizes();
+  }
+
+  @Override
+  public List<Task> listVerificationTasks() {
+    return verifier.listVerificationTasks();
   }
 
   @Override
@@ -217,14 +257,16 @@ public final class LexiconStore implements Lexicon {
         throw new StoreException(StoreException.Code.UNAVAILABLE, "the lexicon is closed");
       }
       return operation.apply(new TermLookup(shards));
-    } catch (CorruptDataException failure) {
-      environment.halt(failure);
-      throw failure;
     } catch (InternalError error) {
       // The JVM reports a disk error or a truncated file under a mapping this way.
       CorruptDataException failure =
           new CorruptDataException("cannot read a lexicon segment: " + error.getMessage());
-      environment.halt(failure);
+      verifier.checkFileSizes();
+      if (segments.listSegments().stream()
+          .allMatch(segment -> segment.getDamagedRuns().isEmpty())) {
+        // The error names no file, so the next start verifies all of them.
+        environment.halt(failure);
+      }
       throw failure;
     }
   }

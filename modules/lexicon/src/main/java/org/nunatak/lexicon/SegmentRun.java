@@ -5,9 +5,11 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.MappedFile;
 
 /**
@@ -130,7 +132,12 @@ final class SegmentRun implements TermRun {
 
   /** Copies the filter to {@code words[offset...]} and reads it there. Precedes publication. */
   void cacheFilter(long[] words, int offset) {
-    filter.copyWords(words, offset);
+    try {
+      filter.copyWords(words, offset);
+    } catch (CorruptDataException failure) {
+      segment.reportDamage(this, failure);
+      return;
+    }
     cachedFilter = words;
     cachedFilterOffset = offset;
   }
@@ -138,16 +145,21 @@ final class SegmentRun implements TermRun {
   @Override
   public boolean mayContain(int hash) {
     long filterHash = getFilterHash(hash);
-    return cachedFilter == null
-        ? filter.mayContain(filterHash)
-        : (BloomFilter.getBits(filterHash) & ~readCachedWord(cachedFilter, filterHash)) == 0;
+    if (cachedFilter != null) {
+      return (BloomFilter.getBits(filterHash) & ~readCachedWord(cachedFilter, filterHash)) == 0;
+    }
+    try {
+      return filter.mayContain(filterHash);
+    } catch (CorruptDataException failure) {
+      throw reportDamage(failure);
+    }
   }
 
   @Override
   public int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers) {
-    return slots.findOffset(
+    return findOffset(
         hash,
-        buffers.slotWords,
+        buffers,
         offset -> {
           ByteSink term = buffers.term;
           term.length = 0;
@@ -158,9 +170,46 @@ final class SegmentRun implements TermRun {
 
   @Override
   public void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
-    TermBlock block = buffers.block;
-    block.load(
-        segment, readBlockEnd(offset >>> TermBlock.TERM_SHIFT), offset >>> TermBlock.TERM_SHIFT);
+    try {
+      decodeTerm(offset, target, buffers);
+    } catch (CorruptDataException failure) {
+      throw reportDamage(failure);
+    }
+  }
+
+  /** Reads every block, long term, filter line and slot line. */
+  void verifyChecksums() {
+    ReadBuffers buffers = new ReadBuffers();
+    file.prefetch(termsOffset, getByteCount());
+    for (int offset = 0; offset < termCount; offset++) {
+      buffers.codes.length = 0;
+      loadBlock(offset, buffers).copyTerm(offset & (TermBlock.TERM_COUNT - 1), buffers.codes);
+    }
+    filter.lines().verifyLines();
+    slots.verifyLines();
+  }
+
+  private int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted) {
+    try {
+      return slots.findOffset(hash, buffers.slotWords, isAccepted);
+    } catch (CorruptDataException failure) {
+      throw reportDamage(failure);
+    }
+  }
+
+  private CorruptDataException reportDamage(CorruptDataException failure) {
+    segment.reportDamage(this, failure);
+    return failure;
+  }
+
+  private TermBlock loadBlock(int offset, ReadBuffers buffers) {
+    int number = offset >>> TermBlock.TERM_SHIFT;
+    buffers.block.load(segment, readBlockEnd(number), number);
+    return buffers.block;
+  }
+
+  private void decodeTerm(int offset, ByteSink target, ReadBuffers buffers) {
+    TermBlock block = loadBlock(offset, buffers);
     int index = offset & (TermBlock.TERM_COUNT - 1);
     if (block.isRaw(index)) {
       block.copyTerm(index, target);
@@ -220,7 +269,7 @@ final class SegmentRun implements TermRun {
   @Override
   public void prefetchCandidate(int hash, ReadBuffers buffers) {
     if (file.isCacheCold()) {
-      int offset = slots.findOffset(hash, buffers.slotWords, _ -> true);
+      int offset = findOffset(hash, buffers, _ -> true);
       buffers.prefetchSum += offset < 0 ? 0 : prefetchTerm(offset);
     }
   }

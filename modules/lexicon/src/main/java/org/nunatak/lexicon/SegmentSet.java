@@ -3,15 +3,14 @@ package org.nunatak.lexicon;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -22,12 +21,15 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segment files of a lexicon and the manifest that lists them. Thread-safe: one flush and one
  * merge may run at a time.
  */
 final class SegmentSet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSet.class);
   private static final FileFormat MANIFEST_FORMAT = new FileFormat("lexicon manifest", 1);
   private static final String MANIFEST_NAME = "manifest";
   private static final Codec<Manifest> MANIFEST_CODEC = Codecs.of(Manifest.class);
@@ -48,13 +50,18 @@ final class SegmentSet {
    */
   private final ShardTable durableShards = new ShardTable();
 
-  private final List<LexiconSegment> segments = new ArrayList<>();
+  /** Changed under the lock, which is held during I/O. Searches for damage read it without. */
+  private final List<LexiconSegment> segments = new CopyOnWriteArrayList<>();
+
+  private final List<String> unusedNames = new ArrayList<>();
   private final AtomicLong nextNumber = new AtomicLong();
   private Manifest savedManifest;
+  private boolean hasLostSegments;
   private volatile boolean isClosed;
 
   /**
-   * Opens the segments of the manifest, adds their runs to {@code shards} and deletes other files.
+   * Opens the segments of the manifest and adds their runs to {@code shards}. A shard ends before
+   * its first lost run.
    *
    * @param filterByteLimit the heap for copies of filters
    */
@@ -63,45 +70,86 @@ final class SegmentSet {
     this.directory = directory;
     this.executor = executor;
     this.shards = shards;
+    // After a process crash, the manifest that is read here may not be durable yet.
+    directory.syncDirectory();
     byte[] bytes = MANIFEST_FORMAT.readFile(directory, MANIFEST_NAME);
     savedManifest = bytes == null ? new Manifest(List.of()) : MANIFEST_CODEC.decode(bytes);
-    Set<String> liveNames = new HashSet<>(Set.of(MANIFEST_NAME));
     try {
-      for (ManifestEntry entry : savedManifest.entries()) {
-        recoverSegment(entry);
-        liveNames.add(LexiconSegment.getFileName(entry.number()));
-      }
+      savedManifest.entries().forEach(this::recoverSegment);
     } catch (RuntimeException failure) {
       segments.forEach(LexiconSegment::close);
       throw failure;
     }
-    directory.listNames().stream()
-        .filter(name -> !liveNames.contains(name))
-        .forEach(directory::delete);
+    for (String name : directory.listNames()) {
+      long number = LexiconSegment.parseNumber(name);
+      nextNumber.accumulateAndGet(number + 1, Math::max);
+      if (number >= 0 && segments.stream().noneMatch(segment -> segment.getNumber() == number)) {
+        unusedNames.add(name);
+      }
+    }
+  }
+
+  static boolean hasManifest(Disk directory) {
+    return directory.exists(MANIFEST_NAME);
   }
 
   private void recoverSegment(ManifestEntry entry) {
-    LexiconSegment segment = LexiconSegment.open(directory, entry.number());
+    nextNumber.accumulateAndGet(entry.number() + 1, Math::max);
+    LexiconSegment segment;
+    try {
+      segment = LexiconSegment.open(directory, entry.number());
+    } catch (CorruptDataException failure) {
+      LOGGER.error("cannot recover a lexicon segment in {}: {}", directory, failure.getMessage());
+      hasLostSegments = true;
+      return;
+    }
     segments.add(segment);
     segment.getRuns().forEach(SegmentRun::prefetchIndexes);
     cacheFilters(segment, List.of());
-    nextNumber.accumulateAndGet(entry.number() + 1, Math::max);
     for (SegmentRun run : segment.getRuns()) {
-      if (entry.liveShards().contains(run.getShard())) {
-        if (run.getFirstIndex() != shards.getTermCount(run.getShard())) {
-          throw new CorruptDataException(
-              "shard %d starts at index %d in lexicon segment %d, expected %d"
-                  .formatted(
-                      run.getShard(),
-                      run.getFirstIndex(),
-                      entry.number(),
-                      shards.getTermCount(run.getShard())));
-        }
-
+      if (!entry.liveShards().contains(run.getShard())) {
+        continue;
+      }
+      if (run.getFirstIndex() == shards.getTermCount(run.getShard())) {
         shards.appendRun(run.getShard(), run);
         durableShards.appendRun(run.getShard(), run);
+      } else {
+        hasLostSegments = true;
       }
     }
+  }
+
+  boolean hasLostSegments() {
+    return hasLostSegments;
+  }
+
+  void deleteUnusedFiles() {
+    unusedNames.forEach(directory::delete);
+    unusedNames.clear();
+  }
+
+  List<LexiconSegment> listSegments() {
+    return List.copyOf(segments);
+  }
+
+  boolean isInUse(LexiconSegment segment) {
+    return segments.contains(segment);
+  }
+
+  BitSet findDamagedShards() {
+    return findDamagedShards(shards);
+  }
+
+  private BitSet findDamagedShards(ShardTable table) {
+    BitSet damagedShards = new BitSet(0);
+    for (LexiconSegment segment : segments) {
+      for (SegmentRun run : segment.getDamagedRuns()) {
+        if (table.containsRun(run)) {
+          damagedShards.set(run.getShard());
+        }
+      }
+    }
+    return damagedShards;
   }
 
   /** Makes the drops durable, and then the frozen memory runs, which a new segment replaces. */
@@ -128,13 +176,20 @@ final class SegmentSet {
             run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
     LexiconSegment largest =
         Collections.max(inputs, Comparator.comparingLong(LexiconSegment::getByteCount));
-    installSegment(
-        writeSegment(runsByShard, largest.getSymbolTables(), inputs), runsByShard, inputs);
+    LexiconSegment output;
+    try {
+      output = writeSegment(runsByShard, largest.getSymbolTables(), inputs);
+    } catch (CorruptDataException failure) {
+      // The input has recorded the damage, and a checkpoint after its repair resumes merging.
+      LOGGER.warn("abandoning a lexicon merge: {}", failure.getMessage());
+      return false;
+    }
+    installSegment(output, runsByShard, inputs);
     return true;
   }
 
   private synchronized List<LexiconSegment> selectMergeInputs() {
-    if (isClosed) {
+    if (isClosed || !findDamagedShards(durableShards).isEmpty()) {
       return List.of();
     }
     List<MergePolicy.Size> sizes = new ArrayList<>();
@@ -151,9 +206,7 @@ final class SegmentSet {
   }
 
   private List<SegmentRun> getLiveRuns(LexiconSegment segment) {
-    return segment.getRuns().stream()
-        .filter(run -> Arrays.asList(durableShards.getRuns(run.getShard())).contains(run))
-        .toList();
+    return segment.getRuns().stream().filter(durableShards::containsRun).toList();
   }
 
   private synchronized SymbolTables getNewestSymbolTables() {
@@ -177,6 +230,9 @@ final class SegmentSet {
       if (!SegmentWriter.writeSegment(file, runsByShard, preferredTables, () -> isClosed)) {
         return null;
       }
+    } catch (CorruptDataException failure) {
+      directory.delete(LexiconSegment.getFileName(number));
+      throw failure;
     }
     directory.syncDirectory();
     LexiconSegment output = LexiconSegment.open(directory, number);

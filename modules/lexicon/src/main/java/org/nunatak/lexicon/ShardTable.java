@@ -48,6 +48,10 @@ final class ShardTable {
     return runsByShard.get(shard);
   }
 
+  boolean containsRun(SegmentRun run) {
+    return Arrays.asList(getRuns(run.getShard())).contains(run);
+  }
+
   long getTermCount(int shard) {
     TermRun[] runs = getRuns(shard);
     return runs.length == 0 ? 0 : runs[runs.length - 1].getEndIndex();

@@ -61,6 +61,10 @@ final class SlotTable {
     }
   }
 
+  void verifyLines() {
+    lines.verifyLines();
+  }
+
   int touchSlots(int hash) {
     return lines.touchLine(getHomeLine(hash, lines.getLineCount()));
   }

@@ -199,11 +199,11 @@ class LexiconStoreTest {
       }
       assertThat(detectionCount).isGreaterThan(original.capacity() / 2);
     }
-    assertThat(haltCause.getAndSet(null)).isInstanceOf(CorruptDataException.class);
+    assertThat(lexicon.findDamagedShards().stream()).contains(7);
   }
 
   @Test
-  void anUnreadablePageHaltsTheNode() {
+  void aTruncatedMappedSegmentIsDamage() {
     long[] ids = lexicon.intern(createBatch(LongStream.range(0, 1000)));
     lexicon.checkpoint().join();
     try (DiskFile file = environment.getDisk().openFile(LexiconSegment.getFileName(0))) {
@@ -211,7 +211,22 @@ class LexiconStoreTest {
     }
     assertThatThrownBy(() -> lexicon.getTerms(ids, ids.length))
         .isInstanceOfAny(CorruptDataException.class, InternalError.class);
-    assertThat(haltCause.getAndSet(null)).isInstanceOf(CorruptDataException.class);
+    assertThat(lexicon.findDamagedShards().isEmpty()).isFalse();
+  }
+
+  @Test
+  void verificationFindsAColdBlockAndADropEndsTheDamage() {
+    lexicon.intern(createBatch(LongStream.range(0, 10_000)));
+    lexicon.checkpoint().join();
+    lexicon.verifyAllFiles();
+    assertThat(lexicon.findDamagedShards().isEmpty()).isTrue();
+    try (DiskFile file = environment.getDisk().openFile(LexiconSegment.getFileName(0))) {
+      file.write(20, ByteBuffer.allocate(8));
+    }
+    lexicon.verifyAllFiles();
+    assertThat(lexicon.findDamagedShards().cardinality()).isOne();
+    lexicon.findDamagedShards().stream().forEach(lexicon::dropShard);
+    assertThat(lexicon.findDamagedShards().isEmpty()).isTrue();
   }
 
   @Test

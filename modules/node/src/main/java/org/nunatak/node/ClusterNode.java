@@ -14,6 +14,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.log.StoredLog;
 import org.nunatak.placement.Placement;
+import org.nunatak.replica.DamageStatistics;
 import org.nunatak.replica.Replica;
 import org.nunatak.replica.ReplicaStorage;
 import org.nunatak.rpc.Peer;
@@ -62,6 +63,7 @@ final class ClusterNode implements Node {
             environment,
             directory,
             peer.nodeId(),
+            !identity.knownPeers().isEmpty(),
             settings.memtableBytes(),
             settings.lexiconBytes());
     transport.setIdentity(identity.clusterId(), identity.nodeId());
@@ -144,6 +146,16 @@ final class ClusterNode implements Node {
   @Override
   public StoreMaintenance getStoreMaintenance() {
     return replica.getStoreMaintenance();
+  }
+
+  @Override
+  public void setScrubInterval(Duration interval) {
+    replica.setScrubInterval(interval);
+  }
+
+  @Override
+  public DamageStatistics getDamageStatistics() {
+    return replica.getDamageStatistics();
   }
 
   @Override

@@ -1,10 +1,12 @@
 package org.nunatak.node;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.replica.DamageStatistics;
 import org.nunatak.storage.StoreMaintenance;
 
 /** A running cluster member. Thread-safe. */
@@ -12,6 +14,11 @@ public interface Node extends AutoCloseable {
   Gateway getGateway();
 
   StoreMaintenance getStoreMaintenance();
+
+  /** Verifies all statement and lexicon files once per {@code interval}; zero stops that. */
+  void setScrubInterval(Duration interval);
+
+  DamageStatistics getDamageStatistics();
 
   /** Slows background work while {@code signal} holds. */
   void setPressureSignal(BooleanSupplier signal);

@@ -13,7 +13,6 @@ import org.nunatak.placement.Placement;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -98,8 +97,8 @@ public final class NodeFactory {
       identity = NodeIdentity.read(disk);
 
       if (identity != null) {
-        DamageMarker.checkAbsent(disk);
         ClusterNode.checkLogExists(disk, identity);
+
         openNode(identity);
         return;
       }
@@ -171,9 +170,9 @@ public final class NodeFactory {
     NodeIdentity identity =
         new NodeIdentity(
             clusterId, NodeIdentity.createId(environment.getRandom()), isFounding, knownPeers);
-    // In this order, a crash in between costs one more identity and never revives a damaged one.
+
     identity.write(disk);
-    DamageMarker.deleteMarker(disk);
+
     openNode(identity);
   }
 

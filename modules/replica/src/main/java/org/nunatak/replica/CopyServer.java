@@ -76,9 +76,9 @@ final class CopyServer {
   }
 
   private ReplicaMethods.CopiedTerms readTerms(ReplicaMethods.TermCopy copy) {
-    AppliedState state = context.getState();
-    checkSource(state, copy.span(), copy.minimumPosition());
     Lexicon lexicon = context.storage().lexicon;
+    long dropCount = lexicon.getDropCount();
+    checkSource(context.getState(), copy.span(), copy.minimumPosition());
     int[] shards = copy.span().getShards().toArray();
     long[] termCounts = Arrays.stream(shards).mapToLong(lexicon::getTermCount).toArray();
     long[] nextIndexes = copy.firstIndexes().clone();
@@ -103,7 +103,7 @@ final class CopyServer {
       isComplete &= nextIndexes[index] >= termCounts[index];
     }
     // The shards may have been dropped during the read.
-    boolean isUnchanged = context.getState().coverage().stored() == state.coverage().stored();
+    boolean isUnchanged = lexicon.getDropCount() == dropCount;
     return new ReplicaMethods.CopiedTerms(
         batches,
         nextIndexes,

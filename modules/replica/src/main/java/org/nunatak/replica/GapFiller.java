@@ -47,6 +47,17 @@ final class GapFiller {
     advanceCopies();
   }
 
+  /** Ends the running copies, because data that they have stored is about to be dropped. */
+  void cancelCopies() {
+    copies.forEach(RangeCopy::cancel);
+  }
+
+  /** Returns whether each range in {@code span} has a peer that it could be copied from now. */
+  boolean hasSources(Span span) {
+    return context.getState().cluster().getRangeMap().findRanges(span).stream()
+        .noneMatch(range -> listSources(range).isEmpty());
+  }
+
   private void advanceCopies() {
     hasRecentFailure |= copies.stream().anyMatch(RangeCopy::hasFailed);
     copies.removeIf(RangeCopy::hasEnded);
@@ -126,6 +137,13 @@ final class GapFiller {
   }
 
   private @Nullable Peer chooseSource(Range range) {
+    List<Peer> sources = listSources(range);
+    return sources.isEmpty()
+        ? null
+        : sources.get(context.environment().getRandom().nextInt(sources.size()));
+  }
+
+  private List<Peer> listSources(Range range) {
     List<Peer> sources = new ArrayList<>();
     for (long nodeId : range.getFilledReplicas()) {
       NodeInfo node = context.getState().cluster().findNode(nodeId);
@@ -135,8 +153,6 @@ final class GapFiller {
         sources.add(node.peer());
       }
     }
-    return sources.isEmpty()
-        ? null
-        : sources.get(context.environment().getRandom().nextInt(sources.size()));
+    return sources;
   }
 }

@@ -29,6 +29,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
   private final Peer source;
   private boolean isFetching;
   private boolean hasFailed;
+  private boolean isCancelled;
 
   RangeCopy(Shared shared, Gap part, Peer source) {
     this.shared = shared;
@@ -65,7 +66,12 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
   abstract void handleFailure(StoreException failure);
 
   final boolean isOpen() {
-    return applier.getState().coverage().isOpen(part);
+    return !isCancelled && applier.getState().coverage().isOpen(part);
+  }
+
+  /** Ends the copy without closing its gap. */
+  final void cancel() {
+    isCancelled = true;
   }
 
   /** Fetches a chunk, and passes it to {@code chunkHandler} if the part is still open. */

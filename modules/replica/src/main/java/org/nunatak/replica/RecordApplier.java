@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Gap;
@@ -14,6 +15,7 @@ import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.VersionBatch;
@@ -39,6 +41,7 @@ final class RecordApplier {
   private final VersionBatch versions = new VersionBatch();
 
   private volatile AppliedState state;
+  private BooleanSupplier shardRepairer = () -> false;
 
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
@@ -87,6 +90,11 @@ final class RecordApplier {
     state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
   }
 
+  /** Sets the action that turns damaged lexicon shards into gaps, and returns whether it did. */
+  void setShardRepairer(BooleanSupplier repairer) {
+    shardRepairer = repairer;
+  }
+
   StagedBatches getStagedBatches() {
     return stagedBatches;
   }
@@ -105,9 +113,18 @@ final class RecordApplier {
 
   /** Discards the statements of {@code span}, so that they are copied from the beginning. */
   void restartStatementGap(Span span) {
-    Coverage coverage = state.coverage().removeGaps(span, _ -> true);
-    publish(state.cluster(), coverage.addGaps(List.of(span), 0, state.position()));
+    reopenGaps(SpanSet.of(List.of(span)));
     dropStatements(List.of(span));
+  }
+
+  /** Stops serving the stored part of {@code spans} until it has been copied from the beginning. */
+  void reopenGaps(SpanSet spans) {
+    List<Span> storedSpans = spans.intersect(state.coverage().stored());
+    Coverage coverage = state.coverage();
+    for (Span span : storedSpans) {
+      coverage = coverage.removeGaps(span, _ -> true);
+    }
+    publish(state.cluster(), coverage.addGaps(storedSpans, 0, state.position()));
   }
 
   /** Starts to remember the term batches that a copy taken from now on may lack. */
@@ -178,6 +195,20 @@ final class RecordApplier {
     if (recordedTerms != null) {
       recordedTerms.add(batch.terms());
     }
+    while (true) {
+      try {
+        internServedTerms(batch, starts);
+        return;
+      } catch (CorruptDataException failure) {
+        // Interning is idempotent, so the shards that remain can see the batch again.
+        if (!shardRepairer.getAsBoolean()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private void internServedTerms(LogRecord.Intern batch, SearchStarts starts) {
     SpanSet served = state.coverage().served();
     LogRecord.Intern part =
         served.containsAll(Keyspace.LEXICON)

@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -30,12 +31,16 @@ import org.nunatak.storage.StoreMaintenance;
  * its progress and serves reads. Thread-safe.
  */
 public final class Replica {
+  public static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(1);
+
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
   private final ReplicaContext context;
   private final LogFollower follower;
   private final LogSubscription subscription;
   private final GapFiller filler;
+  private final DamageRepairer repairer;
+  private final Scrubber scrubber;
   private final ReadSampler sampler = new ReadSampler();
   private final long bootId;
   private final LongSupplier logSyncedPosition;
@@ -65,6 +70,8 @@ public final class Replica {
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     CopyLimits copyLimits = CopyLimits.fromSettings(settings);
     filler = new GapFiller(context, copyLimits, this::isUnderPressure);
+    repairer = new DamageRepairer(context, filler);
+    scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));
     follower = new LogFollower(context, this::repeatProgress);
     subscription =
         new LogSubscription(
@@ -116,6 +123,19 @@ public final class Replica {
   public void setPressureSignal(BooleanSupplier signal) {
     pressureSignal = signal;
     context.storage().store.setPressureSignal(signal);
+  }
+
+  /** Verifies all files once per {@code interval} from now on; zero stops that. */
+  public void setScrubInterval(Duration interval) {
+    scrubber.setInterval(interval);
+  }
+
+  public DamageStatistics getDamageStatistics() {
+    return new DamageStatistics(
+        scrubber.getVerifiedByteCount(),
+        scrubber.getCompletedPassCount(),
+        repairer.getRepairCount(),
+        repairer.hasUnrepairedDamage());
   }
 
   public Lexicon getLexicon() {
@@ -178,6 +198,7 @@ public final class Replica {
 
   private void tick() {
     context.loop().schedule(TICK_INTERVAL, this::tick);
+    repairer.tick();
     context.writer().tick();
     subscription.tick();
     filler.tick();

@@ -8,7 +8,7 @@ import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 
 /**
- * The replica's own state, which the statement store saves atomically with its files.
+ * The replica's own state in a {@link SavedCheckpoint}.
  *
  * @param walFileNumber the first write-ahead log file to replay
  */

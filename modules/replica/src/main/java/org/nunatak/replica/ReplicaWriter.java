@@ -12,6 +12,7 @@ import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.PositionWaiters;
+import org.nunatak.cluster.Range;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.runtime.Environment;
@@ -109,6 +110,9 @@ final class ReplicaWriter {
   }
 
   void apply(LogFetch.Advance advance) {
+    if (advance instanceof LogFetch.Reset reset) {
+      checkReplaceable(reset);
+    }
     if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
       unsyncedAfterPositions.add(applier.getState().position());
       writeDelivery(advance, unsyncedAfterPositions::removeFirst);
@@ -169,6 +173,19 @@ final class ReplicaWriter {
     progressListener.run();
   }
 
+  /** A reset drops all data. The log is kept for a sole replica, unless that has lost files. */
+  private void checkReplaceable(LogFetch.Reset reset) {
+    AppliedState state = applier.getState();
+    for (Range range : reset.metadata().ranges()) {
+      if (range.getReplicas().equals(List.of(storage.nodeId))
+          && !state.coverage().served().intersect(range.span()).isEmpty()) {
+        throw new IllegalStateException(
+            "the files of this node end at position %d, the log starts at %d, and no other node has %s; put back the missing files or restore a backup"
+                .formatted(state.position(), reset.position(), range.span()));
+      }
+    }
+  }
+
   private void writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
     CompletableFuture<Void> synced =
         storage.wal.append(new WalRecord.Delivery(loggedPosition, advance));
@@ -209,7 +226,7 @@ final class ReplicaWriter {
     ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
     Futures.onCompletion(
         storage.store.checkpoint(
-            ReplicaCheckpoint.CODEC.encode(checkpoint), storage.lexicon.checkpoint()),
+            SavedCheckpoint.of(checkpoint, storage.lexicon).encode(), storage.lexicon.checkpoint()),
         loop,
         _ -> {
           isCheckpointRunning = false;

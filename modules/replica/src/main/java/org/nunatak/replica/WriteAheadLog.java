@@ -45,9 +45,11 @@ final class WriteAheadLog implements AutoCloseable {
       Disk directory, Executor syncExecutor, long firstFileNumber, Consumer<WalRecord> replay) {
     this.directory = directory;
     this.syncExecutor = syncExecutor;
-    deleteFilesBefore(firstFileNumber);
     fileNumber = firstFileNumber;
     for (long number : listFileNumbers()) {
+      if (number < firstFileNumber) {
+        continue;
+      }
       RecordFile.open(
               directory,
               getFileName(number),
@@ -59,6 +61,14 @@ final class WriteAheadLog implements AutoCloseable {
           .close();
       fileNumber = number + 1;
     }
+  }
+
+  static void createFirstFile(Disk directory) {
+    RecordFile.open(directory, getFileName(0), FORMAT, (_, _) -> {}).close();
+  }
+
+  static boolean hasFirstFile(Disk directory) {
+    return directory.exists(getFileName(0));
   }
 
   /**
@@ -109,6 +119,8 @@ final class WriteAheadLog implements AutoCloseable {
         directory.delete(getFileName(number));
       }
     }
+    // Recovery takes the first file as proof that no checkpoint has been written.
+    directory.syncDirectory();
   }
 
   @Override

@@ -74,6 +74,12 @@ public final class CheckedLines {
     verifyChecksum(start, checksum);
   }
 
+  public void verifyLines() {
+    for (int line = 0; line < lineCount; line++) {
+      readWord(line, 0);
+    }
+  }
+
   /**
    * Loads {@code line} into the processor's cache and returns an arbitrary value, which the caller
    * must keep. A loop of these calls overlaps their cache misses.

@@ -11,4 +11,12 @@ public final class CorruptDataException extends RuntimeException {
   public CorruptDataException(String message, Throwable cause) {
     super(message, cause);
   }
+
+  /** Describes a file of an unexpected {@code size}, which is -1 if the file is missing. */
+  public static CorruptDataException forFileSize(String fileName, long size, long expectedSize) {
+    return new CorruptDataException(
+        size < 0
+            ? fileName + " is missing"
+            : "%s has %d bytes, expected %d".formatted(fileName, size, expectedSize));
+  }
 }

@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file that tells the next start that the node halted because it found corrupt data. */
+/** A file that tells the next start to verify all data, because damage has halted the node. */
 public final class DamageMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageMarker.class);
   private static final String FILE_NAME = "damaged";
@@ -14,10 +14,13 @@ public final class DamageMarker {
 
   private DamageMarker() {}
 
-  /** Writes the marker if a {@link CorruptDataException} is among the causes of {@code failure}. */
+  /**
+   * Writes the marker if a {@link CorruptDataException} is among the causes of {@code failure}, or
+   * an {@link InternalError}, by which the JVM reports an unreadable page of a mapped file.
+   */
   public static void recordFailure(Disk disk, Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
-      if (cause instanceof CorruptDataException) {
+      if (cause instanceof CorruptDataException || cause instanceof InternalError) {
         try {
           FORMAT.writeFile(
               disk, FILE_NAME, String.valueOf(cause.getMessage()).getBytes(StandardCharsets.UTF_8));
@@ -29,14 +32,8 @@ public final class DamageMarker {
     }
   }
 
-  /** Throws a {@link CorruptDataException} with the recorded message if the marker exists. */
-  public static void checkAbsent(Disk disk) {
-    byte[] message = FORMAT.readFile(disk, FILE_NAME);
-    if (message != null) {
-      throw new CorruptDataException(
-          "the previous run found corrupt data and recorded it in the file '%s': %s"
-              .formatted(FILE_NAME, new String(message, StandardCharsets.UTF_8)));
-    }
+  public static boolean isPresent(Disk disk) {
+    return disk.exists(FILE_NAME);
   }
 
   /** Durably removes the marker. */

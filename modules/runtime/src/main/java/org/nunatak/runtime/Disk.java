@@ -31,10 +31,20 @@ public interface Disk {
   /** Returns the stamp of the existing file {@code name}. */
   FileStamp getStamp(String name);
 
+  /** Returns the size of the file {@code name}, or -1 if it is absent. */
+  default long getFileSize(String name) {
+    if (!exists(name)) {
+      return -1;
+    }
+    try (MappedFile file = mapFile(name)) {
+      return file.getMemory().byteSize();
+    }
+  }
+
   /** Returns the names of the files and subdirectories, sorted. */
   List<String> listNames();
 
-  /** Renames a file atomically, replacing {@code targetName} if it exists. */
+  /** Renames a file or subdirectory atomically. A file replaces an existing {@code targetName}. */
   void rename(String sourceName, String targetName);
 
   /** Deletes a file or a subdirectory with its contents, if it exists. */

@@ -8,25 +8,45 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A directory of the file system. */
 public final class FileDisk implements Disk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+
   private final Path directory;
 
-  /** Opens {@code directory}, creating it and its parents durably if they are absent. */
+  /**
+   * Opens {@code directory}, creating it and its parents if they are absent, and makes its name
+   * durable.
+   */
   public FileDisk(Path directory) {
     this.directory = directory.toAbsolutePath();
     Path parent = this.directory.getParent();
-    if (parent != null && !Files.isDirectory(this.directory)) {
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(this.directory)) {
       FileDisk parentDisk = new FileDisk(parent);
       IoOperation.run(() -> Files.createDirectories(this.directory));
       parentDisk.syncDirectory();
+      return;
+    }
+    // Whoever created the directory may not have synced its parent.
+    try {
+      ChannelFile.syncDirectory(parent);
+    } catch (UncheckedIOException failure) {
+      // The parent of a mount point may be unreadable or on a file system without fsync.
+      LOGGER.warn(
+          "cannot sync the parent of {}: {}", directory, String.valueOf(failure.getCause()));
     }
   }
 
@@ -54,7 +74,19 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean exists(String name) {
-    return Files.exists(resolveName(name));
+    return getFileSize(name) >= 0;
+  }
+
+  /** Unlike {@link Files#exists}, this does not report an I/O error as an absent file. */
+  @Override
+  public long getFileSize(String name) {
+    try {
+      return Files.size(resolveName(name));
+    } catch (NoSuchFileException _) {
+      return -1;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.nunatak.runtime;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -36,6 +37,14 @@ public record FileFormat(String name, int version) {
     }
   }
 
+  /** Returns whether {@code bytes} start with an intact header of any version of this format. */
+  public boolean hasHeader(byte[] bytes) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    return bytes.length >= HEADER_BYTES
+        && header.getInt(0) == computeMagic()
+        && header.getInt(8) == Checksums.computeChecksum(bytes, 0, 8);
+  }
+
   /** Replaces a small file atomically and durably, through {@code fileName + ".tmp"}. */
   public void writeFile(Disk disk, String fileName, byte[] payload) {
     replaceFile(disk, fileName, encodeFile(payload));
@@ -59,7 +68,11 @@ public record FileFormat(String name, int version) {
     byte[] contents;
     try (DiskFile file = disk.openFile(fileName)) {
       contents = new byte[Math.toIntExact(file.getSize())];
-      file.read(0, ByteBuffer.wrap(contents));
+      try {
+        file.read(0, ByteBuffer.wrap(contents));
+      } catch (UncheckedIOException failure) {
+        throw new CorruptDataException("cannot read " + fileName, failure);
+      }
     }
     checkHeader(contents, fileName);
     checkLength(contents, HEADER_BYTES + Integer.BYTES, fileName);

@@ -1,7 +1,6 @@
 package org.nunatak.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,10 +72,9 @@ class SystemEnvironmentTest {
   @Test
   void marksTheDiskOnlyAfterAHaltForCorruption() {
     DamageMarker.recordFailure(environment.getDisk(), new IllegalStateException("defect"));
-    DamageMarker.checkAbsent(environment.getDisk());
+    assertThat(DamageMarker.isPresent(environment.getDisk())).isFalse();
     environment.halt(new CompletionException(new CorruptDataException("bad block")));
-    assertThatThrownBy(() -> DamageMarker.checkAbsent(environment.getDisk()))
-        .hasMessageContaining("bad block");
+    assertThat(DamageMarker.isPresent(environment.getDisk())).isTrue();
   }
 
   @Test

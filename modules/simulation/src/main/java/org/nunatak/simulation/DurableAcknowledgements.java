@@ -164,7 +164,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     Disk directory = environment.getDisk().openDirectory("store-" + nodeId);
     try (ReplicaStorage storage =
         ReplicaStorage.open(
-            environment, directory, nodeId, RECOVERY_MEMORY_BYTES, RECOVERY_MEMORY_BYTES)) {
+            environment, directory, nodeId, true, RECOVERY_MEMORY_BYTES, RECOVERY_MEMORY_BYTES)) {
       LeaderTracker tracker =
           new LeaderTracker(environment.createEventLoop("control"), machine.getTransport());
       Replica replica =

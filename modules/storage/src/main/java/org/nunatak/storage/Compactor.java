@@ -2,6 +2,7 @@ package org.nunatak.storage;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ final class Compactor {
     if (!isRunning) {
       isRunning = true;
       isRequested = false;
-      directory.runTask(this::runNextJob).thenRun(this::finishJob);
+      directory.runTask(this::runNextJob).whenComplete((_, _) -> finishJob());
     }
   }
 
@@ -95,9 +96,16 @@ final class Compactor {
     states.removeExpiredHistory();
     List<StateManager.Task> tasks = Stream.of(IndexOrder.values()).map(states::beginTask).toList();
     try {
+      // An order with a damaged file waits for its repair.
+      Set<String> damagedNames = directory.getVerifier().getDamagedNames();
+      List<StateManager.Task> intactTasks =
+          tasks.stream()
+              .filter(task ->
+                  damagedNames.isEmpty() || task.getIndex().findIntervals(damagedNames).isEmpty())
+              .toList();
       StateManager.Task bestTask = null;
       CompactionJob bestJob = null;
-      for (StateManager.Task task : tasks) {
+      for (StateManager.Task task : intactTasks) {
         CompactionJob job =
             new CompactionPlanner(
                     task.getIndex(), segmentRowCount, task.watermark, task.flushedTimestamp)
@@ -110,7 +118,7 @@ final class Compactor {
       if (bestTask != null && bestJob != null) {
         runJob(bestTask, bestJob);
       }
-      tasks.forEach(this::mergeHistory);
+      intactTasks.forEach(this::mergeHistory);
     } finally {
       tasks.forEach(states::endTask);
     }

@@ -10,17 +10,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
 
 /** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
 final class LoadStager {
-  /** A staged file is named {@code NUMBER.staged.LOAD_ID.SEGMENT_ID.ORDER.segment}. */
+  /** A staged file is named {@code PREFIX.staged.LOAD_ID.SEGMENT_ID.ORDER.segment}. */
   private static final String STAGED_LABEL = "staged";
 
   private record StagedSegment(IndexOrder order, SegmentFile file) {}
@@ -55,38 +56,52 @@ final class LoadStager {
     mergeThreadLimit = limit;
   }
 
-  /**
-   * Recovers the sealed and staged loads.
-   *
-   * @param checkpointFileNames the files of the recovered checkpoint, which are no longer staged
-   */
-  synchronized void recoverLoads(
-      Set<String> checkpointFileNames, Function<String, SegmentFile> fileOpener) {
+  /** Recovers the sealed and staged loads, after the checkpoint has opened its {@code files}. */
+  synchronized void recoverLoads(RecoveredFiles files) {
     List<String> names = directory.getDisk().listNames();
     for (String name : names) {
       if (name.endsWith(SealedLoad.FILE_SUFFIX)) {
-        SealedLoad sealed = SealedLoad.readFile(directory.getDisk(), name, fileOpener);
-        Load load = getOrCreateLoad(sealed.loadId());
-        load.sealedSegmentIds = sealed.segmentIds();
-        load.sealResult = CompletableFuture.completedFuture(null);
-        load.sealed = sealed;
+        recoverSealedLoad(name, files);
       }
     }
     for (String name : names) {
       List<String> parts = Splitter.on('.').splitToList(name);
-      if (parts.size() == 6
-          && parts.get(1).equals(STAGED_LABEL)
-          && !checkpointFileNames.contains(name)) {
+      if (parts.size() == 6 && parts.get(1).equals(STAGED_LABEL) && !files.isReferenced(name)) {
         Load load = getOrCreateLoad(Long.parseLong(parts.get(2)));
         long segmentId = Long.parseLong(parts.get(3));
-        if (isSegmentNeeded(load, segmentId)) {
-          SegmentFile file = fileOpener.apply(name);
+        SegmentFile file = isSegmentNeeded(load, segmentId) ? files.openFile(name) : null;
+        if (file != null) {
           file.retain();
           load.stagedSegments.put(
               segmentId, new StagedSegment(IndexOrder.valueOf(parts.get(4)), file));
         }
       }
     }
+  }
+
+  private void recoverSealedLoad(String name, RecoveredFiles files) {
+    try {
+      SealedLoad sealed = SealedLoad.readFile(directory.getDisk(), name, files);
+      Load load = getOrCreateLoad(sealed.loadId());
+      load.sealedSegmentIds = sealed.segmentIds();
+      load.sealResult = CompletableFuture.completedFuture(null);
+      load.sealed = sealed;
+    } catch (CorruptDataException failure) {
+      files.addLostFile(name, failure);
+    }
+  }
+
+  /** Returns the IDs of the unpublished loads that use one of {@code fileNames}. */
+  synchronized Set<Long> findLoads(Set<String> fileNames) {
+    Set<Long> loadIds = new TreeSet<>();
+    loads.forEach((loadId, load) -> {
+      if ((load.sealed != null && load.sealed.usesAnyFile(fileNames))
+          || load.stagedSegments.values().stream()
+              .anyMatch(segment -> fileNames.contains(segment.file().getName()))) {
+        loadIds.add(loadId);
+      }
+    });
+    return loadIds;
   }
 
   synchronized CompletableFuture<Void> stageSegment(

@@ -1,16 +1,18 @@
 package org.nunatak.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +40,16 @@ public final class LsmStore implements StatementStore {
   private final Compactor compactor;
   private final Checkpointer checkpointer;
   private final byte @Nullable [] recoveredMetadata;
+  private final List<String> unusedNames;
+
+  /** What the recovery could not open, until it is dropped. */
+  private StoreDamage recoveryDamage;
 
   /**
    * Opens the store in {@code directory} at its last checkpoint, or creates it.
    *
-   * @throws CorruptDataException if a manifest or the index of a segment is damaged
+   * @throws CorruptDataException if the manifest is damaged; see {@link #findDamage} for other
+   *     files
    */
   public static StatementStore open(
       Environment environment, Disk directory, long memtableByteLimit) {
@@ -62,9 +69,7 @@ public final class LsmStore implements StatementStore {
     directory = new SegmentDirectory(environment, disk);
     spiller = new MemtableSpiller(directory, memtableByteLimit / 4);
     loads = new LoadStager(directory, segmentRowCount);
-    Map<String, SegmentFile> files = new TreeMap<>();
-    Function<String, SegmentFile> fileOpener =
-        name -> files.computeIfAbsent(name, directory::openSegment);
+    RecoveredFiles files = new RecoveredFiles(directory);
     try {
       // After a process crash, the manifest that is read here may not be durable yet.
       disk.syncDirectory();
@@ -74,21 +79,19 @@ public final class LsmStore implements StatementStore {
           new StateManager(
               manifest == null
                   ? Collections.nCopies(IndexOrder.values().length, SegmentIndex.EMPTY)
-                  : manifest.openIndexes(fileOpener),
+                  : manifest.openIndexes(files),
               manifest == null ? 0 : manifest.collectedTimestamp(),
               view ->
                   new Memtable(
                       view, flushByteCount / STATEMENT_BYTES, environment.getBackgroundExecutor()));
-      loads.recoverLoads(Set.copyOf(files.keySet()), fileOpener);
-      disk.listNames().stream()
-          .filter(
-              name -> name.endsWith(SegmentDirectory.SEGMENT_SUFFIX) && !files.containsKey(name))
-          .forEach(disk::delete);
+      loads.recoverLoads(files);
+      recoveryDamage = files.getDamage();
+      unusedNames = new ArrayList<>(files.listUnusedNames());
     } catch (RuntimeException failure) {
       directory.close();
       throw failure;
     } finally {
-      files.values().forEach(SegmentFile::release);
+      files.releaseFiles();
     }
     EventLoop eventLoop = environment.createEventLoop("compaction");
     compactor = new Compactor(states, directory, eventLoop, segmentRowCount);
@@ -132,6 +135,63 @@ public final class LsmStore implements StatementStore {
   @Override
   public byte @Nullable [] getRecoveredMetadata() {
     return recoveredMetadata;
+  }
+
+  @Override
+  public void replaceRecoveredMetadata(byte[] metadata) {
+    Manifest manifest = requireNonNull(Manifest.readFile(directory.getDisk()));
+    new Manifest(metadata, manifest.collectedTimestamp(), manifest.orders())
+        .writeFile(directory.getDisk());
+  }
+
+  @Override
+  public void deleteUnusedFiles() {
+    unusedNames.forEach(directory.getDisk()::delete);
+    unusedNames.clear();
+  }
+
+  @Override
+  public StoreDamage findDamage() {
+    Set<String> damagedNames = directory.getVerifier().getDamagedNames();
+    if (damagedNames.isEmpty()) {
+      return recoveryDamage;
+    }
+    Map<IndexOrder, List<KeyInterval>> intervalsByOrder = new EnumMap<>(IndexOrder.class);
+    StoreState state = states.peekState();
+    for (IndexOrder order : IndexOrder.values()) {
+      List<KeyInterval> intervals =
+          new ArrayList<>(state.getOrder(order).index().findIntervals(damagedNames));
+      intervals.addAll(recoveryDamage.intervals().getOrDefault(order, List.of()));
+      if (!intervals.isEmpty()) {
+        intervalsByOrder.put(order, intervals);
+      }
+    }
+    if (intervalsByOrder.isEmpty() && loads.findLoads(damagedNames).isEmpty()) {
+      // Only open views and the last checkpoint still use the files.
+      return recoveryDamage;
+    }
+    Set<String> fileNames = new TreeSet<>(damagedNames);
+    fileNames.addAll(recoveryDamage.fileNames());
+    return new StoreDamage(fileNames, intervalsByOrder);
+  }
+
+  @Override
+  public void dropDamage(StoreDamage damage) {
+    states.dropDamage(damage);
+    Set<Long> loadIds = loads.findLoads(damage.fileNames());
+    loads.discardLoads(loadId -> !loadIds.contains(loadId));
+    recoveryDamage = StoreDamage.NONE;
+    compactor.requestCompaction();
+  }
+
+  @Override
+  public void checkFileSizes() {
+    directory.getVerifier().checkFileSizes();
+  }
+
+  @Override
+  public List<Task> listVerificationTasks() {
+    return directory.getVerifier().listVerificationTasks();
   }
 
   @Override

@@ -2,7 +2,8 @@ package org.nunatak.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Disk;
@@ -30,8 +31,9 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
           slice.file().getName(), slice.firstRow(), slice.rowLimit(), slice.loadTimestamp());
     }
 
-    Slice openSlice(Function<String, SegmentFile> fileOpener) {
-      return new Slice(fileOpener.apply(fileName), firstRow, rowLimit, loadTimestamp);
+    @Nullable Slice openSlice(RecoveredFiles files) {
+      SegmentFile file = files.openFile(fileName);
+      return file == null ? null : new Slice(file, firstRow, rowLimit, loadTimestamp);
     }
   }
 
@@ -53,13 +55,20 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
     FORMAT.writeFile(disk, FILE_NAME, Codecs.of(Manifest.class).encode(this));
   }
 
-  List<SegmentIndex> openIndexes(Function<String, SegmentFile> fileOpener) {
+  /** Omits the slices of lost files, and adds their keys to {@code files}. */
+  List<SegmentIndex> openIndexes(RecoveredFiles files) {
     if (orders.size() != IndexOrder.values().length) {
       throw new UnsupportedFormatException(
           "the store has %d index orders; this program uses %d"
               .formatted(orders.size(), IndexOrder.values().length));
     }
-    return orders.stream().map(order -> openIndex(order, fileOpener)).toList();
+    return Stream.of(IndexOrder.values())
+        .map(order ->
+            openIndex(
+                orders.get(order.ordinal()),
+                files,
+                interval -> files.addLostInterval(order, interval)))
+        .toList();
   }
 
   private static OrderEntry describeIndex(SegmentIndex index) {
@@ -78,17 +87,28 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
   }
 
   private static SegmentIndex openIndex(
-      OrderEntry order, Function<String, SegmentFile> fileOpener) {
+      OrderEntry order, RecoveredFiles files, Consumer<KeyInterval> lossListener) {
     List<Partition> partitions = new ArrayList<>();
     for (PartitionEntry entry : order.partitions()) {
       List<Slice> slices =
-          entry.slices().stream().map(slice -> slice.openSlice(fileOpener)).toList();
+          entry.slices().stream()
+              .flatMap(slice -> Stream.ofNullable(slice.openSlice(files)))
+              .toList();
       partitions.add(new Partition(entry.start(), slices));
+    }
+    for (int index = 0; index < partitions.size(); index++) {
+      if (partitions.get(index).getDepth() < order.partitions().get(index).slices().size()) {
+        lossListener.accept(SegmentIndex.getInterval(partitions, index));
+      }
     }
     List<HistorySlice> history = new ArrayList<>();
     for (HistoryEntry entry : order.history()) {
-      Slice slice = entry.slice().openSlice(fileOpener);
-      history.add(new HistorySlice(slice, entry.bounds(), entry.obsoleteTimestamp()));
+      Slice slice = entry.slice().openSlice(files);
+      if (slice == null) {
+        lossListener.accept(entry.bounds());
+      } else {
+        history.add(new HistorySlice(slice, entry.bounds(), entry.obsoleteTimestamp()));
+      }
     }
     return new SegmentIndex(partitions, history);
   }

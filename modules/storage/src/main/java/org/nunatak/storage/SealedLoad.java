@@ -2,9 +2,11 @@ package org.nunatak.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Set;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 
@@ -20,19 +22,35 @@ record SealedLoad(long loadId, long[] segmentIds, List<List<SegmentFile>> runs) 
 
   record Contents(long loadId, long[] segmentIds, List<List<String>> fileNames) {}
 
-  static SealedLoad readFile(Disk disk, String name, Function<String, SegmentFile> fileOpener) {
+  /** Throws a {@link CorruptDataException} if the file or one of its segments is lost. */
+  static SealedLoad readFile(Disk disk, String name, RecoveredFiles files) {
     Contents contents =
         Codecs.of(Contents.class).decode(requireNonNull(FORMAT.readFile(disk, name)));
-    List<List<SegmentFile>> runs =
-        contents.fileNames().stream()
-            .map(names -> names.stream().map(fileOpener).toList())
-            .toList();
+    if (!name.equals(contents.loadId() + FILE_SUFFIX)) {
+      throw new CorruptDataException("%s describes load %d".formatted(name, contents.loadId()));
+    }
+    List<List<SegmentFile>> runs = new ArrayList<>();
+    for (List<String> names : contents.fileNames()) {
+      List<SegmentFile> run = new ArrayList<>();
+      for (String segmentName : names) {
+        SegmentFile file = files.openFile(segmentName);
+        if (file == null) {
+          throw new CorruptDataException("%s lacks segment %s".formatted(name, segmentName));
+        }
+        run.add(file);
+      }
+      runs.add(run);
+    }
     runs.forEach(run -> run.forEach(SegmentFile::retain));
     return new SealedLoad(contents.loadId(), contents.segmentIds(), runs);
   }
 
   List<SegmentFile> getRun(IndexOrder order) {
     return runs.get(order.ordinal());
+  }
+
+  boolean usesAnyFile(Set<String> fileNames) {
+    return runs.stream().flatMap(List::stream).anyMatch(file -> fileNames.contains(file.getName()));
   }
 
   void writeFile(Disk disk) {

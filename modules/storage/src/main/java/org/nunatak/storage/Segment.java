@@ -45,6 +45,7 @@ final class Segment {
   private final long minTimestamp;
   private final long maxTimestamp;
   private final long collectedTimestamp;
+  private final int fingerprint;
   private final long[] firstKey = new long[Rows.KEY_WIDTH];
   private final long[] lastKey = new long[Rows.KEY_WIDTH];
   private final long[] groupPrefixes;
@@ -86,6 +87,9 @@ final class Segment {
       file.prefetch(prefixesOffset, filterOffset - prefixesOffset);
     }
     ByteBuffer index = copyVerifiedBytes(prefixesOffset, filterOffset);
+    fingerprint =
+        31 * index.getInt(index.limit() - Integer.BYTES)
+            + footer.getInt(footer.limit() - Integer.BYTES);
     groupPrefixes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
     Arrays.setAll(
         groupPrefixes,
@@ -141,6 +145,11 @@ final class Segment {
     return data.limit();
   }
 
+  /** Returns a hash of the contents, which combines the checksums of the index and the footer. */
+  int getFingerprint() {
+    return fingerprint;
+  }
+
   /** Returns false only if no key has the prefix that {@link PrefixFilter} hashed. */
   boolean mayContainPrefix(long prefixHash) {
     try {
@@ -149,6 +158,8 @@ final class Segment {
           || filter.mayContain(prefixHash);
     } catch (CorruptDataException failure) {
       throw handleCorruption(failure);
+    } catch (InternalError failure) {
+      throw reportUnreadablePage(failure);
     }
   }
 
@@ -221,29 +232,33 @@ final class Segment {
 
   /** Returns a verified copy of {@code block}, in {@code buffer} if that is large enough. */
   byte[] copyBlock(int block, byte[] buffer) {
+    try {
+      return copyVerifiedBlock(block, buffer);
+    } catch (CorruptDataException failure) {
+      throw handleCorruption(failure);
+    } catch (InternalError failure) {
+      throw reportUnreadablePage(failure);
+    }
+  }
+
+  private byte[] copyVerifiedBlock(int block, byte[] buffer) {
     int offset = getBlockOffset(block);
     int length = getBlockOffset(block + 1) - offset;
     if (offset < 0
         || length <= 0
         || length > Math.min(SegmentFormat.MAX_BLOCK_BYTES, prefixesOffset - offset)) {
-      throw reportCorruption("block %d has offset %d, length %d".formatted(block, offset, length));
+      throw new CorruptDataException(
+          "%s: block %d has offset %d, length %d".formatted(name, block, offset, length));
     }
     // Codes are read 8 bytes at a time. The rest of the slack is for the following blocks.
     byte[] copy =
         buffer.length >= length + Long.BYTES ? buffer : new byte[length + length / 8 + Long.BYTES];
-    try {
-      data.get(offset, copy, 0, length);
-      Checksums.verifyChecksum(
-          data.getInt(locationsOffset + block * LOCATION_BYTES + Integer.BYTES) ^ block,
-          Checksums.computeChecksum(copy, 0, length),
-          name,
-          offset);
-    } catch (CorruptDataException failure) {
-      throw handleCorruption(failure);
-    } catch (InternalError failure) {
-      // The JVM reports a disk error or a truncated file under a mapping this way.
-      throw reportCorruption("cannot read block %d: %s".formatted(block, failure.getMessage()));
-    }
+    data.get(offset, copy, 0, length);
+    Checksums.verifyChecksum(
+        data.getInt(locationsOffset + block * LOCATION_BYTES + Integer.BYTES) ^ block,
+        Checksums.computeChecksum(copy, 0, length),
+        name,
+        offset);
     return copy;
   }
 
@@ -254,6 +269,12 @@ final class Segment {
     Block block = new Block();
     for (int index = 0; index < blockCount; index++) {
       block.load(this, index);
+    }
+  }
+
+  void verifyFilter() {
+    if (filter != null) {
+      filter.lines().verifyLines();
     }
   }
 
@@ -269,6 +290,11 @@ final class Segment {
   /** Reports damage to the handler, and returns the exception to throw. */
   CorruptDataException reportCorruption(String description) {
     return handleCorruption(new CorruptDataException("%s: %s".formatted(name, description)));
+  }
+
+  /** The JVM reports a disk error or a truncated file under a mapping as {@code failure}. */
+  CorruptDataException reportUnreadablePage(InternalError failure) {
+    return reportCorruption("cannot read a page: " + failure.getMessage());
   }
 
   private CorruptDataException handleCorruption(CorruptDataException failure) {

@@ -1,5 +1,6 @@
 package org.nunatak.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,7 +13,7 @@ import org.nunatak.runtime.StoreException;
 
 /** Creates, maps and deletes the segment files of a store, and runs its background tasks. */
 final class SegmentDirectory {
-  static final String SEGMENT_SUFFIX = ".segment";
+
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
   /** Bounds how long a commit's fsync queues behind that of a segment. */
@@ -20,21 +21,31 @@ final class SegmentDirectory {
 
   private final Environment environment;
   private final Disk disk;
+  private final SegmentVerifier verifier;
   private final AtomicLong lastFileNumber = new AtomicLong();
   private volatile boolean isClosed;
 
   SegmentDirectory(Environment environment, Disk disk) {
     this.environment = environment;
     this.disk = disk;
+    verifier = new SegmentVerifier(disk);
 
     for (String name : disk.listNames()) {
       if (name.endsWith(TEMPORARY_SUFFIX)) {
         disk.delete(name);
-      } else if (name.endsWith(SEGMENT_SUFFIX)) {
-        long fileNumber = Long.parseLong(name, 0, name.indexOf('.'), 10);
-        lastFileNumber.accumulateAndGet(fileNumber, Math::max);
+      } else if (name.endsWith(SegmentNames.SUFFIX)) {
+        reserveName(name);
       }
     }
+  }
+
+  /** Keeps new files from taking the number of {@code name}. */
+  void reserveName(String name) {
+    lastFileNumber.accumulateAndGet(SegmentNames.parseNumber(name), Math::max);
+  }
+
+  SegmentVerifier getVerifier() {
+    return verifier;
   }
 
   /** Returns the disk, or fails if the store is closed. */
@@ -46,11 +57,15 @@ final class SegmentDirectory {
   }
 
   /**
-   * Writes a file named {@code NUMBER.label.segment}. Its name is durable after the next directory
-   * sync. The caller owns one reference.
+   * Writes a file named by {@link SegmentNames}. Its name is durable after the next directory sync.
+   * The caller owns one reference.
    */
   SegmentFile writeSegment(String label, byte[] data) {
-    String name = lastFileNumber.incrementAndGet() + "." + label + SEGMENT_SUFFIX;
+    String name =
+        SegmentNames.createName(
+            lastFileNumber.incrementAndGet(),
+            new Segment(MemorySegment.ofArray(data), label),
+            label);
     try (DiskFile file = getDisk().openFile(name + TEMPORARY_SUFFIX)) {
       for (int offset = 0; offset < data.length; offset += SYNC_BYTES) {
         file.write(
@@ -75,15 +90,22 @@ final class SegmentDirectory {
     MappedFile mappedFile = disk.mapFileForRandomAccess(name);
     try {
 
-      Segment segment = new Segment(mappedFile, name, environment::halt);
+      Segment segment =
+          new Segment(mappedFile, name, failure -> verifier.reportDamage(name, failure));
+      SegmentNames.checkFingerprint(name, segment);
+      verifier.addFile(name, segment.getByteCount());
       return new SegmentFile(this, name, mappedFile, segment);
     } catch (RuntimeException failure) {
       mappedFile.close();
       throw failure;
+    } catch (InternalError failure) {
+      mappedFile.close();
+      throw new CorruptDataException("cannot read a page of " + name, failure);
     }
   }
 
   void disposeFile(String name, MappedFile mappedFile) {
+    verifier.removeFile(name);
     if (isClosed) {
       mappedFile.close();
       return;
@@ -95,8 +117,9 @@ final class SegmentDirectory {
   }
 
   /**
-   * Runs {@code task} on the background executor. A {@link StoreException} only fails the result;
-   * any other exception, such as a disk failure, also halts the node.
+   * Runs {@code task} on the background executor. A {@link StoreException}, or damage, which the
+   * verifier records for repair, only fails the result; any other exception, such as a failed
+   * write, also halts the node.
    */
   CompletableFuture<Void> runTask(Runnable task) {
     CompletableFuture<Void> result = new CompletableFuture<>();
@@ -106,7 +129,9 @@ final class SegmentDirectory {
           try {
             task.run();
           } catch (RuntimeException failure) {
-            if (!isClosed && !(failure instanceof StoreException)) {
+            if (!isClosed
+                && !(failure instanceof StoreException
+                    || failure instanceof CorruptDataException)) {
               environment.halt(failure);
             }
             result.completeExceptionally(failure);

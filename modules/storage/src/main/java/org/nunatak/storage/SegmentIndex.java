@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -130,6 +131,37 @@ final class SegmentIndex {
       previousIndex = insertSlice(result, slice, previousIndex);
     }
     return new SegmentIndex(joinPartitions(result), history);
+  }
+
+  /** Returns intervals that contain all keys of the slices of {@code fileNames}. Reads no file. */
+  List<KeyInterval> findIntervals(Set<String> fileNames) {
+    List<KeyInterval> intervals = new ArrayList<>();
+    for (int i = 0; i < partitions.size(); i++) {
+      for (Slice slice : slicesByPartition[i]) {
+        if (fileNames.contains(slice.file().getName())) {
+          intervals.add(getPartitionInterval(i).intersect(Slice.of(slice.file(), 0).getBounds()));
+        }
+      }
+    }
+    for (HistorySlice entry : history) {
+      if (fileNames.contains(entry.slice().file().getName())) {
+        intervals.add(entry.bounds());
+      }
+    }
+    return intervals;
+  }
+
+  /** Removes the slices of {@code fileNames}. Reads no file. */
+  SegmentIndex removeFiles(Set<String> fileNames) {
+    return new SegmentIndex(
+        partitions.stream()
+            .map(partition ->
+                partition.replaceSlices(slice ->
+                    fileNames.contains(slice.file().getName()) ? List.of() : List.of(slice)))
+            .toList(),
+        history.stream()
+            .filter(entry -> !fileNames.contains(entry.slice().file().getName()))
+            .toList());
   }
 
   SegmentIndex removeInterval(KeyInterval interval) {
@@ -274,7 +306,7 @@ final class SegmentIndex {
     return result;
   }
 
-  private static KeyInterval getInterval(List<Partition> partitions, int index) {
+  static KeyInterval getInterval(List<Partition> partitions, int index) {
     return new KeyInterval(
         partitions.get(index).start(),
         index + 1 < partitions.size() ? partitions.get(index + 1).start() : Key.MAX);

@@ -74,8 +74,12 @@ final class SegmentSearch {
   }
 
   private int searchBlocks(Segment segment, long[] key, int firstBlock, int fromRow, int toRow) {
-    int index = findBlock(segment, key, firstBlock, (toRow - 1) >>> BLOCK_SHIFT);
-    return findBlockRow(segment, key, index, fromRow, toRow, false);
+    try {
+      int index = findBlock(segment, key, firstBlock, (toRow - 1) >>> BLOCK_SHIFT);
+      return findBlockRow(segment, key, index, fromRow, toRow, false);
+    } catch (InternalError failure) {
+      throw segment.reportUnreadablePage(failure);
+    }
   }
 
   /**

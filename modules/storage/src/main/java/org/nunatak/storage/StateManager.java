@@ -143,18 +143,16 @@ final class StateManager {
   }
 
   synchronized void dropInterval(IndexOrder order, KeyInterval interval) {
-    OrderState current = state.getOrder(order);
+    dropIntervals(order, state.getOrder(order).index(), List.of(interval));
+  }
 
-    replaceOrder(
-        order,
-        new OrderState(
-            current.index().removeInterval(interval),
-            memtableFactory.apply(current.active().getView().dropInterval(interval)),
-            current.frozen().dropInterval(interval)),
-        0);
-    tasks.stream()
-        .filter(task -> task.order == order)
-        .forEach(task -> task.droppedIntervals.add(interval));
+  /** The damaged files are removed first, because cutting a slice reads its file. */
+  synchronized void dropDamage(StoreDamage damage) {
+    damage
+        .intervals()
+        .forEach((order, intervals) ->
+            dropIntervals(
+                order, state.getOrder(order).index().removeFiles(damage.fileNames()), intervals));
   }
 
   synchronized void removeExpiredHistory() {
@@ -225,6 +223,21 @@ final class StateManager {
       isClosed = true;
       state.indexSet().release();
     }
+  }
+
+  private void dropIntervals(IndexOrder order, SegmentIndex index, List<KeyInterval> intervals) {
+    SegmentIndex remaining = index;
+    MemtableView active = state.getOrder(order).active().getView();
+    MemtableView frozen = state.getOrder(order).frozen();
+    for (KeyInterval interval : intervals) {
+      remaining = remaining.removeInterval(interval);
+      active = active.dropInterval(interval);
+      frozen = frozen.dropInterval(interval);
+    }
+    replaceOrder(order, new OrderState(remaining, memtableFactory.apply(active), frozen), 0);
+    tasks.stream()
+        .filter(task -> task.order == order)
+        .forEach(task -> task.droppedIntervals.addAll(intervals));
   }
 
   private Task beginTask(IndexOrder order, long flushedTimestamp, long taskWatermark) {

@@ -3,6 +3,7 @@ package org.nunatak.storage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.VerifiableFiles;
 
 /**
  * All statement versions on one node. Ranges are cluster metadata and unknown here.
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * unless noted; none of its calls waits for the disk. A restart returns to the last checkpoint, and
  * the caller then repeats the later calls from its write-ahead log.
  */
-public interface StatementStore extends StoreMaintenance, AutoCloseable {
+public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoCloseable {
   /** Adds the versions of {@code batch}, which the caller may then reuse. */
   void addVersions(VersionBatch batch);
 
@@ -37,6 +38,28 @@ public interface StatementStore extends StoreMaintenance, AutoCloseable {
 
   /** Returns the metadata of the checkpoint that was recovered, or null for a new store. */
   byte @Nullable [] getRecoveredMetadata();
+
+  /**
+   * Durably replaces the metadata of the recovered checkpoint, before any other checkpoint.
+   * Blocking.
+   */
+  void replaceRecoveredMetadata(byte[] metadata);
+
+  /**
+   * Deletes the files that a crash left behind, once the caller has accepted the recovered state.
+   * Blocking.
+   */
+  void deleteUnusedFiles();
+
+  /**
+   * Returns the damage that the recovery, a read or a verification has found. The store lacks the
+   * files that the recovery could not open, so the caller must ask before it serves a read or
+   * starts a checkpoint.
+   */
+  StoreDamage findDamage();
+
+  /** Removes every version in the intervals of {@code damage}, and the loads that use its files. */
+  void dropDamage(StoreDamage damage);
 
   /** Returns whether a checkpoint would release a significant amount of memory or disk space. */
   boolean needsCheckpoint();

@@ -3,6 +3,7 @@ package org.nunatak.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.StoreException;
@@ -172,37 +175,68 @@ class LsmStoreTest {
   }
 
   @Test
-  void aDamagedBlockHaltsTheNode() {
+  void aDamagedBlockCostsOnlyTheKeysOfItsFile() {
+    loadKeys(1, createKeys(0, 1000));
+    String name = findSegmentName(node.getDisk());
+    loadKeys(2, createKeys(1000, 2000));
+    node.getDisk().corruptByte(name, 100);
+    store.verifyAllFiles();
+
+    StoreDamage damage = store.findDamage();
+    assertThat(damage.fileNames()).containsExactly(name);
+    store.dropDamage(damage);
+    assertThat(readKeys(2)).isEqualTo(createKeys(1000, 2000));
+    assertThat(store.findDamage().isEmpty()).isTrue();
+  }
+
+  @Test
+  void recoveryReportsASegmentThatWasReplacedByAnother() {
     loadKeys(1, createKeys(0, 1000));
     simulation.await(store.checkpoint(new byte[0], DONE));
+    String name = findSegmentName(node.getDisk());
     node.crash();
-    node.getDisk()
-        .corruptByte(
-            node.getDisk().listNames().stream()
-                .filter(name -> name.endsWith(".segment"))
-                .findAny()
-                .orElseThrow(),
-            100);
     node.restart();
-    List<Throwable> haltCauses = new ArrayList<>();
-    node.setHaltHandler(haltCauses::add);
+    node.getDisk().delete(name);
+    try (DiskFile file = node.getDisk().openFile(name)) {
+      file.write(0, ByteBuffer.wrap(StoreReads.encodeLoadSegment(createKeys(1, 1001), false)));
+    }
     store = openStore();
-    assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
-    assertThat(haltCauses).singleElement().isInstanceOf(CorruptDataException.class);
+    assertThat(store.findDamage().intervals()).isEqualTo(Map.of(ORDER, List.of(KeyInterval.ALL)));
   }
 
   @Test
   void damageAfterAReadIsFoundByTheNextRead(@TempDir Path directory) {
-    store = LsmStore.open(node.getEnvironment(), new FileDisk(directory), 1 << 20);
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
     loadKeys(1, createKeys(0, 1000));
     assertThat(readKeys(1)).hasSize(1000);
-    try (DiskFile file = new FileDisk(directory).openFile("1.staged.1.0.POS.segment")) {
+    try (DiskFile file = disk.openFile(findSegmentName(disk))) {
       file.write(100, ByteBuffer.allocate(100));
     }
 
-    node.setHaltHandler(_ -> {});
     assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
+    assertThat(store.findDamage().fileNames()).containsExactly(findSegmentName(disk));
     store.close();
+  }
+
+  @Test
+  void aTruncatedMappedSegmentIsDamage(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
+    loadKeys(1, createKeys(0, 1000));
+    try (DiskFile file = disk.openFile(findSegmentName(disk))) {
+      file.truncate(0);
+    }
+    store.checkFileSizes();
+
+    store.dropDamage(store.findDamage());
+    assertThat(readKeys(1)).isEmpty();
+    store.close();
+  }
+
+  private static String findSegmentName(Disk disk) {
+    return Iterables.getOnlyElement(
+        disk.listNames().stream().filter(name -> name.endsWith(".segment")).toList());
   }
 
   @Test

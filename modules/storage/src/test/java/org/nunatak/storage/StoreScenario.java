@@ -90,7 +90,11 @@ final class StoreScenario {
   }
 
   private LsmStore openStore() {
-    return LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 16, segmentRowCount);
+    LsmStore opened =
+        LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 16, segmentRowCount);
+    assertThat(opened.findDamage().fileNames()).isEmpty();
+    opened.deleteUnusedFiles();
+    return opened;
   }
 
   private void applyOperation(Consumer<StatementStore> operation) {

@@ -1,0 +1,50 @@
+package org.nunatak.replica;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.nunatak.runtime.Disk;
+
+/**
+ * The subdirectories of a storage node. One that is unusable is quarantined, by a rename to {@code
+ * NAME.damaged}, until the node has copied its data again.
+ */
+record ReplicaDirectory(Disk disk) {
+  static final String STATEMENTS = "statements";
+  static final String LEXICON = "lexicon";
+  static final String WAL = "wal";
+
+  /** The statements come first, because they hold the checkpoint that describes the others. */
+  static final List<String> ALL = List.of(STATEMENTS, LEXICON, WAL);
+
+  private static final String QUARANTINE_SUFFIX = ".damaged";
+
+  /** Durably empties {@code names}. An earlier quarantined directory has more data, so it stays. */
+  void quarantine(List<String> names) {
+    for (String name : names) {
+      if (disk.exists(name + QUARANTINE_SUFFIX)) {
+        disk.delete(name);
+      } else if (disk.exists(name)) {
+        disk.rename(name, name + QUARANTINE_SUFFIX);
+      }
+      disk.syncDirectory();
+    }
+  }
+
+  boolean hasQuarantinedFiles() {
+    return streamQuarantinedNames().anyMatch(disk::exists);
+  }
+
+  void deleteQuarantinedFiles() {
+    streamQuarantinedNames().forEach(disk::delete);
+  }
+
+  /** Returns whether a subdirectory has no file, apart from temporary ones. */
+  boolean isEmpty(String directoryName) {
+    return disk.openDirectory(directoryName).listNames().stream()
+        .allMatch(name -> name.endsWith(".tmp"));
+  }
+
+  private static Stream<String> streamQuarantinedNames() {
+    return ALL.stream().map(name -> name + QUARANTINE_SUFFIX);
+  }
+}

@@ -1,0 +1,42 @@
+package org.nunatak.replica;
+
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.term.TermIds;
+
+/**
+ * The metadata that the statement store saves atomically with its files.
+ *
+ * @param termCounts for each shard, the number of terms that the lexicon had made durable; null in
+ *     a checkpoint of an earlier version of the program, which consists of {@code replica} alone
+ */
+record SavedCheckpoint(ReplicaCheckpoint replica, long @Nullable [] termCounts) {
+  static final SavedCheckpoint INITIAL =
+      new SavedCheckpoint(ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT]);
+
+  private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 1);
+  private static final Codec<SavedCheckpoint> CODEC = Codecs.of(SavedCheckpoint.class);
+
+  static SavedCheckpoint of(ReplicaCheckpoint replica, Lexicon lexicon) {
+    long[] termCounts = new long[TermIds.SHARD_COUNT];
+    Arrays.setAll(termCounts, lexicon::getTermCount);
+    return new SavedCheckpoint(replica, termCounts);
+  }
+
+  static SavedCheckpoint decode(byte[] bytes) {
+    if (!FORMAT.hasHeader(bytes)) {
+      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null);
+    }
+    FORMAT.checkHeader(bytes, "the checkpoint in the statement manifest");
+    return CODEC.decode(Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length));
+  }
+
+  byte[] encode() {
+    return Bytes.concat(FORMAT.createHeader(), CODEC.encode(this));
+  }
+}

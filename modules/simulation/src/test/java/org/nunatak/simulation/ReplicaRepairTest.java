@@ -1,0 +1,230 @@
+package org.nunatak.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.node.Node;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamageMarker;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.simulator.SimulatedDisk;
+import org.nunatak.simulator.Simulation;
+import org.nunatak.term.TermIds;
+
+/** Damages the files of a replica, which must repair them under the same node ID. */
+final class ReplicaRepairTest {
+  private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(1);
+  private static final List<String> FILE_SUFFIXES =
+      List.of("statements/manifest", ".segment", "lexicon/manifest", ".terms", ".wal");
+
+  enum Damage {
+    DELETE,
+    TRUNCATE,
+    FLIP,
+    FLIP_AND_HALT,
+    ROLL_BACK,
+    DELETE_DIRECTORY
+  }
+
+  private RunContext context;
+  private Simulation simulation;
+  private Workload workload;
+  private Recovery recovery;
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsEachKindOfFileAtTheStart(Damage damage) {
+    Member victim = startCluster(3).get(1);
+    long nodeId = victim.getNodeId();
+    context
+        .cluster()
+        .setHaltListener((member, cause) -> {
+          // A flush or a published load cannot skip a damaged block.
+          assertThat(damage).isEqualTo(Damage.FLIP);
+          assertThat(Throwables.getRootCause(cause)).isInstanceOf(CorruptDataException.class);
+          simulation.schedule(Duration.ofSeconds(1), () -> context.cluster().startMember(member));
+        });
+    for (String suffix : FILE_SUFFIXES) {
+      runTransactions(victim.getSession());
+      simulation.runFor(Duration.ofMillis(200));
+      SimulatedDisk olderDisk = victim.getMachine().getDisk().copy();
+      writeData(victim);
+      victim.getMachine().crash();
+      damageFile(victim, suffix, damage, olderDisk);
+      context.cluster().startMember(victim);
+      scrubAndCheck(victim);
+      assertThat(victim.getNodeId()).as(suffix).isEqualTo(nodeId);
+      assertThat(victim.getMachine().getDisk().getFileSizes().keySet())
+          .noneMatch(path -> path.contains("damaged"));
+    }
+  }
+
+  @Test
+  void repairsAColdBlockWhileAnotherNodeIsEmpty() {
+    List<Member> members = startCluster(3);
+    Member victim = members.get(1);
+    Session session = victim.getSession();
+    members.get(2).getMachine().crash();
+    members.get(2).getMachine().getDisk().wipe();
+    for (String suffix : List.of(".segment", ".terms")) {
+      victim.getMachine().getDisk().corruptByte(findLargestFile(victim, suffix), 20);
+    }
+    session.getNode().setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(2));
+    context.cluster().startMember(members.get(2));
+
+    scrubAndCheck(victim);
+    assertThat(victim.getSession()).isSameAs(session);
+    assertThat(session.getNode().getDamageStatistics().repairCount()).isPositive();
+  }
+
+  @Test
+  void aSoleNodeRefusesToStartAndKeepsItsFiles() {
+    Member member = startCluster(1).getFirst();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    member.getMachine().crash();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    SimulatedDisk intactDisk = disk.copy();
+    for (String suffix : FILE_SUFFIXES.subList(0, 4)) {
+      disk.restoreFrom(intactDisk);
+      damageFile(member, suffix, Damage.DELETE, intactDisk);
+      Map<String, Long> expectedSizes = disk.getFileSizes();
+      context.cluster().startMember(member);
+      simulation.runFor(Duration.ofSeconds(2));
+
+      assertThat(haltCauses).as(suffix).hasSize(1);
+      assertThat(haltCauses.removeLast()).rootCause().isInstanceOf(CorruptDataException.class);
+      assertThat(disk.getFileSizes().keySet()).as(suffix).containsAll(expectedSizes.keySet());
+    }
+  }
+
+  @Test
+  void aSoleNodeKeepsRunningWithColdDamageAndReportsIt() {
+    Member member = startCluster(1).getFirst();
+    String path = findLargestFile(member, ".terms");
+    member.getMachine().getDisk().corruptByte(path, 20);
+    Node node = member.getSession().getNode();
+    node.setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(2));
+
+    assertThat(node.getDamageStatistics().hasUnrepairedDamage()).isTrue();
+    assertThat(node.isReady()).isTrue();
+    assertThat(member.getMachine().getDisk().getFileSizes()).containsKey(path);
+  }
+
+  private List<Member> startCluster(int nodeCount) {
+    context =
+        RunContext.create(Scenario.createLarge(1, nodeCount, ClusterSettings.DEFAULTS), _ -> {});
+    simulation = context.simulation();
+    Checkers checkers = Checkers.start(context);
+    workload = new Workload(context, checkers);
+    recovery = new Recovery(context, checkers, workload);
+    context.cluster().start();
+    recovery.awaitSettled();
+    List<Member> members = context.cluster().listMembers();
+    writeData(members.get(nodeCount / 2));
+    return members;
+  }
+
+  /**
+   * Leaves commits and a load in a checkpoint of {@code member}, and commits in its write-ahead
+   * log.
+   */
+  private void writeData(Member member) {
+    Session session = member.getSession();
+    runTransactions(session);
+    simulation.await(workload.getLoaders().runLoad(session, 0, true));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.await(session.getNode().prepareShutdown());
+    simulation.runFor(Duration.ofSeconds(20));
+    runTransactions(session);
+    simulation.runFor(Duration.ofMillis(200));
+  }
+
+  private void runTransactions(Session session) {
+    for (int count = 0; count < 20; count++) {
+      simulation.await(workload.getWriters().runPlainTransaction(session));
+    }
+  }
+
+  private void scrubAndCheck(Member member) {
+    recovery.awaitSettled();
+    Node node = member.getSession().getNode();
+    node.setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(3));
+    recovery.checkRecovery();
+    assertThat(member.getSession().getNode().getDamageStatistics().hasUnrepairedDamage()).isFalse();
+    assertThat(context.cluster().listSessions().stream().map(this::listTermCounts).distinct())
+        .hasSize(1);
+  }
+
+  private List<Long> listTermCounts(Session session) {
+    try (var snapshot = simulation.await(workload.getReaders().openSnapshot(session))) {
+      simulation.runFor(Duration.ofMillis(100));
+      return IntStream.range(0, TermIds.SHARD_COUNT)
+          .mapToObj(snapshot.getLocalRead().getLexicon()::getTermCount)
+          .toList();
+    }
+  }
+
+  private static void damageFile(
+      Member member, String suffix, Damage damage, SimulatedDisk olderDisk) {
+    member.markCorrupt();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    String path = findLargestFile(member, suffix);
+    List<String> names = List.of(path.split("/"));
+    Disk store = disk.openDirectory(names.get(0));
+    Disk directory = store.openDirectory(names.get(1));
+    String name = names.get(2);
+    switch (damage) {
+      case DELETE -> directory.delete(name);
+      case DELETE_DIRECTORY -> store.delete(names.get(1));
+      case FLIP -> disk.corruptByte(path, 30);
+      case FLIP_AND_HALT -> {
+        disk.corruptByte(path, 30);
+        DamageMarker.recordFailure(disk, new CorruptDataException(path));
+      }
+      case TRUNCATE -> {
+        try (DiskFile file = directory.openFile(name)) {
+          file.truncate(file.getSize() / 3);
+        }
+      }
+      case ROLL_BACK -> {
+        Disk olderDirectory = olderDisk.openDirectory(names.get(0)).openDirectory(names.get(1));
+        String extension = name.substring(name.lastIndexOf('.') + 1);
+        String olderName =
+            olderDirectory.listNames().stream()
+                .filter(other -> other.endsWith(extension))
+                .findFirst()
+                .orElseThrow();
+        directory.delete(name);
+        try (DiskFile source = olderDirectory.openFile(olderName);
+            DiskFile target = directory.openFile(name)) {
+          ByteBuffer contents = ByteBuffer.allocate((int) source.getSize());
+          source.read(0, contents);
+          target.write(0, contents.flip());
+        }
+      }
+    }
+  }
+
+  private static String findLargestFile(Member member, String suffix) {
+    return member.getMachine().getDisk().getFileSizes().entrySet().stream()
+        .filter(file -> file.getKey().endsWith(suffix))
+        .max(Map.Entry.comparingByValue())
+        .orElseThrow()
+        .getKey();
+  }
+}
