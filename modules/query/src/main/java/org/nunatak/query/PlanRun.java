@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.DeepStack;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.distributed.StageReport;
@@ -129,11 +130,28 @@ final class PlanRun {
       execution.setOverrunAction(OVERRUN_ROW_COUNT, this::restartIfUseful);
     }
     // Coordinating is little work but must react at once, so only the pipeline yields to requests.
-    if (plan.cost() >= BACKGROUND_PLAN_COST) {
+    if (plan.size().isOversized()) {
+      runOversizedPipeline(execution, sink);
+    } else if (plan.cost() >= BACKGROUND_PLAN_COST) {
       scheduler.runInBackground(() -> runPipeline(execution, sink));
     } else {
       runPipeline(execution, sink);
     }
+  }
+
+  private void runOversizedPipeline(Execution execution, ResultSink sink) {
+    Plan plan = planned.plan();
+    running.markLong();
+    memory.reserveBytes(
+        plan.size().getOperatorBytes()
+            + plan.pipeline().countColumns() * plan.batchRowLimit() * Long.BYTES);
+    execution.forbidParallelism();
+    DeepStack.runTask(
+        () -> {
+          runPipeline(execution, sink);
+          return true;
+        },
+        Execution.STACK_OVERFLOW_MESSAGE);
   }
 
   private void runPipeline(Execution execution, ResultSink sink) {

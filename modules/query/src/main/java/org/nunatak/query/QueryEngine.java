@@ -157,6 +157,11 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   @VisibleForTesting
+  public Statistics getStatistics() {
+    return statistics;
+  }
+
+  @VisibleForTesting
   int getRunningQueryCount() {
     return scheduler.getQueryCount();
   }
@@ -177,7 +182,8 @@ public final class QueryEngine implements AutoCloseable {
     return scheduler.admitQuery(deadline);
   }
 
-  private QueryMemory createMemory() {
+  /** Returns an account in the query memory of this node. The caller closes it. */
+  public QueryMemory createMemory() {
     return new QueryMemory(memoryLimits, arrayPool);
   }
 
@@ -191,7 +197,10 @@ public final class QueryEngine implements AutoCloseable {
   private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
     Bindings bindings = bindRequest(query, request);
     return new PlannedQuery(
-        query.getAlgebra(), query.getQuery(), query.getPlans().getPlan(bindings), bindings);
+        query.getAlgebra(),
+        query.getQuery(),
+        query.getPlans().getPlan(bindings, this::createMemory),
+        bindings);
   }
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {

@@ -10,7 +10,8 @@ import org.apache.jena.sparql.engine.binding.Binding;
 public interface ServiceHandler {
   /**
    * Returns the solutions of the pattern of {@code service} at {@code endpoint}, joined with {@code
-   * inputs}. A SILENT failure is handled by the caller.
+   * inputs}. A SILENT failure is handled by the caller. A reply that is too large fails with {@code
+   * LIMIT_EXCEEDED}.
    *
    * @param inputs distinct bindings of variables of the pattern, to send as a VALUES block
    */

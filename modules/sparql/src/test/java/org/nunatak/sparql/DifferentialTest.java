@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.core.DatasetGraph;
@@ -21,21 +23,26 @@ import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Compares random queries and updates with Jena, on a cluster in which no node holds all data. The
+ * Compares random queries and updates with Jena, on a cluster in which no node holds all data. Each
+ * query runs with the real estimates and with several random ones, which force other plans. The
  * system properties firstSeed and seedCount select a longer run.
  */
 class DifferentialTest {
   private static final int ROW_LIMIT = 100_000;
+  private static final int MAX_FORCED_ROW_COUNT = 200_000;
   private static final String ALL_QUADS =
       "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }";
 
   @TempDir Path directory;
+
+  private int forcedPlanCount = 3;
 
   private final List<String> differences = new ArrayList<>();
 
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ALWAYS"})
   void agreesWithJenaOnSmallGraphs(DistributionMode mode) {
+    forcedPlanCount = mode == DistributionMode.ALWAYS ? 1 : 3;
     try (TestCluster cluster = new TestCluster(directory, 5, createSettings(1024), _ -> false)) {
       setMode(cluster, mode);
       for (int seed : getSeeds(6)) {
@@ -51,6 +58,8 @@ class DifferentialTest {
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ALWAYS"})
   void agreesWithJenaOnLargeGraph(DistributionMode mode) {
+    // A random plan could be a cross product of thousands of rows per pattern.
+    forcedPlanCount = 0;
     int nodeCount = Integer.getInteger("nodeCount", 5);
     try (TestCluster cluster =
         new TestCluster(
@@ -73,6 +82,7 @@ class DifferentialTest {
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ALWAYS"})
   void agreesWithJenaOnDenseGraph(DistributionMode mode) {
+    forcedPlanCount = 0;
     int eagerPlanCount = 0;
     int nodeCount = Integer.getInteger("nodeCount", mode == DistributionMode.ALWAYS ? 5 : 1);
     try (TestCluster cluster =
@@ -171,9 +181,7 @@ class DifferentialTest {
       boolean isTooLarge =
           !query.equals(ALL_QUADS) && cluster.selectRows(sizeProbe, options).hasNext();
       difference =
-          isTooLarge
-              ? ""
-              : JenaOracle.findDifference(query, expected, cluster.selectRows(query, options));
+          isTooLarge ? "" : comparePlans(cluster, new JenaOracle(query, expected), query, options);
     } catch (StoreException failure) {
       difference = query + "\n  " + failure;
     } catch (RuntimeException failure) {
@@ -191,5 +199,50 @@ class DifferentialTest {
     if (!difference.isEmpty()) {
       differences.add(difference);
     }
+  }
+
+  private String comparePlans(
+      TestCluster cluster, JenaOracle oracle, String query, RequestOptions options) {
+    String difference = oracle.findDifference(cluster.selectRows(query, options));
+    try {
+      for (int index = 0; index < forcedPlanCount && difference.isEmpty(); index++) {
+        long seed = query.hashCode() + (long) index;
+        cluster.setRowCountDistortion(createDistortion(seed));
+        difference = oracle.findDifference(cluster.selectRows(query, options));
+        if (!difference.isEmpty()) {
+          cluster.setRowCountDistortion(createDistortion(seed));
+          difference += "\n  only with this plan:\n" + cluster.explainQuery(query);
+        }
+      }
+    } finally {
+      cluster.setRowCountDistortion(null);
+    }
+    return difference;
+  }
+
+  /** Returns row counts whose logarithms are uniform, whatever the real ones are. */
+  private static LongUnaryOperator createDistortion(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    return _ -> (long) Math.pow(MAX_FORCED_ROW_COUNT, random.nextDouble());
+  }
+
+  /** Paths that match the empty sequence, between terms that are not nodes of the graph. */
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ALWAYS"})
+  void agreesWithJenaOnZeroLengthPaths(DistributionMode mode) {
+    try (TestCluster cluster = new TestCluster(directory, 4, createSettings(1024), _ -> false)) {
+      setMode(cluster, mode);
+      for (int seed : getSeeds(1)) {
+        RandomSparql generator = new RandomSparql(seed, false);
+        String update = "DROP ALL ; INSERT DATA { " + generator.generateQuads(60) + " }";
+        DatasetGraph expected = DatasetGraphFactory.create();
+        UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
+        long snapshot = cluster.runUpdate(update);
+        for (int index = 0; index < 150; index++) {
+          compareQuery(cluster, generator.generatePathQuery(), expected, snapshot);
+        }
+      }
+    }
+    assertNoDifferences();
   }
 }

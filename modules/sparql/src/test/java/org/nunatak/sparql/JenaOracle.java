@@ -20,6 +20,7 @@ import org.apache.jena.sparql.algebra.TableFactory;
 import org.apache.jena.sparql.algebra.TransformCopy;
 import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpDistinct;
+import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpPath;
 import org.apache.jena.sparql.algebra.op.OpProject;
 import org.apache.jena.sparql.algebra.op.OpTable;
@@ -31,17 +32,22 @@ import org.apache.jena.sparql.engine.ExecutionContext;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.engine.main.QC;
+import org.apache.jena.sparql.expr.E_SameTerm;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.path.P_Inverse;
 
-/** Evaluates queries with Jena, without its optimizer. */
+/** The result of one query according to Jena, without its optimizer. */
 final class JenaOracle {
   private static final int REFERENCE_SIZE_LIMIT = 5000;
 
-  private JenaOracle() {}
+  private final String text;
+  private final Query query;
+  private final List<String> expected;
 
-  /** Returns a description of how {@code actualRows} differ from Jena's, or an empty string. */
-  static String findDifference(String text, DatasetGraph stored, Iterator<Binding> actualRows) {
-    Query query =
+  JenaOracle(String text, DatasetGraph stored) {
+    this.text = text;
+    query =
         QueryFactory.create(
             TestCluster.PREFIXES + text,
             TestCluster.createOptions().baseIri(),
@@ -51,7 +57,11 @@ final class JenaOracle {
             ? DynamicDatasets.dynamicDataset(query.getDatasetDescription(), stored, false)
             : stored;
     Op pattern = Transformer.transform(new Corrections(), Algebra.compile(query));
-    List<String> expected = formatRows(executePattern(pattern, dataset), query.getProjectVars());
+    expected = formatRows(executePattern(pattern, dataset), query.getProjectVars());
+  }
+
+  /** Returns a description of how {@code actualRows} differ from Jena's, or an empty string. */
+  String findDifference(Iterator<Binding> actualRows) {
     List<String> actual = formatRows(actualRows, query.getProjectVars());
     Multiset<String> missing =
         Multisets.difference(HashMultiset.create(expected), HashMultiset.create(actual));
@@ -94,6 +104,8 @@ final class JenaOracle {
 
   /** Avoids the cases in which the reference engine departs from the specification. */
   private static final class Corrections extends TransformCopy {
+    private int variableCount;
+
     /** Its unit table drops the left row of an OPTIONAL whose filter fails. */
     @Override
     public Op transform(OpTable table) {
@@ -102,10 +114,19 @@ final class JenaOracle {
       return table.isJoinIdentity() ? OpTable.create(oneRow) : table;
     }
 
-    /** It starts the inverse of a sequence from the objects of the first step, not the last. */
+    /**
+     * It starts the inverse of a sequence from the objects of the first step, not the last. And
+     * between two constants its zero-length path matches only a node of the graph.
+     */
     @Override
     public Op transform(OpPath path) {
       TriplePath triple = path.getTriplePath();
+      if (triple.getSubject().isConcrete() && triple.getSubject().equals(triple.getObject())) {
+        Var end = Var.alloc("?end" + variableCount++);
+        return OpFilter.filter(
+            new E_SameTerm(new ExprVar(end), NodeValue.makeNode(triple.getObject())),
+            new OpPath(new TriplePath(triple.getSubject(), triple.getPath(), end)));
+      }
       return triple.getPath() instanceof P_Inverse inverse
           ? new OpPath(
               new TriplePath(triple.getObject(), inverse.getSubPath(), triple.getSubject()))

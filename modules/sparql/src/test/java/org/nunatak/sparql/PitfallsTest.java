@@ -3,6 +3,7 @@ package org.nunatak.sparql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -125,6 +126,40 @@ class PitfallsTest {
     assertThat(cluster.selectLines("SELECT (COUNT(*) AS ?n) { :absent :next* :absent }"))
         .containsExactly("1");
     assertThat(cluster.selectLines("SELECT * { VALUES ?s { :absent } ?s :next* ?o }")).isEmpty();
+  }
+
+  @Test
+  void zeroLengthPathNeedsItsGraph() {
+    assertThat(cluster.selectLines("SELECT * { VALUES ?g { :absent } GRAPH ?g { :a :next* ?o } }"))
+        .isEmpty();
+  }
+
+  @Test
+  void existsSubstitutesEndOfZeroLengthPath() {
+    assertThat(
+            cluster.selectLines(
+                "SELECT ?s { VALUES ?s { :absent } FILTER EXISTS { ?s :next* ?o } }"))
+        .containsExactly(":absent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CONSTRUCT { :a :r :b } { ?s :p ?v }",
+        "CONSTRUCT { ?s :r :b } { ?s ?p ?v FILTER(?s = :a) }",
+        "CONSTRUCT { ?s :r :b } { ?s ?p [] FILTER(?s = :a) }",
+        "CONSTRUCT { ?s :r ?o . ?s :r ?o } { ?s :next ?o }",
+        "CONSTRUCT { ?s :r ?o } { { ?s :next ?o } UNION { ?s :next ?o } }",
+        "CONSTRUCT { ?s :r ?o } { ?s :next|:next ?o }",
+        "CONSTRUCT WHERE { ?s :next ?o }"
+      })
+  void constructWritesTripleOnce(String query) {
+    assertThat(
+            new String(
+                    cluster.runQuery(query, ResultFormat.N_TRIPLES, TestCluster.createOptions()),
+                    StandardCharsets.UTF_8)
+                .lines())
+        .hasSize(1);
   }
 
   @Test

@@ -33,7 +33,11 @@ final class RandomSparql {
           "'2020-01-01'^^xsd:date",
           "'2021-01-01T00:00:00Z'^^xsd:dateTime",
           "'x'^^:type",
-          "100000000000000000000");
+          "100000000000000000000",
+          "'a'^^xsd:normalizedString",
+          "'ab'^^xsd:token",
+          "'2'^^xsd:byte",
+          "'3'^^xsd:positiveInteger");
   private static final List<String> PREDICATES = List.of(":p", ":q", ":r", ":v", ":w", "a");
   private static final List<String> GRAPHS = List.of(":g1", ":g2", ":alpha");
   private static final List<String> VARIABLES = List.of("?a", "?b", "?c", "?d", "?e");
@@ -96,6 +100,42 @@ final class RandomSparql {
             : choose(
                 "FROM :g1 FROM :g2", "FROM :g1 FROM NAMED :g2", "FROM NAMED :g1 FROM NAMED :alpha");
     return generateSelect(1 + random.nextInt(3), dataset, false);
+  }
+
+  /** Returns a join of a nested path with other patterns, in which terms are often absent. */
+  String generatePathQuery() {
+    Supplier<String> end =
+        () -> choose("?a", "?b", "?c", "?c", ":absent", ":absent", "'absent'", ":n1");
+    String path = end.get() + " " + generateNullablePath(1 + random.nextInt(3)) + " " + end.get();
+    return "SELECT * { %s %s %s }"
+        .formatted(
+            choose(
+                "",
+                "?d :p ?e .",
+                "?a :q ?e .",
+                "VALUES ?a { :absent :n2 }",
+                "VALUES (?g ?c) { (:absent :n1) (:g1 :absent) (:n2 UNDEF) }"),
+            choose(
+                    "%s .",
+                    "%s .",
+                    "OPTIONAL { %s }",
+                    "GRAPH ?g { %s }",
+                    "MINUS { %s }",
+                    "%s FILTER EXISTS { ?a (:p?)+ ?z }")
+                .formatted(path),
+            choose("", "", "?d :r ?f", "FILTER(?c = :absent)", "VALUES ?b { :absent :n3 }"));
+  }
+
+  private String generateNullablePath(int depth) {
+    if (depth == 0) {
+      return choose(":p", ":q", ":unknown") + choose("*", "?", "*", "");
+    }
+    String path = generateNullablePath(depth - 1);
+    return switch (random.nextInt(4)) {
+      case 0 -> "(" + path + "/" + generateNullablePath(depth - 1) + ")";
+      case 1 -> "(" + path + "|" + generateNullablePath(depth - 1) + ")";
+      default -> "(" + path + ")" + choose("+", "+", "*", "?");
+    };
   }
 
   String generateUpdate() {
@@ -237,7 +277,7 @@ final class RandomSparql {
               + " "
               + generatePath(2)
               + " "
-              + generateSubject()
+              + choose(generateSubject(), generateSubject(), generateConstant())
               + choose(
                   "",
                   "",

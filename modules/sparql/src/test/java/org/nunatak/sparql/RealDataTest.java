@@ -71,7 +71,7 @@ class RealDataTest {
       for (String query : QUERIES) {
         var actual = cluster.selectRows(PREFIXES + query, TestCluster.createOptions());
         assertThat(actual.size()).as(query).isPositive();
-        assertThat(JenaOracle.findDifference(PREFIXES + query, expected, actual)).isEmpty();
+        assertThat(new JenaOracle(PREFIXES + query, expected).findDifference(actual)).isEmpty();
       }
     }
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;
@@ -97,6 +98,13 @@ final class TestCluster implements AutoCloseable {
 
   List<StageCoordinator> getCoordinators() {
     return engines.stream().map(QueryEngine::getCoordinator).toList();
+  }
+
+  /**
+   * Makes all nodes plan with row counts from {@code distortion}, or with the real ones if null.
+   */
+  void setRowCountDistortion(LongUnaryOperator distortion) {
+    engines.forEach(engine -> engine.getStatistics().setRowCountDistortion(distortion));
   }
 
   LocalCluster getCluster() {

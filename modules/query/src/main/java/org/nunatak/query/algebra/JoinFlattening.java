@@ -42,7 +42,19 @@ final class JoinFlattening {
             ? slice.input()
             : item);
     items.replaceAll(item -> item instanceof Pattern.Closure c ? removeNodeTest(c, items) : item);
-    return Patterns.createJoin(items, List.of());
+    return Patterns.createJoin(
+        items.stream()
+            .filter(item ->
+                !(item instanceof Pattern.GraphName name && readsGraph(items, name.operand())))
+            .toList(),
+        List.of());
+  }
+
+  /** A graph in which a triple pattern matches exists in any case. */
+  private static boolean readsGraph(List<Pattern> items, int graph) {
+    return items.stream()
+        .anyMatch(item ->
+            item instanceof Pattern.Quad quad && quad.operands()[Pattern.Quad.GRAPH] == graph);
   }
 
   /** An end that a triple pattern of the same join matches is a node of the graph in any case. */
@@ -66,7 +78,7 @@ final class JoinFlattening {
             closure.startNodes(),
             null,
             closure.firstEdge(),
-            closure.scope());
+            Scope.ofLeaf(closure.scope().certain(), closure.scope().possible()));
       }
     }
     return closure;

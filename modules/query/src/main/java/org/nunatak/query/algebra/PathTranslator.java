@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_NotOneOf;
@@ -28,13 +29,24 @@ final class PathTranslator {
   private final Symbols symbols;
   private final int graph;
 
-  PathTranslator(Namespace names) {
+  /** The constant ends of the path, which a zero-length step matches even outside the graph. */
+  private final int[] constantEnds;
+
+  private PathTranslator(Namespace names, int[] constantEnds) {
     this.symbols = names.symbols();
     this.graph = names.graph();
+    this.constantEnds = constantEnds;
   }
 
-  Pattern translatePath(int start, Path path, int end) {
-    return translatePath(start, path, end, Operands.isVariable(start) && Operands.isVariable(end));
+  static Pattern translatePath(Namespace names, int start, Path path, int end) {
+    int[] constantEnds = IntStream.of(start, end).filter(Operands::isConstant).toArray();
+    Pattern pattern =
+        new PathTranslator(names, constantEnds)
+            .translatePath(start, path, end, constantEnds.length == 0);
+    // A zero-length match reads no statement, so nothing else tests that its graph exists.
+    return Operands.isVariable(names.graph()) && matchesEmptyPath(path)
+        ? JoinFlattening.joinPatterns(pattern, Patterns.createGraphName(names.graph()))
+        : pattern;
   }
 
   /**
@@ -71,6 +83,7 @@ final class PathTranslator {
   }
 
   private Pattern createQuad(int subject, Node predicate, int object) {
+    symbols.recordTriplePattern();
     return Patterns.createQuad(subject, symbols.getConstantOperand(predicate), object, graph);
   }
 
@@ -108,6 +121,8 @@ final class PathTranslator {
     int toSlot = symbols.createHiddenSlot();
     Pattern edge = translatePath(fromSlot, step, toSlot, false);
     boolean hasVariableEnds = Operands.isVariable(start) && Operands.isVariable(end);
+    // The search itself adds each zero-length match, because an edge that is evaluated alone has
+    // only those of the graph's nodes.
     boolean matchesEveryNode = allowsZeroLength || matchesEmptyPath(step);
     Pattern startNodes = null;
     Pattern firstEdge = null;
@@ -116,6 +131,9 @@ final class PathTranslator {
           matchesEveryNode || !(edge instanceof Pattern.Quad quad)
               ? createNodePattern(start)
               : replaceSlot(replaceSlot(quad, fromSlot, start), toSlot, symbols.createHiddenSlot());
+      if (matchesEveryNode && constantEnds.length > 0) {
+        candidates = Patterns.createUnion(List.of(candidates, createConstantEndPattern(start)));
+      }
       startNodes = Patterns.createDistinct(candidates, SlotSet.of(start, graph));
     } else if (edge instanceof Pattern.Quad quad) {
       firstEdge =
@@ -124,6 +142,8 @@ final class PathTranslator {
               : replaceSlot(quad, toSlot, end);
     }
     SlotSet slots = SlotSet.of(start, end, graph);
+    Scope scope = Scope.ofLeaf(slots, slots);
+    boolean needsNodeTest = needsGraphNodes && matchesEveryNode;
     return new Pattern.Closure(
         start,
         end,
@@ -131,12 +151,21 @@ final class PathTranslator {
         edge,
         fromSlot,
         toSlot,
-        allowsZeroLength,
+        matchesEveryNode,
         allowsRepetition,
         startNodes,
-        needsGraphNodes && matchesEveryNode ? createNodePattern(start) : null,
+        needsNodeTest ? createNodePattern(start) : null,
         firstEdge,
-        Scope.ofLeaf(slots, slots));
+        needsNodeTest ? scope.addSensitiveSlots(SlotSet.of(start, end)) : scope);
+  }
+
+  /** Returns a pattern that binds {@code slot} to each constant end, in each active graph. */
+  private Pattern createConstantEndPattern(int slot) {
+    return new Namespace(symbols, new HashMap<>(), graph)
+        .bindGraph(
+            Patterns.createValues(
+                new int[] {slot},
+                Arrays.stream(constantEnds).mapToObj(operand -> new int[] {operand}).toList()));
   }
 
   private static Pattern.Quad replaceSlot(Pattern.Quad quad, int slot, int replacement) {

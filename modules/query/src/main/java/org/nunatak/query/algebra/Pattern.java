@@ -5,6 +5,7 @@ import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Aggregate;
+import org.nunatak.query.table.SlotSet;
 
 /**
  * A node of the logical algebra, over {@link Operands}. {@link Patterns} creates the nodes. There
@@ -70,8 +71,13 @@ public sealed interface Pattern {
       Scope scope)
       implements Pattern {}
 
-  /** SERVICE, with the slot of each of its {@code variables}. */
-  record Service(OpService op, int endpoint, List<Var> variables, int[] slots, Scope scope)
+  /**
+   * SERVICE, with the slot of each of its {@code variables}.
+   *
+   * @param inputSlots the variables that earlier patterns or VALUES bind, which every plan sends
+   */
+  record Service(
+      OpService op, int endpoint, List<Var> variables, int[] slots, SlotSet inputSlots, Scope scope)
       implements Pattern {}
 
   /** Evaluates {@code input} once for each named graph, with {@code graphSlot} substituted. */

@@ -5,11 +5,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.OpVars;
 import org.apache.jena.sparql.algebra.Table;
+import org.apache.jena.sparql.algebra.op.Op1;
+import org.apache.jena.sparql.algebra.op.Op2;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
@@ -37,6 +40,9 @@ final class PatternTranslator {
   private final Namespace names;
   private final ExpressionTranslator expressions;
 
+  /** The variables of the patterns that precede the one being translated, for a SERVICE in it. */
+  private SlotSet precedingSlots = SlotSet.EMPTY;
+
   PatternTranslator(Namespace names) {
     this.names = names;
     this.expressions = new ExpressionTranslator(names, this::translatePattern);
@@ -50,18 +56,24 @@ final class PatternTranslator {
       case OpPath path -> translatePath(path.getTriplePath());
       case OpJoin join -> translateJoin(List.of(join.getLeft(), join.getRight()));
       case OpSequence sequence -> translateJoin(sequence.getElements());
-      case OpLeftJoin join ->
-          FilterPushdown.createLeftJoin(
-              translateInGraph(join.getLeft()),
-              translatePattern(join.getRight()),
-              expressions.translateConditions(join.getExprs()));
+      case OpLeftJoin join -> {
+        Pattern left = translateInGraph(join.getLeft());
+        yield FilterPushdown.createLeftJoin(
+            left,
+            translateAfter(left.scope().possible(), () -> translatePattern(join.getRight())),
+            expressions.translateConditions(join.getExprs()));
+      }
       case OpUnion union ->
           Patterns.createUnion(
               List.of(translatePattern(union.getLeft()), translatePattern(union.getRight())));
-      case OpFilter filter ->
-          FilterPushdown.filterPattern(
-              translateInGraph(filter.getSubOp()),
-              expressions.translateConditions(filter.getExprs()));
+      case OpFilter filter -> {
+        Pattern input = translateInGraph(filter.getSubOp());
+        yield FilterPushdown.filterPattern(
+            input,
+            translateAfter(
+                input.scope().possible(),
+                () -> expressions.translateConditions(filter.getExprs())));
+      }
       case OpMinus minus -> translateMinus(minus);
       case OpExtend extend -> translateExtend(extend);
       case OpTable table -> translateTable(table.getTable());
@@ -89,6 +101,7 @@ final class PatternTranslator {
   }
 
   private Pattern translateTriple(Triple triple) {
+    names.symbols().recordTriplePattern();
     return Patterns.createQuad(
         names.getOperand(triple.getSubject()),
         names.getOperand(triple.getPredicate()),
@@ -99,24 +112,53 @@ final class PatternTranslator {
   private Pattern translatePath(TriplePath path) {
     return path.isTriple()
         ? translateTriple(path.asTriple())
-        : new PathTranslator(names)
-            .translatePath(
-                names.getOperand(path.getSubject()),
-                path.getPath(),
-                names.getOperand(path.getObject()));
+        : PathTranslator.translatePath(
+            names,
+            names.getOperand(path.getSubject()),
+            path.getPath(),
+            names.getOperand(path.getObject()));
   }
 
   private Pattern translateJoin(List<Op> operands) {
+    SlotSet tableSlots = SlotSet.EMPTY;
+    for (Op operand : operands) {
+      if (operand instanceof OpTable table) {
+        tableSlots =
+            tableSlots.add(table.getTable().getVars().stream().mapToInt(names::getSlot).toArray());
+      }
+    }
     Pattern result = Patterns.UNIT;
     for (Op operand : operands) {
-      result = JoinFlattening.joinPatterns(result, translatePattern(operand));
+      SlotSet slots = tableSlots.union(result.scope().possible());
+      result =
+          JoinFlattening.joinPatterns(
+              result, translateAfter(slots, () -> translatePattern(operand)));
     }
     return result;
   }
 
+  /**
+   * Returns the result of {@code translation}, for a pattern that follows bindings of {@code
+   * slots}.
+   */
+  private <T> T translateAfter(SlotSet slots, Supplier<T> translation) {
+    SlotSet outerSlots = precedingSlots;
+    precedingSlots = outerSlots.union(slots);
+    T result = translation.get();
+    precedingSlots = outerSlots;
+    return result;
+  }
+
+  private Pattern translateInNamedGraph(int graph, Op op) {
+    PatternTranslator inner = new PatternTranslator(names.withGraph(graph));
+    inner.precedingSlots = precedingSlots;
+    return inner.translateInGraph(op);
+  }
+
   private Pattern translateMinus(OpMinus minus) {
     Pattern left = translateInGraph(minus.getLeft());
-    Pattern right = translatePattern(minus.getRight());
+    Pattern right =
+        translateAfter(left.scope().possible(), () -> translatePattern(minus.getRight()));
     SlotSet sharedSlots = left.scope().possible().intersect(right.scope().possible());
     SlotSet overlapSlots = sharedSlots.subtract(SlotSet.of(names.graph()));
     if (overlapSlots.isEmpty()) {
@@ -161,11 +203,10 @@ final class PatternTranslator {
     int graph = names.getOperand(op.getNode());
     if (Operands.isVariable(graph) && !(op.getSubOp() instanceof OpBGP) && mentionsName(op)) {
       Var alias = Var.alloc(ARQConstants.allocVarMarker + "graph" + names.symbols().getSlotCount());
-      Namespace inner = names.withGraph(names.getSlot(alias));
       return extendPattern(
-          new PatternTranslator(inner).translateInGraph(op.getSubOp()), graph, new ExprVar(alias));
+          translateInNamedGraph(names.getSlot(alias), op.getSubOp()), graph, new ExprVar(alias));
     }
-    Pattern pattern = new PatternTranslator(names.withGraph(graph)).translateInGraph(op.getSubOp());
+    Pattern pattern = translateInNamedGraph(graph, op.getSubOp());
     return Operands.isVariable(graph) || needsStatement(pattern, graph)
         ? pattern
         : JoinFlattening.joinPatterns(pattern, Patterns.createGraphName(graph));
@@ -198,6 +239,28 @@ final class PatternTranslator {
         endpoint,
         variables,
         slots,
-        Scope.ofLeaf(SlotSet.EMPTY, SlotSet.of(slots).add(endpoint)));
+        precedingSlots.intersect(SlotSet.of(slots)),
+        Scope.ofLeaf(
+            // A SILENT failure has one solution, which binds nothing.
+            service.getSilent()
+                ? SlotSet.EMPTY
+                : findCertainSlots(service.getSubOp()).intersect(SlotSet.of(slots)),
+            SlotSet.of(slots).add(endpoint)));
+  }
+
+  /**
+   * Returns the slots of some variables that every solution of the remote pattern {@code op} binds.
+   */
+  private SlotSet findCertainSlots(Op op) {
+    return switch (op) {
+      case OpBGP _, OpPath _ ->
+          SlotSet.of(OpVars.visibleVars(op).stream().mapToInt(names::getSlot).toArray());
+      case OpJoin join -> findCertainSlots(join.getLeft()).union(findCertainSlots(join.getRight()));
+      case OpUnion union ->
+          findCertainSlots(union.getLeft()).intersect(findCertainSlots(union.getRight()));
+      case OpLeftJoin _, OpMinus _ -> findCertainSlots(((Op2) op).getLeft());
+      case OpFilter _, OpGraph _, OpExtend _ -> findCertainSlots(((Op1) op).getSubOp());
+      default -> SlotSet.EMPTY;
+    };
   }
 }

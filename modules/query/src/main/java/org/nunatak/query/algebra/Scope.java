@@ -10,7 +10,8 @@ import org.nunatak.query.table.SlotSet;
  * @param mentioned the slots that occur anywhere in the pattern
  * @param hidden the slots that the pattern's own operator must not see from outside, because a
  *     binding would change its result by more than a join does
- * @param sensitive the hidden slots of the pattern and of all patterns in it
+ * @param sensitive the slots whose substitution by EXISTS is more than a join, which include the
+ *     hidden slots of the pattern and of all patterns in it
  */
 public record Scope(
     SlotSet certain, SlotSet possible, SlotSet mentioned, SlotSet hidden, SlotSet sensitive) {
@@ -18,6 +19,11 @@ public record Scope(
 
   static Scope ofLeaf(SlotSet certain, SlotSet possible) {
     return new Scope(certain, possible, possible, SlotSet.EMPTY, SlotSet.EMPTY);
+  }
+
+  /** Returns this scope for a pattern whose result changes if EXISTS substitutes {@code slots}. */
+  Scope addSensitiveSlots(SlotSet slots) {
+    return new Scope(certain, possible, mentioned, hidden, sensitive.union(slots));
   }
 
   /** Returns the scope of a join of two patterns. */

@@ -11,10 +11,16 @@ import java.util.Map;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.nunatak.query.table.Batch;
+import org.nunatak.runtime.StoreException;
 
 /** Numbers the variables and constants of a query. The parameters are the first constants. */
 public final class Symbols {
   private static final int MAX_SPARE_SLOT_COUNT = 64;
+
+  /** Each pattern holds sets of slots, so the size of the algebra is the product of these two. */
+  private static final int MAX_SLOT_COUNT = 10_000;
+
+  private static final int MAX_TRIPLE_PATTERN_COUNT = 20_000;
 
   private final List<Node> constants = new ArrayList<>();
   private final IntArrayList spareSlots = new IntArrayList();
@@ -23,6 +29,7 @@ public final class Symbols {
   private final IntArrayList useCounts = new IntArrayList();
   private final BitSet comparedConstants = new BitSet();
   private final int parameterCount;
+  private int triplePatternCount;
 
   Symbols(List<Var> parameters) {
     parameters.forEach(this::getTextOperand);
@@ -79,7 +86,24 @@ public final class Symbols {
             }));
   }
 
+  /** Counts one triple pattern or path step, and refuses a query with too many. */
+  void recordTriplePattern() {
+    checkLimit(++triplePatternCount, MAX_TRIPLE_PATTERN_COUNT, "triple patterns");
+  }
+
+  private static void checkLimit(int count, int limit, String quantity) {
+    if (count > limit) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the query exceeds the limit of %d %s".formatted(limit, quantity));
+    }
+  }
+
   int createSlot(String name) {
+    checkLimit(
+        slotNames.size() + 1,
+        MAX_SLOT_COUNT,
+        "variables, including those of paths, EXISTS and aggregates");
     slotNames.add(name);
     useCounts.add(0);
     return slotNames.size() - 1;

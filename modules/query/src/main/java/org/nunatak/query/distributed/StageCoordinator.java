@@ -108,6 +108,7 @@ public final class StageCoordinator {
     ObservedSize size = plan.inputs().isLocal() ? null : sizesByPlan.get(plan);
     boolean isOverrun = size == ObservedSize.OVERRUN;
     if (mode == DistributionMode.NEVER
+        || plan.size().isOversized()
         || !(isForced || isOverrun || (size == null && StagePlanner.isCandidate(plan)))
         || planned.bindings().source() instanceof OverlaySource) {
       return StagedPlan.NONE;

@@ -13,6 +13,8 @@ public final class Execution {
   /** The processed rows, about 1 ms of work, after which a query may use several threads. */
   private static final long PARALLEL_ROW_COUNT = 48_000;
 
+  public static final String STACK_OVERFLOW_MESSAGE = "the query has too many patterns in sequence";
+
   private final Bindings bindings;
   private final int slotCount;
   private final int batchRowLimit;
@@ -26,6 +28,7 @@ public final class Execution {
   private final AtomicReference<@Nullable Runnable> overrunAction = new AtomicReference<>();
   private long overrunRowCount = Long.MAX_VALUE;
   private volatile boolean isParallel;
+  private boolean isSingleThreaded;
   private volatile @Nullable Throwable failure;
 
   public Execution(
@@ -103,8 +106,13 @@ public final class Execution {
     return batchRowLimit;
   }
 
+  /** Keeps the execution, which must not have started, on the thread that runs it. */
+  public void forbidParallelism() {
+    isSingleThreaded = true;
+  }
+
   boolean isParallel() {
-    return isParallel;
+    return isParallel && !isSingleThreaded;
   }
 
   RunningQuery getQuery() {
@@ -128,8 +136,7 @@ public final class Execution {
       throw exception;
     }
     if (cause instanceof StackOverflowError) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED, "the query has too many patterns in sequence");
+      throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, STACK_OVERFLOW_MESSAGE);
     }
     if (cause != null) {
       throw StoreException.from(cause);

@@ -30,7 +30,7 @@ public record Pipeline(List<Step> steps) {
   public long countColumns() {
     long columnCount = 0;
     for (Step step : steps) {
-      columnCount += step.getLiveSlots().length;
+      columnCount += step.countOutputColumns();
       columnCount += step.getChildren().stream().mapToLong(Pipeline::countColumns).sum();
     }
     return columnCount;

@@ -52,6 +52,11 @@ public abstract class Step {
     return liveSlots;
   }
 
+  /** Returns the number of columns that the step is expected to buffer. */
+  protected int countOutputColumns() {
+    return liveSlots.length;
+  }
+
   final Demand applyDemand(Demand demand) {
     liveSlots = demand.slots().toArray();
     return propagateDemand(demand);

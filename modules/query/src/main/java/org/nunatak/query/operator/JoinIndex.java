@@ -15,7 +15,7 @@ import org.nunatak.query.table.RowStore;
  * <p>Threads build it in partitions of the positions, each of which fits the cache of a core. The
  * ranks of a partition start at the index of its first row, so no partition waits for another.
  */
-final class JoinIndex {
+final class JoinIndex implements AutoCloseable {
   private static final int BLOCK_ROW_COUNT = 1024;
 
   private final KeyPositions keyPositions;
@@ -160,6 +160,15 @@ final class JoinIndex {
       if (source != null) {
         rows.copyRows(source, sourceRows, targetRows, count);
       }
+    }
+  }
+
+  @Override
+  public void close() {
+    words.close();
+    rows.close();
+    if (starts != null) {
+      starts.close();
     }
   }
 }

@@ -17,7 +17,7 @@ import org.nunatak.term.TermIds;
  * The rows of the build side of a hash join. The first columns are the variables that the sides
  * share. Threads first add rows at once, and after that probe at once.
  */
-final class JoinTable {
+final class JoinTable implements AutoCloseable {
   /** Further shared variables are compared after the index lookup. */
   static final int MAX_KEY_COUNT = 16;
 
@@ -129,5 +129,12 @@ final class JoinTable {
           boolean needsRows = isOverlapTested || !positions.isExact(slots.length);
           return new JoinIndex(memory, rows, slots.length, positions, needsRows, worker);
         });
+  }
+
+  /** Releases the memory of a table that ends before its query. */
+  @Override
+  public synchronized void close() {
+    indexesByKeyMask.values().forEach(JoinIndex::close);
+    rows.close();
   }
 }

@@ -170,6 +170,12 @@ public final class LookupStep extends Step {
         true);
   }
 
+  /** The live slots include those that only later steps bind. */
+  @Override
+  protected int countOutputColumns() {
+    return demand.slots().intersect(boundSlots.union(quad.scope().certain())).toArray().length;
+  }
+
   @Override
   public String describeStep(IntFunction<String> formatOperand) {
     return (hasKeys() ? "Lookup " : "Scan ")

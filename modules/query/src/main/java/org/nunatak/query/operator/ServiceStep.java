@@ -1,15 +1,27 @@
 package org.nunatak.query.operator;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.op.OpFilter;
+import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.apache.jena.sparql.expr.E_Bound;
+import org.apache.jena.sparql.expr.E_LogicalNot;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -20,7 +32,6 @@ import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
-import org.nunatak.query.table.KeyGroups;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -28,6 +39,15 @@ import org.nunatak.term.TermIds;
 /** Joins rows with the solutions of a remote endpoint, to which it sends their bound values. */
 public final class ServiceStep extends Step {
   private static final int MAX_INPUT_ROW_COUNT = 512;
+
+  /**
+   * What the rows of one call have in common. All bind the same variables, so that each solution
+   * matches one input.
+   *
+   * @param sentIndexes the indexes of the variables whose values are sent
+   * @param blankIndexes the indexes of the variables that are bound to blank nodes
+   */
+  private record Target(long endpoint, IntList sentIndexes, IntList blankIndexes) {}
 
   private final Pattern.Service service;
 
@@ -49,18 +69,10 @@ public final class ServiceStep extends Step {
   protected Operator createOperator(Lane lane, Operator next) {
     BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
     return batch -> {
-      int endpoint = service.endpoint();
-      long[][] keys =
-          Operands.isVariable(endpoint) ? new long[][] {batch.getColumn(endpoint)} : new long[0][];
-      KeyGroups groups = new KeyGroups();
-      groups.groupRows(keys, batch.getRowCount());
-      for (int group = 0; group < groups.getGroupCount(); group++) {
-        int end = groups.getGroupEnd(group);
-        for (int start = groups.getGroupStart(group); start < end; start += MAX_INPUT_ROW_COUNT) {
-          int[] rows =
-              Arrays.copyOfRange(
-                  groups.getSortedRows(), start, Math.min(end, start + MAX_INPUT_ROW_COUNT));
-          if (!joinRows(lane, batch.selectRows(rows, rows.length), writer)) {
+      for (Map.Entry<Target, Map<LongList, IntList>> group : groupRows(lane, batch).entrySet()) {
+        for (List<IntList> inputs :
+            Iterables.partition(group.getValue().values(), MAX_INPUT_ROW_COUNT)) {
+          if (!joinInputs(lane, batch, group.getKey(), inputs, writer)) {
             return false;
           }
         }
@@ -69,12 +81,67 @@ public final class ServiceStep extends Step {
     };
   }
 
-  private boolean joinRows(Lane lane, Batch batch, BatchWriter writer) {
+  /** Returns the row indexes of {@code batch}, by target and then by the values that are sent. */
+  private Map<Target, Map<LongList, IntList>> groupRows(Lane lane, Batch batch) {
+    Map<Target, Map<LongList, IntList>> groups = new LinkedHashMap<>();
+    int[] slots = service.slots();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      Target target =
+          new Target(
+              Operands.isVariable(service.endpoint())
+                  ? batch.getColumn(service.endpoint())[row]
+                  : lane.getBindings().getConstant(service.endpoint()),
+              new IntArrayList(),
+              new IntArrayList());
+      LongList values = new LongArrayList();
+      for (int index = 0; index < slots.length; index++) {
+        long id = batch.getColumn(slots[index])[row];
+        if (TermIds.isBlank(id)) {
+          target.blankIndexes.add(index);
+        } else if (id != TermIds.UNBOUND) {
+          target.sentIndexes.add(index);
+          values.add(id);
+        }
+      }
+      groups
+          .computeIfAbsent(target, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(values, _ -> new IntArrayList())
+          .add(row);
+    }
+    return groups;
+  }
+
+  /** Joins the rows of {@code inputs} with one reply, or in halves if that reply is too large. */
+  private boolean joinInputs(
+      Lane lane, Batch batch, Target target, List<IntList> inputs, BatchWriter writer) {
+    QueryTerms terms = lane.getBindings().terms();
+    List<Binding> bindings = createBindings(terms, batch, target, inputs);
+    List<Binding> solutions;
+    try {
+      solutions = callService(lane, target, bindings);
+    } catch (StoreException failure) {
+      terms.getDeadline().checkActive();
+      if (failure.getCode() == StoreException.Code.LIMIT_EXCEEDED && inputs.size() > 1) {
+        int half = inputs.size() / 2;
+        return joinInputs(lane, batch, target, inputs.subList(0, half), writer)
+            && joinInputs(lane, batch, target, inputs.subList(half, inputs.size()), writer);
+      }
+      if (!service.op().getSilent()) {
+        throw failure;
+      }
+      solutions = List.of(BindingFactory.empty());
+    }
+    int[] rows = inputs.stream().flatMapToInt(IntList::intStream).toArray();
+    return joinSolutions(lane, batch.selectRows(rows, rows.length), solutions, writer);
+  }
+
+  private boolean joinSolutions(
+      Lane lane, Batch batch, List<Binding> solutions, BatchWriter writer) {
     int[] slots = service.slots();
     Execution execution = lane.getExecution();
     JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length, 0);
     Batch results = execution.createBatch();
-    for (List<Binding> part : Lists.partition(callService(lane, batch), Batch.MAX_ROW_COUNT)) {
+    for (List<Binding> part : Lists.partition(solutions, Batch.MAX_ROW_COUNT)) {
       for (int i = 0; i < slots.length; i++) {
         int column = i;
         List<Node> nodes =
@@ -90,46 +157,47 @@ public final class ServiceStep extends Step {
       results.setRowCount(part.size());
       table.addRows(results);
     }
-    return new JoinProbe(lane, table, writer, null, false).pushBatch(batch);
-  }
-
-  private List<Binding> callService(Lane lane, Batch batch) {
-    QueryTerms terms = lane.getBindings().terms();
-    long endpoint =
-        Operands.isVariable(service.endpoint())
-            ? batch.getColumn(service.endpoint())[0]
-            : lane.getBindings().getConstant(service.endpoint());
-    try {
-      if (!TermIds.isIri(endpoint)) {
-        throw new StoreException(
-            StoreException.Code.INVALID_INPUT,
-            "the SERVICE endpoint " + service.op().getService() + " is not bound to an IRI");
-      }
-      return lane.getExecution()
-          .getServiceCaller()
-          .callService(terms.getNode(endpoint), service.op(), createInputs(terms, batch));
-    } catch (StoreException e) {
-      terms.getDeadline().checkActive();
-      if (!service.op().getSilent()) {
-        throw e;
-      }
-      return List.of(BindingFactory.empty());
+    try (table) {
+      return new JoinProbe(lane, table, writer, null, false).pushBatch(batch);
     }
   }
 
-  /** Sends only the variables that every row binds, so that each solution matches one input. */
-  private List<Binding> createInputs(QueryTerms terms, Batch batch) {
-    int rowCount = batch.getRowCount();
-    List<BindingBuilder> inputs = Stream.generate(Binding::builder).limit(rowCount).toList();
-    for (int i = 0; i < service.slots().length; i++) {
-      long[] ids = batch.getColumn(service.slots()[i]);
-      if (Arrays.stream(ids, 0, rowCount).allMatch(id -> id != 0 && !TermIds.isBlank(id))) {
-        TermBatch values = terms.getTerms(ids, rowCount);
-        for (int row = 0; row < rowCount; row++) {
-          inputs.get(row).add(service.variables().get(i), values.getNode(row));
-        }
+  private List<Binding> callService(Lane lane, Target target, List<Binding> inputs) {
+    OpService op = service.op();
+    if (!TermIds.isIri(target.endpoint)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the SERVICE endpoint " + op.getService() + " is not bound to an IRI");
+    }
+    // A blank node equals no remote term, so only solutions without its variable can match.
+    ExprList conditions = new ExprList();
+    for (int index : target.blankIndexes.toIntArray()) {
+      conditions.add(new E_LogicalNot(new E_Bound(new ExprVar(service.variables().get(index)))));
+    }
+    return lane.getExecution()
+        .getServiceCaller()
+        .callService(
+            lane.getBindings().terms().getNode(target.endpoint),
+            conditions.isEmpty()
+                ? op
+                : new OpService(
+                    op.getService(),
+                    OpFilter.filterDirect(conditions, op.getSubOp()),
+                    op.getSilent()),
+            inputs);
+  }
+
+  private List<Binding> createBindings(
+      QueryTerms terms, Batch batch, Target target, List<IntList> inputs) {
+    List<BindingBuilder> builders = Stream.generate(Binding::builder).limit(inputs.size()).toList();
+    for (int index : target.sentIndexes.toIntArray()) {
+      long[] column = batch.getColumn(service.slots()[index]);
+      long[] ids = inputs.stream().mapToLong(rows -> column[rows.getInt(0)]).toArray();
+      TermBatch values = terms.getTerms(ids, ids.length);
+      for (int row = 0; row < ids.length; row++) {
+        builders.get(row).add(service.variables().get(index), values.getNode(row));
       }
     }
-    return inputs.stream().map(BindingBuilder::build).distinct().toList();
+    return builders.stream().map(BindingBuilder::build).distinct().toList();
   }
 }

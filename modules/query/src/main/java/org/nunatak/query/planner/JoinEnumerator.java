@@ -2,6 +2,7 @@ package org.nunatak.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,6 +43,11 @@ final class JoinEnumerator {
   private static final int MAX_BUSHY_ITEM_COUNT = 20;
   private static final int CHEAP_CONDITION_COST = 10;
 
+  /** In a join with more patterns, a plan is extended only by this many of the smallest ones. */
+  private static final int MAX_EXTENSION_COUNT = 32;
+
+  private static final int MAX_INTERSECTED_PATTERN_COUNT = 8;
+
   /** A pattern with this few rows may be combined with unrelated rows before related patterns. */
   private static final int SMALL_PATTERN_ROW_COUNT = 100;
 
@@ -68,6 +74,9 @@ final class JoinEnumerator {
 
   private final int itemCount;
 
+  /** The indexes of the items, in the order in which they are tried. */
+  private final int[] itemOrder;
+
   JoinEnumerator(Planner planner, Pattern.Join join) {
     this.planner = planner;
     this.patterns = join.items();
@@ -75,6 +84,22 @@ final class JoinEnumerator {
     join.conditions().stream().filter(c -> !isCheap(c)).forEach(conditions::add);
     this.itemCount = patterns.size() + conditions.size();
     join.conditions().stream().filter(JoinEnumerator::isCheap).forEach(conditions::add);
+    this.itemOrder = IntStream.range(0, itemCount).toArray();
+    if (itemCount > MAX_EXTENSION_COUNT) {
+      IntArrays.stableSort(
+          itemOrder, (a, b) -> Long.compare(getItemRowCount(a), getItemRowCount(b)));
+    }
+  }
+
+  /** Returns the rows of a triple pattern or VALUES, 0 for a condition, and else the maximum. */
+  private long getItemRowCount(int index) {
+    return index >= patterns.size()
+        ? 0
+        : switch (patterns.get(index)) {
+          case Pattern.Quad quad -> planner.getCosts().getEstimate(quad).rowCount();
+          case Pattern.Values values -> values.rows().size();
+          default -> Long.MAX_VALUE;
+        };
   }
 
   PartialPlan findPlan(PartialPlan input) {
@@ -143,6 +168,7 @@ final class JoinEnumerator {
           expanded.add(candidate);
         }
       }
+      level.clear();
     }
     return levels.getLast().values().stream()
         .min(Comparator.comparingDouble(Candidate::getScore))
@@ -155,12 +181,17 @@ final class JoinEnumerator {
     for (int i = 0; i < patterns.size(); i++) {
       hasRelatedPattern |= !candidate.done.contains(i) && isRelated(plan, patterns.get(i));
     }
-    for (int i = 0; i < itemCount; i++) {
+    int extensionCount = 0;
+    for (int position = 0;
+        position < itemCount && extensionCount < MAX_EXTENSION_COUNT;
+        position++) {
+      int i = itemOrder[position];
       if (candidate.done.contains(i)) {
         continue;
       }
       if (i >= patterns.size()) {
         if (isReady(candidate, getCondition(i))) {
+          extensionCount++;
           PartialPlan filtered = planner.getConditions().addCondition(plan, getCondition(i));
           collector.accept(new Candidate(filtered, candidate.done.add(i), candidate.itemCount + 1));
         }
@@ -175,7 +206,10 @@ final class JoinEnumerator {
                 candidate.done.add(i),
                 candidate.itemCount + 1));
       }
-      if (!hasRelatedPattern || isRelated(plan, pattern) || isSmall(pattern)) {
+      if (!hasRelatedPattern
+          || isRelated(plan, pattern)
+          || (getItemRowCount(i) <= SMALL_PATTERN_ROW_COUNT && itemCount <= MAX_EXTENSION_COUNT)) {
+        extensionCount++;
         Candidate intersection = findIntersection(candidate, i);
         collector.accept(
             intersection != null
@@ -262,6 +296,7 @@ final class JoinEnumerator {
         IntStream.range(0, patterns.size())
             .filter(
                 i -> !candidate.done.contains(i) && findLinkedSlot(input, patterns.get(i)) == slot)
+            .limit(MAX_INTERSECTED_PATTERN_COUNT)
             .toArray();
     List<Pattern.Quad> quads =
         Arrays.stream(indexes).mapToObj(i -> (Pattern.Quad) patterns.get(i)).toList();
@@ -331,15 +366,6 @@ final class JoinEnumerator {
 
   private static boolean isRelated(PartialPlan input, Pattern pattern) {
     return input.possible().intersects(pattern.scope().possible());
-  }
-
-  private boolean isSmall(Pattern pattern) {
-    return switch (pattern) {
-      case Pattern.Quad quad ->
-          planner.getCosts().getEstimate(quad).rowCount() <= SMALL_PATTERN_ROW_COUNT;
-      case Pattern.Values values -> values.rows().size() <= SMALL_PATTERN_ROW_COUNT;
-      default -> false;
-    };
   }
 
   private static boolean isCheap(Condition condition) {

@@ -10,6 +10,7 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Scope;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.BufferStep;
 import org.nunatak.query.operator.KeyedScan;
 import org.nunatak.query.table.SlotSet;
 
@@ -58,7 +59,7 @@ record PartialPlan(
     List<Step> steps = new ArrayList<>();
     stepAdder.accept(steps);
     KeyedScan.attachTo(steps);
-    return new Pipeline(List.copyOf(steps));
+    return new Pipeline(BufferStep.bufferServiceInputs(steps));
   }
 
   /** Returns an empty plan whose input is the output of this one. */
@@ -83,12 +84,16 @@ record PartialPlan(
 
   PartialPlan addStep(Supplier<Step> factory, double newRowCount, double stepCost) {
     double rows = Math.clamp(newRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
+    // The lambda must not capture this plan, whose origins would then live as long as its
+    // successors.
+    Consumer<List<Step>> previousAdder = stepAdder;
+    double inputRowCost = stepCost / rowCount;
     Consumer<List<Step>> adder =
         steps -> {
-          stepAdder.accept(steps);
+          previousAdder.accept(steps);
           steps.add(factory.get());
           steps.getLast().setEstimatedRowCount(rows);
-          steps.getLast().setInputRowCost(stepCost / rowCount);
+          steps.getLast().setInputRowCost(inputRowCost);
         };
     return new PartialPlan(
         adder,

@@ -14,4 +14,5 @@ public record Plan(
     long limit,
     double cost,
     int batchRowLimit,
+    PlanSize size,
     PlanInputs inputs) {}

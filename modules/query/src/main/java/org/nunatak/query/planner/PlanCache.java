@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Deadline;
+import org.nunatak.expression.DeepStack;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
@@ -21,6 +24,8 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.KeyInterval;
 
@@ -31,6 +36,13 @@ import org.nunatak.storage.KeyInterval;
  */
 public final class PlanCache {
   private static final int MAX_PLAN_COUNT = 128;
+
+  /** A shape with large plans keeps fewer of them, and at least one. */
+  private static final long MAX_CACHED_PLAN_BYTES = 4 << 20;
+
+  /** Planning recurses once per pattern, and the stack of any thread has room for this many. */
+  private static final int MAX_ORDINARY_PATTERN_COUNT = 128;
+
   private static final long FIXED_ESTIMATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PLAN_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -55,6 +67,8 @@ public final class PlanCache {
   /** For each quad, the positions that hold a parameter. */
   private final int[] parameterMasks;
 
+  private int patternCount;
+
   private final Map<LongArrayList, Entry> entries = new ConcurrentHashMap<>();
   private volatile @Nullable FixedEstimates fixedEstimates;
 
@@ -63,6 +77,7 @@ public final class PlanCache {
     this.query = query;
     this.statistics = statistics;
     Patterns.visitQuads(query.pattern(), quads::add);
+    Patterns.visitPatterns(query.pattern(), _ -> patternCount++);
     parameterMasks = new int[quads.size()];
     for (int i = 0; i < parameterMasks.length; i++) {
       for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
@@ -73,7 +88,11 @@ public final class PlanCache {
     }
   }
 
-  public Plan getPlan(Bindings bindings) {
+  /**
+   * Returns the plan for {@code bindings}. A new one is made in an account from {@code
+   * memoryFactory}.
+   */
+  public Plan getPlan(Bindings bindings, Supplier<QueryMemory> memoryFactory) {
     long now = System.nanoTime();
     QuadEstimate[] estimates = estimateQuads(bindings, now);
     LongArrayList key = new LongArrayList(estimates.length + 3);
@@ -93,8 +112,15 @@ public final class PlanCache {
               List.of(estimates), bindings.source().isLocal(), heapByteLimit, new ArrayList<>());
       Measurements measurements =
           Measurements.recordValues(statistics, bindings.source(), inputs.measurements());
-      entry = new Entry(createPlan(inputs, measurements, bindings.terms().getDeadline()), now);
-      if (entries.size() >= MAX_PLAN_COUNT) {
+      try (QueryMemory memory = memoryFactory.get()) {
+        entry =
+            new Entry(
+                createPlan(
+                    inputs, measurements, bindings.terms().getDeadline(), memory::reserveBytes),
+                now);
+      }
+      if (entries.size() >= MAX_PLAN_COUNT
+          || entries.size() * entry.plan.size().getPlanBytes() > MAX_CACHED_PLAN_BYTES) {
         entries.remove(entries.keySet().stream().findAny().orElse(key));
       }
       entries.put(key, entry);
@@ -102,21 +128,28 @@ public final class PlanCache {
     return entry.plan;
   }
 
-  /** Returns a plan equal to the one that had {@code inputs} on another node. */
+  /**
+   * Returns a plan equal to the one that had {@code inputs} on another node, which has checked its
+   * size.
+   */
   public Plan replayPlan(PlanInputs inputs, Deadline deadline) {
     return createPlan(
-        inputs, Measurements.replayValues(statistics, inputs.measurements()), deadline);
+        inputs, Measurements.replayValues(statistics, inputs.measurements()), deadline, _ -> {});
   }
 
-  private Plan createPlan(PlanInputs inputs, Measurements measurements, Deadline deadline) {
+  private Plan createPlan(
+      PlanInputs inputs, Measurements measurements, Deadline deadline, LongConsumer memoryAccount) {
     IdentityHashMap<Pattern.Quad, QuadEstimate> estimatesByQuad = new IdentityHashMap<>();
     for (int i = 0; i < quads.size(); i++) {
       estimatesByQuad.put(quads.get(i), inputs.estimates().get(i));
     }
-    return Planner.planQuery(
-        query,
+    CostModel costs =
         new CostModel(
-            inputs, measurements, deadline, estimatesByQuad, Planner.stopsEarly(query.pattern())));
+            inputs, measurements, deadline, estimatesByQuad, Planner.stopsEarly(query.pattern()));
+    Supplier<Plan> planning = () -> Planner.planQuery(query, costs, memoryAccount);
+    return patternCount <= MAX_ORDINARY_PATTERN_COUNT
+        ? planning.get()
+        : DeepStack.runTask(planning, Execution.STACK_OVERFLOW_MESSAGE);
   }
 
   private QuadEstimate[] estimateQuads(Bindings bindings, long now) {
@@ -141,6 +174,7 @@ public final class PlanCache {
           && (minRowCount > SELECTIVE_ROW_COUNT || hasEquality(quad))) {
         estimates[i] = restrictEstimate(bindings, quad, parameterMasks[i], estimates[i]);
       }
+      estimates[i] = statistics.distortEstimate(estimates[i]);
     }
     return estimates;
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Formula;
@@ -48,6 +49,9 @@ final class Planner {
   private static final int THREAD_BUFFER_BYTES = 4 << 20;
   private static final int MIN_BATCH_ROW_LIMIT = 8;
 
+  /** The heap that a remembered plan of a pattern takes for each of its items, apart from slots. */
+  private static final int BRANCH_ITEM_BYTES = 512;
+
   /** The properties of an input on which the plan of a pattern depends. */
   private record InputKey(
       SlotSet certain, SlotSet possible, SlotSet substituted, int sizeClass, boolean isUnit) {}
@@ -58,12 +62,14 @@ final class Planner {
   private final CostModel costs;
 
   private final PartialPlan unit;
+  private final LongConsumer memoryAccount;
   private final AggregationPlanner aggregations;
   private final EqualityPlanner equalities;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
 
-  private Planner(Symbols symbols, CostModel costs) {
+  private Planner(Symbols symbols, CostModel costs, LongConsumer memoryAccount) {
+    this.memoryAccount = memoryAccount;
     this.symbols = symbols;
     this.costs = costs;
     this.equalities = new EqualityPlanner(costs);
@@ -72,7 +78,8 @@ final class Planner {
     this.unit = PartialPlan.createUnit(symbols.getSlotCount());
   }
 
-  static Plan planQuery(LogicalQuery query, CostModel costs) {
+  /** {@code memoryAccount} receives the bytes that planning retains, and throws past its limit. */
+  static Plan planQuery(LogicalQuery query, CostModel costs, LongConsumer memoryAccount) {
     Pattern pattern = query.pattern();
     long offset = 0;
     long limit = Long.MAX_VALUE;
@@ -81,9 +88,11 @@ final class Planner {
       offset = slice.offset();
       limit = slice.limit();
     }
-    Planner planner = new Planner(query.symbols(), costs);
+    Planner planner = new Planner(query.symbols(), costs, memoryAccount);
     PartialPlan plan = planner.joinPattern(planner.unit, pattern);
     Pipeline pipeline = plan.buildPipeline();
+    PlanSize size = PlanSize.measurePipeline(pipeline, query.symbols().getSlotCount());
+    memoryAccount.accept(size.getPlanBytes());
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
 
@@ -93,7 +102,8 @@ final class Planner {
             MIN_BATCH_ROW_LIMIT,
             Batch.MAX_ROW_COUNT);
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
-    return new Plan(pipeline, offset, limit, plan.cost() * share, batchRowLimit, costs.getInputs());
+    return new Plan(
+        pipeline, offset, limit, plan.cost() * share, batchRowLimit, size, costs.getInputs());
   }
 
   CostModel getCosts() {
@@ -137,10 +147,19 @@ final class Planner {
     Map<InputKey, Branch> patternBranches = branches.computeIfAbsent(pattern, _ -> new HashMap<>());
     Branch branch = patternBranches.get(key);
     if (branch == null) {
+      memoryAccount.accept(estimateBranchBytes(pattern));
       branch = new Branch(chooseJoin(input.startBranch(), pattern), input.rowCount());
       patternBranches.put(key, branch);
     }
     return input.addBranch(branch.plan, branch.inputRowCount).bindSlots(pattern.scope());
+  }
+
+  /** A branch holds an origin for each slot, and each of its items a few sets of slots. */
+  private long estimateBranchBytes(Pattern pattern) {
+    long slotCount = symbols.getSlotCount();
+    int itemCount =
+        pattern instanceof Pattern.Join join ? join.items().size() + join.conditions().size() : 1;
+    return 2 * Integer.BYTES * slotCount + itemCount * (BRANCH_ITEM_BYTES + slotCount / 2);
   }
 
   /** Evaluates {@code pattern} alone and joins it with {@code input} in a hash table. */
@@ -284,16 +303,21 @@ final class Planner {
             input.rowCount() * formula.rowCost());
   }
 
-  /** A variable endpoint gets a prohibitive cost until it is bound. */
+  /**
+   * A call gets a prohibitive cost until its endpoint and its inputs are bound. The size of the
+   * remote pattern is unknown, so no estimate can justify requesting all of it.
+   */
   private static PartialPlan addService(PartialPlan input, Pattern.Service service) {
     boolean hasEndpoint =
         !Operands.isVariable(service.endpoint()) || input.possible().contains(service.endpoint());
+    boolean hasInputs = input.possible().containsAll(service.inputSlots());
     boolean isCorrelated = input.possible().intersects(SlotSet.of(service.slots()));
     double rowCount = input.rowCount() * (isCorrelated ? 1 : ASSUMED_TABLE_ROW_COUNT);
     return input.addStep(
         () -> new ServiceStep(service),
         rowCount,
-        (SERVICE_CALL_COST + rowCount * SERVICE_ROW_COST) * (hasEndpoint ? 1 : 1e40));
+        (SERVICE_CALL_COST + rowCount * SERVICE_ROW_COST)
+            * (!hasEndpoint ? 1e40 : hasInputs ? 1 : 1e20));
   }
 
   private PartialPlan addPerGraph(PartialPlan input, Pattern.PerGraph perGraph) {

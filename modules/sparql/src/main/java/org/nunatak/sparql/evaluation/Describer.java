@@ -17,6 +17,7 @@ import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.GraphPatterns;
@@ -65,24 +66,28 @@ final class Describer {
 
   void writeDescriptions(Evaluation evaluation, PreparedQuery lookup, RowWriter writer) {
     QueryTerms terms = evaluation.getTerms();
-    GraphOutput output = new GraphOutput(writer, terms::getTerms);
+
     while (!pendingIds.isEmpty()) {
       long[] subjectIds = new long[BATCH_SIZE];
       Arrays.setAll(subjectIds, _ -> pendingIds.isEmpty() ? PADDING_ID : pendingIds.dequeueLong());
 
-      evaluation
-          .setParameterIds(subjectIds)
-          .runPlan(
-              lookup,
-              (columns, rowCount) -> {
-                long[] ids = new long[3 * rowCount];
-                Arrays.setAll(ids, cell -> columns[cell % 3][cell / 3]);
-                Arrays.stream(columns[2], 0, rowCount)
-                    .filter(TermIds::isBlank)
-                    .forEach(this::addResource);
-                output.acceptStatements(ids, rowCount);
-                return true;
-              });
+      // A triple repeats only in several graphs, and so within the batch of its subject.
+      try (QueryMemory memory = evaluation.createMemory()) {
+        GraphOutput output = new GraphOutput(writer, terms::getTerms, memory);
+        evaluation
+            .setParameterIds(subjectIds)
+            .runPlan(
+                lookup,
+                (columns, rowCount) -> {
+                  long[] ids = new long[3 * rowCount];
+                  Arrays.setAll(ids, cell -> columns[cell % 3][cell / 3]);
+                  Arrays.stream(columns[2], 0, rowCount)
+                      .filter(TermIds::isBlank)
+                      .forEach(this::addResource);
+                  output.acceptStatements(ids, rowCount);
+                  return true;
+                });
+      }
     }
   }
 }

@@ -14,6 +14,7 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.QueryRequest;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.TermBatch;
 
@@ -61,6 +62,13 @@ public final class Evaluation {
 
   public QueryTerms getTerms() {
     return terms;
+  }
+
+  /** Returns query memory for state outside a plan. The caller closes it. */
+  QueryMemory createMemory() {
+    QueryMemory memory = engine.createMemory();
+    memory.setDeadline(terms.getDeadline());
+    return memory;
   }
 
   long[] getParameterIds() {

@@ -1,41 +1,70 @@
 package org.nunatak.sparql.evaluation;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.OpVars;
+import org.apache.jena.sparql.algebra.op.Op1;
+import org.apache.jena.sparql.algebra.op.OpBGP;
+import org.apache.jena.sparql.algebra.op.OpFilter;
+import org.apache.jena.sparql.algebra.op.OpGraph;
+import org.apache.jena.sparql.algebra.op.OpOrder;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.DistinctRows;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.results.TermRows;
 
 /**
- * Writes constructed triples and drops repeats. It remembers a bounded number of triples, so a very
- * large result may repeat one, which leaves the graph unchanged.
+ * Writes each constructed triple once. The set of written triples spills like other query state.
  */
 final class GraphOutput implements QuadTemplate.StatementSink {
-  private static final int REMEMBERED_LIMIT = 1 << 18;
-
-  private record Triple(long subject, long predicate, long object) {}
-
   private final RowWriter writer;
   private final TermRows.Decoder decoder;
-  private final Set<Triple> writtenTriples = new HashSet<>();
+  private final @Nullable DistinctRows writtenTriples;
+  private final DistinctRows.Selector selector = new DistinctRows.Selector();
 
-  GraphOutput(RowWriter writer, TermRows.Decoder decoder) {
+  /** {@code memory} holds the set of written triples; it is null if no triple can repeat. */
+  GraphOutput(RowWriter writer, TermRows.Decoder decoder, @Nullable QueryMemory memory) {
     this.writer = writer;
     this.decoder = decoder;
+    this.writtenTriples = memory == null ? null : new DistinctRows(memory, 3);
+  }
+
+  /**
+   * Returns false if each solution of {@code pattern} gives another triple: the template is one
+   * triple with every variable of a basic graph pattern, whose solutions are distinct.
+   */
+  static boolean mayRepeatTriples(Op pattern, List<Node> templateNodes, List<Var> parameters) {
+    return switch (pattern) {
+      case OpSlice _, OpOrder _, OpFilter _ ->
+          mayRepeatTriples(((Op1) pattern).getSubOp(), templateNodes, parameters);
+      case OpGraph graph
+          when !graph.getNode().isVariable() || parameters.contains(graph.getNode()) ->
+          mayRepeatTriples(graph.getSubOp(), templateNodes, parameters);
+      case OpBGP bgp ->
+          templateNodes.size() != 3
+              || !OpVars.mentionedVars(bgp).stream()
+                  .allMatch(variable ->
+                      templateNodes.contains(variable) || parameters.contains(variable));
+      default -> true;
+    };
   }
 
   @Override
   public void acceptStatements(long[] ids, int statementCount) {
-    if (writtenTriples.size() > REMEMBERED_LIMIT) {
-      writtenTriples.clear();
-    }
     long[][] columns = new long[3][statementCount];
-    int newCount = 0;
-    for (int offset = 0; offset < 3 * statementCount; offset += 3) {
-      if (writtenTriples.add(new Triple(ids[offset], ids[offset + 1], ids[offset + 2]))) {
-        for (int column = 0; column < 3; column++) {
-          columns[column][newCount] = ids[offset + column];
-        }
-        newCount++;
+    for (int cell = 0; cell < 3 * statementCount; cell++) {
+      columns[cell % 3][cell / 3] = ids[cell];
+    }
+    int newCount = statementCount;
+    if (writtenTriples != null) {
+      newCount = writtenTriples.addRows(columns, statementCount, selector);
+      for (long[] column : columns) {
+        Buffers.gatherValues(column, selector.getSelectedRows(), newCount, column, 0);
       }
     }
     writer.writeTriples(columns, newCount, decoder);

@@ -14,6 +14,7 @@ import org.nunatak.cluster.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
@@ -65,7 +66,9 @@ public final class QueryShape {
           case CONSTRUCT ->
               compileConstruct(
                   plan,
-                  new QuadTemplate(syntax.templateNodes(), 3, variables, syntax.parameters()));
+                  new QuadTemplate(syntax.templateNodes(), 3, variables, syntax.parameters()),
+                  GraphOutput.mayRepeatTriples(
+                      pattern, syntax.templateNodes(), syntax.parameters()));
           case DESCRIBE ->
               compileDescribe(plan, variables.size(), syntax, Describer.prepareLookup(engine));
         };
@@ -125,21 +128,27 @@ public final class QueryShape {
     };
   }
 
-  private static ResultProducer compileConstruct(PreparedQuery plan, QuadTemplate template) {
+  private static ResultProducer compileConstruct(
+      PreparedQuery plan, QuadTemplate template, boolean mayRepeatTriples) {
     return (evaluation, format, sink) -> {
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);
       TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
-      ResultSink instantiator =
-          template.createInstantiator(evaluation, terms, new GraphOutput(writer, terms));
-      evaluation.runPlan(
-          plan,
-          writer.parallelizeSink((columns, rowCount) -> {
-            // Repeated triples are recognized by their IDs.
-            long[][] ids = new long[columns.length][];
-            Arrays.setAll(
-                ids, column -> evaluation.getTerms().canonicalizeIds(columns[column], rowCount));
-            return instantiator.acceptRows(ids, rowCount);
-          }));
+      try (QueryMemory memory = evaluation.createMemory()) {
+        ResultSink instantiator =
+            template.createInstantiator(
+                evaluation,
+                terms,
+                new GraphOutput(writer, terms, mayRepeatTriples ? memory : null));
+        evaluation.runPlan(
+            plan,
+            writer.parallelizeSink((columns, rowCount) -> {
+              // Repeated triples are recognized by their IDs.
+              long[][] ids = new long[columns.length][];
+              Arrays.setAll(
+                  ids, column -> evaluation.getTerms().canonicalizeIds(columns[column], rowCount));
+              return instantiator.acceptRows(ids, rowCount);
+            }));
+      }
       writer.finishResult();
     };
   }

@@ -56,7 +56,8 @@ public final class RemoteClient {
 
   /**
    * Sends {@code request} to {@code url} and returns the successful response, whose body has at
-   * most {@code byteLimit} bytes. Any other outcome is an {@code INVALID_INPUT} failure.
+   * most {@code byteLimit} bytes. A longer body is a {@code LIMIT_EXCEEDED} failure, and any other
+   * outcome an {@code INVALID_INPUT} failure.
    */
   public <T> HttpResponse<T> sendRequest(
       String url,
@@ -92,6 +93,12 @@ public final class RemoteClient {
     } catch (URISyntaxException | IllegalArgumentException exception) {
       throw createFailure(url, String.valueOf(exception.getMessage()));
     } catch (ExecutionException exception) {
+      // BodyHandlers.limiting reports its limit with a plain IOException.
+      if (String.valueOf(exception.getCause()).contains("body exceeds capacity")) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "the response of <%s> exceeds the limit of %d bytes".formatted(url, byteLimit));
+      }
       throw createFailure(url, String.valueOf(exception.getCause()));
     }
   }

@@ -68,7 +68,9 @@ record DocumentLoader(RemoteClient client) {
       }
       return source;
     } catch (StoreException failure) {
-      if (load.isSilent() && failure.getCode() == StoreException.Code.INVALID_INPUT) {
+      if (load.isSilent()
+          && (failure.getCode() == StoreException.Code.INVALID_INPUT
+              || failure.getCode() == StoreException.Code.LIMIT_EXCEEDED)) {
         return null;
       }
       throw failure;

@@ -1,0 +1,55 @@
+package org.nunatak.query.planner;
+
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+
+/**
+ * The dimensions that decide the heap and the stack of a plan. Each step has state for each slot,
+ * so the heap grows with the square of the patterns.
+ *
+ * @param depth the number of steps through which one row passes, each of which is a nested call
+ */
+public record PlanSize(int stepCount, int slotCount, int depth) {
+  /** The stack of any thread has room for this many steps. */
+  private static final int MAX_ORDINARY_DEPTH = 256;
+
+  /** The operators of an ordinary plan are within the allowance of their thread. */
+  private static final long MAX_ORDINARY_OPERATOR_BYTES = 4 << 20;
+
+  private static final int STEP_BYTES = 512;
+  private static final int OPERATOR_BYTES = 4096;
+
+  /** An operator has about four arrays of references to columns, and some short columns. */
+  private static final int OPERATOR_BYTES_PER_SLOT = 24;
+
+  static PlanSize measurePipeline(Pipeline pipeline, int slotCount) {
+    int stepCount = 0;
+    int depth = 0;
+    for (Step step : pipeline.steps()) {
+      int childDepth = 0;
+      for (Pipeline child : step.getChildren()) {
+        PlanSize childSize = measurePipeline(child, slotCount);
+        stepCount += childSize.stepCount;
+        childDepth = Math.max(childDepth, childSize.depth);
+      }
+      stepCount++;
+      depth += 1 + childDepth;
+    }
+    return new PlanSize(stepCount, slotCount, depth);
+  }
+
+  /** Returns an estimate of the heap of the steps, with their lists of live slots. */
+  long getPlanBytes() {
+    return stepCount * (STEP_BYTES + (long) slotCount * Integer.BYTES);
+  }
+
+  /** Returns an estimate of the heap of one thread's operators. */
+  public long getOperatorBytes() {
+    return stepCount * (OPERATOR_BYTES + (long) slotCount * OPERATOR_BYTES_PER_SLOT);
+  }
+
+  /** Returns whether the plan must run on one thread, with a large stack and reserved memory. */
+  public boolean isOversized() {
+    return depth > MAX_ORDINARY_DEPTH || getOperatorBytes() > MAX_ORDINARY_OPERATOR_BYTES;
+  }
+}
