@@ -2,14 +2,14 @@ package org.nunatak.expression;
 
 import com.google.common.math.LongMath;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.List;
+import net.sf.saxon.value.AtomicValue;
 import org.apache.jena.sparql.expr.E_Add;
 import org.apache.jena.sparql.expr.E_Divide;
 import org.apache.jena.sparql.expr.E_Multiply;
 import org.apache.jena.sparql.expr.E_Subtract;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprFunction2;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
@@ -22,11 +22,12 @@ enum Arithmetic {
   MULTIPLY,
   DIVIDE;
 
-  /** Longer integers and decimals overflow, which keeps repeated squaring cheap. */
-  private static final int MAX_OPERAND_DIGITS = 2000;
-
-  /** The fraction digits of a quotient that does not terminate, as in Jena. */
+  /** The fraction digits of a quotient that does not terminate. */
   private static final int QUOTIENT_SCALE = 24;
+
+  /** A quotient that is too small for this many digits at that scale has a larger scale. */
+  private static final MathContext MIN_QUOTIENT_PRECISION =
+      new MathContext(18, RoundingMode.HALF_EVEN);
 
   /** Beyond every inline decimal, and small enough to scale. */
   private static final long SCALE_LIMIT = 1_000_000_000_000L;
@@ -49,18 +50,40 @@ enum Arithmetic {
         : Math.clamp(number.getExactValue(), -SCALE_LIMIT, SCALE_LIMIT) * InlineDecimals.ONE;
   }
 
-  /** Computes the operation into {@code result}. {@code function} is Jena's form of it. */
-  @Nullable Value computeResult(ExprFunction2 function, Value left, Value right, Value result) {
+  /** Returns the XPath form of the operator, which applies to dates, times and durations. */
+  XPathCall createXPathCall() {
+    return new XPathCall(
+        switch (this) {
+          case ADD -> "$a + $b";
+          case SUBTRACT -> "$a - $b";
+          case MULTIPLY -> "$a * $b";
+          case DIVIDE -> "$a div $b";
+        });
+  }
+
+  /** Computes the operation on any operands. {@code call} is from {@link #createXPathCall}. */
+  @Nullable Value computeResult(XPathCall call, Value left, Value right, Value result) {
+    if (left.getNumberType().promote(right.getNumberType()) != NumberType.NONE) {
+      return computeNumber(left, right, result);
+    }
+    AtomicValue leftValue = left.isStringLiteral() ? null : left.getXsdValue();
+    AtomicValue rightValue = right.isStringLiteral() ? null : right.getXsdValue();
+    AtomicValue value =
+        leftValue == null || rightValue == null
+            ? null
+            : TemporalValues.applyOperator(call, leftValue, rightValue);
+    return value == null ? null : XsdValues.storeValue(value, result);
+  }
+
+  /** Stores the result for two numbers in {@code result} and returns that, or null on error. */
+  @Nullable Value computeNumber(Value left, Value right, Value result) {
     NumberType type = left.getNumberType().promote(right.getNumberType());
     if (type == NumberType.DOUBLE) {
       return result.setFloatingPoint(type, computeDouble(left.getDouble(), right.getDouble()));
     }
-    if (type == NumberType.FLOAT
-        && left.getNumberType() != NumberType.BIG
-        && right.getNumberType() != NumberType.BIG) {
+    if (type == NumberType.FLOAT) {
       // A double has enough digits that rounding its result gives the result in single precision.
-      return result.setFloatingPoint(
-          type, computeDouble((float) left.getDouble(), (float) right.getDouble()));
+      return result.setFloatingPoint(type, computeDouble(left.getFloat(), right.getFloat()));
     }
     if (this == DIVIDE && (type == NumberType.INTEGER || type == NumberType.DECIMAL)) {
       long dividend = getInUnitOf(type, left);
@@ -78,18 +101,19 @@ enum Arithmetic {
       long product = computeExact(left.getExactValue(), right.getExactValue());
       long divisor = left.getNumberType() == right.getNumberType() ? InlineDecimals.ONE : 1;
       id = product % divisor == 0 ? InlineDecimals.createId(product / divisor) : TermIds.UNBOUND;
-    } else if (left.isStringLiteral() || isOversized(left) || isOversized(right)) {
+    } else if (left.isOversized() || right.isOversized()) {
       return null;
     }
     if (id != TermIds.UNBOUND) {
       return result.setId(id);
     }
-    boolean isDecimal =
-        type == NumberType.DECIMAL
-            || (type == NumberType.BIG && !(left.isInteger() && right.isInteger()));
-    return isDecimal && this != DIVIDE
-        ? result.setDecimal(computeDecimal(left.getDecimal(), right.getDecimal()))
-        : JenaFunctions.callFunction(function, List.of(left, right), result);
+    if (this == DIVIDE && right.getDecimal().signum() == 0) {
+      return null;
+    }
+    BigDecimal value = computeDecimal(left.getDecimal(), right.getDecimal());
+    return this != DIVIDE && left.isInteger() && right.isInteger()
+        ? result.setInteger(value)
+        : result.setDecimal(value);
   }
 
   /** Returns the exact quotient if it has finitely many digits, and otherwise a rounded one. */
@@ -101,9 +125,23 @@ enum Arithmetic {
     }
     BigDecimal dividend = BigDecimal.valueOf(numerator);
     BigDecimal divisor = BigDecimal.valueOf(positiveDenominator);
-    return factor == 1
-        ? dividend.divide(divisor)
-        : dividend.divide(divisor, QUOTIENT_SCALE, RoundingMode.HALF_EVEN);
+    return factor == 1 ? dividend.divide(divisor) : roundQuotient(dividend, divisor);
+  }
+
+  /** Returns what {@link #divideLongs} does, for any divisor but zero. */
+  static BigDecimal divideDecimals(BigDecimal dividend, BigDecimal divisor) {
+    try {
+      return dividend.divide(divisor);
+    } catch (ArithmeticException nonTerminating) {
+      return roundQuotient(dividend, divisor);
+    }
+  }
+
+  private static BigDecimal roundQuotient(BigDecimal dividend, BigDecimal divisor) {
+    BigDecimal quotient = dividend.divide(divisor, QUOTIENT_SCALE, RoundingMode.HALF_EVEN);
+    return quotient.precision() >= MIN_QUOTIENT_PRECISION.getPrecision()
+        ? quotient
+        : dividend.divide(divisor, MIN_QUOTIENT_PRECISION);
   }
 
   /** Returns {@code number} in the unit of {@code type}, or Long.MAX_VALUE if that overflows. */
@@ -115,17 +153,12 @@ enum Arithmetic {
   }
 
   private BigDecimal computeDecimal(BigDecimal left, BigDecimal right) {
-    return this == ADD
-        ? left.add(right)
-        : this == SUBTRACT ? left.subtract(right) : left.multiply(right);
-  }
-
-  private static boolean isOversized(Value value) {
-    if (value.getNumberType() != NumberType.BIG) {
-      return false;
-    }
-    BigDecimal number = value.getDecimal();
-    return Math.max(number.precision(), Math.abs((long) number.scale())) > MAX_OPERAND_DIGITS;
+    return switch (this) {
+      case ADD -> left.add(right);
+      case SUBTRACT -> left.subtract(right);
+      case MULTIPLY -> left.multiply(right);
+      case DIVIDE -> divideDecimals(left, right);
+    };
   }
 
   private double computeDouble(double left, double right) {

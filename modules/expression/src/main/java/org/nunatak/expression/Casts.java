@@ -1,105 +1,142 @@
 package org.nunatak.expression;
 
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import org.apache.jena.datatypes.TypeMapper;
-import org.apache.jena.datatypes.xsd.XSDDatatype;
-import org.apache.jena.sparql.expr.E_Function;
-import org.apache.jena.sparql.function.CastXSD;
+import net.sf.saxon.type.BuiltInAtomicType;
+import net.sf.saxon.value.AtomicValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatchBuilder;
-import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 import org.nunatak.term.XsdType;
 
-/** A cast to one XSD type. A cast that keeps the lexical form needs no parser. Not thread-safe. */
+/**
+ * An XPath cast to one XSD type, whose result is in canonical form. A literal that XPath cannot
+ * cast and SPARQL does not mention, such as an xsd:gYear to a number, is cast by its lexical form.
+ * Not thread-safe.
+ */
 final class Casts {
-  private static final int MAX_INLINE_LENGTH = 40;
+  private static final int MAX_SHORT_LENGTH = 40;
   private static final int DATE_LENGTH = "2000-01-01".length();
 
-  private final XSDDatatype datatype;
+  private final BuiltInAtomicType datatype;
   private final @Nullable XsdType type;
   private final TermBatchBuilder buffer = new TermBatchBuilder(1, 64);
+  private final Value parsedNumber = new Value();
 
-  private Casts(XSDDatatype datatype) {
-    byte[] iri = datatype.getURI().getBytes(StandardCharsets.UTF_8);
-    this.datatype = datatype;
+  /** {@code datatypeIri} is one that {@link XsdValues#findType} knows. */
+  Casts(String datatypeIri) {
+    byte[] iri = datatypeIri.getBytes(StandardCharsets.UTF_8);
+    this.datatype = requireNonNull(XsdValues.findType(datatypeIri));
     this.type = XsdType.findByIri(iri, 0, iri.length);
-  }
-
-  /** Returns the cast that {@code call}, an allowed function, performs, or null if it is none. */
-  static @Nullable Casts findCast(E_Function call) {
-    return call.numArgs() == 1
-            && TypeMapper.getInstance().getTypeByName(call.getFunctionIRI())
-                instanceof XSDDatatype datatype
-        ? new Casts(datatype)
-        : null;
   }
 
   /** Returns the cast of {@code term}, or null for an error. */
   @Nullable Value castTerm(Value term, Value result) {
-    Value direct = type == null ? castToString(term, result) : castLexically(type, term, result);
-    return direct != null
-        ? direct
-        : JenaFunctions.computeResult(
-            () -> CastXSD.cast(term.getNodeValue(), datatype), true, result);
-  }
-
-  private @Nullable Value castToString(Value term, Value result) {
-    TermKind kind = term.getKind();
-    boolean keepsText =
-        kind == TermKind.STRING
-            || kind == TermKind.IRI
-            || TermIds.getTag(term.getId()) == TermIds.TAG_INTEGER
-            || (kind == TermKind.OTHER && term.getTypeByte() == TermBytes.TYPED);
-    return keepsText && datatype.equals(XSDDatatype.XSDstring)
-        ? TermFunctions.getString(term, result)
-        : null;
-  }
-
-  private @Nullable Value castLexically(XsdType target, Value term, Value result) {
-    long id = term.getId();
-    if (TermIds.isInline(id) && InlineLiterals.getType(id) == target) {
-      return term;
+    Value direct = castDirectly(term, result);
+    if (direct != null || !term.isLiteral()) {
+      return direct;
     }
-    int tag = TermIds.getTag(id);
-    boolean isFloatingPoint = target == XsdType.DOUBLE || target == XsdType.FLOAT;
-    boolean takesDate = target == XsdType.DATE && tag == TermIds.TAG_DATE_TIME;
-    boolean keepsText =
-        term.getKind() == TermKind.STRING
-            || (InlineIntegers.isInteger(id) && target.getKind() == TermKind.NUMERIC)
-            || (tag == TermIds.TAG_DECIMAL && isFloatingPoint);
-    if (!(keepsText || takesDate)
-        || target == XsdType.BOOLEAN
-        || term.getText().getLength() > MAX_INLINE_LENGTH) {
+    AtomicValue source = term.getXsdValue();
+    AtomicValue cast;
+    if (isCastByLexicalForm(term, source)) {
+      cast = XsdValues.parseText(term.getText(), datatype);
+    } else {
+      cast = source == null ? null : XsdValues.castValue(source, datatype);
+    }
+    return cast == null ? null : XsdValues.storeValue(cast, result);
+  }
+
+  private boolean isCastByLexicalForm(Value term, @Nullable AtomicValue source) {
+    if (term.isStringLiteral()) {
+      return true;
+    }
+    if (source == null) {
+      return XsdValues.findType(term) == null;
+    }
+    return source.getPrimitiveType().equals(BuiltInAtomicType.G_YEAR)
+        && XsdValues.findConverter(source, datatype) == null;
+  }
+
+  /** Performs the frequent casts without Saxon. Returns null for all others. */
+  private @Nullable Value castDirectly(Value term, Value result) {
+    TermKind kind = term.getKind();
+    int tag = TermIds.getTag(term.getId());
+    if (datatype.equals(BuiltInAtomicType.STRING)) {
+      return term.isStringLiteral() || kind == TermKind.IRI || tag == TermIds.TAG_INTEGER
+          ? TermFunctions.getString(term, result)
+          : null;
+    }
+    if (type == XsdType.ANY_URI && kind == TermKind.IRI) {
+      Text iri = term.getText();
+      return result.setText(type.getTypeByte(), iri.data, iri.start, iri.end);
+    }
+    if (type == XsdType.DATE && (tag == TermIds.TAG_DATE || tag == TermIds.TAG_DATE_TIME)) {
+      return extractDate(term.getText(), result);
+    }
+    if (type == null || type.getKind() != TermKind.NUMERIC) {
       return null;
     }
-    Text text = term.getText();
-    buffer.clear();
-    buffer.appendByte(target.getTypeByte());
-    if (takesDate) {
-      buffer.appendBytes(text.data, text.start, text.start + DATE_LENGTH);
-      buffer.appendBytes(text.data, findZone(text), text.end);
-    } else {
-      text.appendTo(buffer);
+    if (kind == TermKind.STRING && term.getText().getLength() <= MAX_SHORT_LENGTH) {
+      Text text = term.getText();
+      buffer.clear();
+      text.appendTo(buffer.appendByte(type.getTypeByte()));
+      long id = InlineLiterals.encode(buffer.getData(), 0, buffer.getSizeInBytes());
+      parsedNumber.setText(type.getTypeByte(), buffer.getData(), 1, buffer.getSizeInBytes());
+      parsedNumber.attachId(id);
+      return InlineIntegers.isInteger(id)
+          ? result.setId(id)
+          : castNumber(type, parsedNumber, result);
     }
-    long castId = InlineLiterals.encode(buffer.getData(), 0, buffer.getSizeInBytes());
-    if (castId != TermIds.UNBOUND) {
-      return result.setId(castId);
-    }
-    return (isFloatingPoint || target == XsdType.DECIMAL) && text.isNumeral(isFloatingPoint)
-        ? result.setText(target.getTypeByte(), text.data, text.start, text.end)
-        : null;
+    return castNumber(type, term, result);
   }
 
-  /** Returns the index at which the zone of a dateTime starts, or its end. */
-  private static int findZone(Text dateTime) {
-    int index = dateTime.start + DATE_LENGTH;
-    while (index < dateTime.end && "Z+-".indexOf(dateTime.data[index]) < 0) {
-      index++;
+  private static @Nullable Value castNumber(XsdType target, Value number, Value result) {
+    NumberType source = number.getNumberType();
+    if (source == NumberType.NONE) {
+      return null;
     }
-    return index;
+    boolean isExact = source != NumberType.FLOAT && source != NumberType.DOUBLE;
+    double value = number.getDouble();
+    return switch (target) {
+      case DOUBLE -> result.setFloatingPoint(NumberType.DOUBLE, value);
+      case FLOAT -> result.setFloatingPoint(NumberType.FLOAT, number.getFloat());
+      case INTEGER ->
+          source == NumberType.INTEGER ? result.setInteger(number.getExactValue()) : null;
+      case DECIMAL -> {
+        if (isExact) {
+          yield number.isOversized() ? null : result.setDecimal(number.getDecimal());
+        }
+        // XPath leaves the precision open. The shortest decimal that identifies the number keeps
+        // xsd:decimal(0.1e0) equal to 0.1.
+        yield Double.isFinite(value)
+            ? result.setDecimal(
+                source == NumberType.FLOAT
+                    ? new BigDecimal(Float.toString((float) value))
+                    : BigDecimal.valueOf(value))
+            : null;
+      }
+      default -> null;
+    };
+  }
+
+  /** Returns the date of an inline date or dateTime, or null if it has a zone offset. */
+  private @Nullable Value extractDate(Text time, Value result) {
+    int zoneStart = time.start + DATE_LENGTH;
+    while (zoneStart < time.end && "Z+-".indexOf(time.data[zoneStart]) < 0) {
+      zoneStart++;
+    }
+    if (time.end - zoneStart > 1) {
+      return null;
+    }
+    buffer.clear();
+    buffer.appendByte(XsdType.DATE.getTypeByte());
+    buffer.appendBytes(time.data, time.start, time.start + DATE_LENGTH);
+    buffer.appendBytes(time.data, zoneStart, time.end);
+    return result.setId(InlineLiterals.encode(buffer.getData(), 0, buffer.getSizeInBytes()));
   }
 }

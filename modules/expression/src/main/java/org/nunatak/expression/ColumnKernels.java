@@ -6,11 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
-import org.apache.jena.sparql.expr.E_DateTimeDay;
-import org.apache.jena.sparql.expr.E_DateTimeHours;
-import org.apache.jena.sparql.expr.E_DateTimeMinutes;
-import org.apache.jena.sparql.expr.E_DateTimeMonth;
-import org.apache.jena.sparql.expr.E_DateTimeYear;
 import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_IsBlank;
 import org.apache.jena.sparql.expr.E_IsIRI;
@@ -23,7 +18,6 @@ import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
-import org.apache.jena.sparql.expr.ExprFunction2;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.InlineLiterals;
@@ -94,7 +88,11 @@ final class ColumnKernels {
   private static @Nullable Kernel compileUnary(ExprFunction function, Kernel operand) {
     NumberFunctions numberFunction = NumberFunctions.fromExpr(function);
     if (numberFunction != null) {
-      return frame -> applyFunction(numberFunction, function, operand.computeIds(frame));
+      return frame -> applyFunction(numberFunction, operand.computeIds(frame));
+    }
+    TimeFields field = TimeFields.fromExpr(function);
+    if (field != null && field.compareTo(TimeFields.SECONDS) <= 0) {
+      return frame -> getTimeFields(field, operand.computeIds(frame));
     }
     return switch (function) {
       case E_LogicalNot _ -> frame -> negateIds(operand.computeIds(frame));
@@ -103,12 +101,6 @@ final class ColumnKernels {
           frame -> testKinds(operand.computeIds(frame), TermKind.BLANK, TermKind.BLANK);
       case E_IsLiteral _ ->
           frame -> testKinds(operand.computeIds(frame), TermKind.STRING, TermKind.TEMPORAL);
-      case E_DateTimeYear _,
-          E_DateTimeMonth _,
-          E_DateTimeDay _,
-          E_DateTimeHours _,
-          E_DateTimeMinutes _ ->
-          frame -> getTimeFields(function, operand.computeIds(frame));
       case E_Bound _ -> frame -> testBound(operand.computeIds(frame));
       default -> null;
     };
@@ -121,9 +113,7 @@ final class ColumnKernels {
     }
     Arithmetic operator = Arithmetic.fromExpr(function);
     if (operator != null) {
-      return frame ->
-          computeIds(
-              operator, (ExprFunction2) function, left.computeIds(frame), right.computeIds(frame));
+      return frame -> computeIds(operator, left.computeIds(frame), right.computeIds(frame));
     }
     return switch (function) {
       case E_NotEquals _ ->
@@ -154,8 +144,7 @@ final class ColumnKernels {
     return ids;
   }
 
-  private static long[] computeIds(
-      Arithmetic operator, ExprFunction2 function, long[] left, long[] right) {
+  private static long[] computeIds(Arithmetic operator, long[] left, long[] right) {
     Value first = new Value();
     Value second = new Value();
     Value result = new Value();
@@ -165,9 +154,7 @@ final class ColumnKernels {
             InlineIntegers.createId(operator.computeExact(left[row] - ZERO, right[row] - ZERO));
       } else if (isNumber(left[row]) && isNumber(right[row])) {
         left[row] =
-            getId(
-                operator.computeResult(
-                    function, first.setId(left[row]), second.setId(right[row]), result));
+            getId(operator.computeNumber(first.setId(left[row]), second.setId(right[row]), result));
       } else {
         left[row] = TermIds.UNBOUND;
       }
@@ -175,13 +162,13 @@ final class ColumnKernels {
     return left;
   }
 
-  private static long[] applyFunction(NumberFunctions operator, ExprFunction function, long[] ids) {
+  private static long[] applyFunction(NumberFunctions operator, long[] ids) {
     Value operand = new Value();
     Value result = new Value();
     for (int row = 0; row < ids.length; row++) {
       ids[row] =
           isNumber(ids[row])
-              ? getId(operator.computeResult(function, operand.setId(ids[row]), result))
+              ? getId(operator.computeResult(operand.setId(ids[row]), result))
               : TermIds.UNBOUND;
     }
     return ids;
@@ -255,14 +242,14 @@ final class ColumnKernels {
     return ids;
   }
 
-  private static long[] getTimeFields(ExprFunction function, long[] ids) {
+  private static long[] getTimeFields(TimeFields field, long[] ids) {
     Value time = new Value();
     Value result = new Value();
     for (int row = 0; row < ids.length; row++) {
       int tag = TermIds.getTag(ids[row]);
       ids[row] =
           tag == TermIds.TAG_DATE || tag == TermIds.TAG_DATE_TIME
-              ? getId(TermFunctions.getTimeField(function, time.setId(ids[row]), result))
+              ? getId(field.getField(time.setId(ids[row]), result))
               : TermIds.UNBOUND;
     }
     return ids;

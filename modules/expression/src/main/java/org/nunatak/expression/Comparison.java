@@ -1,13 +1,16 @@
 package org.nunatak.expression;
 
-import org.apache.jena.shared.JenaException;
+import java.util.OptionalInt;
+import net.sf.saxon.value.AtomicValue;
+import net.sf.saxon.value.BooleanValue;
+import net.sf.saxon.value.CalendarValue;
+import net.sf.saxon.value.DurationValue;
 import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_GreaterThan;
 import org.apache.jena.sparql.expr.E_GreaterThanOrEqual;
 import org.apache.jena.sparql.expr.E_LessThan;
 import org.apache.jena.sparql.expr.E_LessThanOrEqual;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineLiterals;
@@ -60,11 +63,13 @@ public enum Comparison {
     if (this == EQUAL && (isComparedAsTerm(left, rightKind) || isComparedAsTerm(right, leftKind))) {
       return InlineLiterals.fromBoolean(left.isSameTerm(right));
     }
-    if (this != EQUAL && (leftKind != rightKind || !left.isLiteral())) {
-      return TermIds.UNBOUND;
-    }
-    if (leftKind == TermKind.STRING && rightKind == TermKind.STRING) {
+    if (left.isStringLiteral()
+        && leftKind == rightKind
+        && left.getSuffix().equalsText(right.getSuffix())) {
       return testOrder(left.getText().compareText(right.getText()));
+    }
+    if (!isOrderable(leftKind) || !isOrderable(rightKind)) {
+      return TermIds.UNBOUND;
     }
     long leftId = left.getId();
     long rightId = right.getId();
@@ -73,12 +78,17 @@ public enum Comparison {
         return testOrder(Long.compare(leftId, rightId));
       }
       long difference = InlineDates.getEpochMillis(leftId) - InlineDates.getEpochMillis(rightId);
-      if (InlineDates.hasZone(leftId) == InlineDates.hasZone(rightId)
+      if (TermIds.getTag(leftId) == TermIds.TAG_DATE_TIME
+          || InlineDates.hasZone(leftId) == InlineDates.hasZone(rightId)
           || Math.abs(difference) > InlineDates.MILLIS_PER_DAY) {
         return testOrder(Long.signum(difference));
       }
     }
-    return compareWithJena(left.getNodeValue(), right.getNodeValue());
+    return compareXsdValues(left, right);
+  }
+
+  private static boolean isOrderable(TermKind kind) {
+    return kind != TermKind.IRI && kind != TermKind.BLANK && kind != TermKind.LANGUAGE_STRING;
   }
 
   /** Returns whether {@code value} equals a term of {@code otherKind} only if it is that term. */
@@ -94,31 +104,60 @@ public enum Comparison {
     return switch (type) {
       case INTEGER -> testOrder(Long.compare(left.getExactValue(), right.getExactValue()));
       case DECIMAL -> testOrder(Long.compare(Arithmetic.scale(left), Arithmetic.scale(right)));
-      case FLOAT -> compareDoubles((float) left.getDouble(), (float) right.getDouble());
+      case FLOAT -> compareDoubles(left.getFloat(), right.getFloat());
       case DOUBLE -> compareDoubles(left.getDouble(), right.getDouble());
       default -> {
         int order = ComputedNumbers.compareEstimates(left.getId(), right.getId());
-        yield testOrder(order != 0 ? order : left.getDecimal().compareTo(right.getDecimal()));
+        yield testOrder(order != 0 ? order : LongNumerals.compareNumbers(left, right));
       }
     };
   }
 
-  /** Follows IEEE 754, unlike Jena: NaN is unordered and the two zeros are equal. */
+  /** Follows IEEE 754: NaN is unordered and the two zeros are equal. */
   private long compareDoubles(double left, double right) {
     return InlineLiterals.fromBoolean(
         left < right ? acceptsLess : left > right ? acceptsGreater : left == right && acceptsEqual);
   }
 
-  private long compareWithJena(NodeValue left, NodeValue right) {
-    try {
-      if (this == EQUAL) {
-        return InlineLiterals.fromBoolean(NodeValue.sameValueAs(left, right));
-      }
-      int order = NodeValue.compare(left, right);
-      return order == Expr.CMP_INDETERMINATE ? TermIds.UNBOUND : testOrder(order);
-    } catch (JenaException typeError) {
-      return TermIds.UNBOUND;
+  /**
+   * Values of different known types are unequal. Other literals, including those of the types
+   * derived from xsd:string, are equal only as terms: joins rely on a string equalling only itself.
+   */
+  private long compareXsdValues(Value left, Value right) {
+    if (!hasKnownValue(left) || !hasKnownValue(right)) {
+      return this == EQUAL && left.isSameTerm(right) ? InlineLiterals.TRUE : TermIds.UNBOUND;
     }
+    AtomicValue first = left.getXsdValue();
+    AtomicValue second = right.getXsdValue();
+    if (first instanceof DurationValue duration && second instanceof DurationValue other) {
+      OptionalInt order = TemporalValues.compareDurations(duration, other);
+      return this == EQUAL ? InlineLiterals.fromBoolean(order.orElse(1) == 0) : testOrder(order);
+    }
+    if (first == null
+        || second == null
+        || !first.getPrimitiveType().equals(second.getPrimitiveType())) {
+      return this == EQUAL ? InlineLiterals.FALSE : TermIds.UNBOUND;
+    }
+    return switch (first) {
+      case CalendarValue time ->
+          testOrder(TemporalValues.compareTimes(time, (CalendarValue) second));
+      case BooleanValue truth -> testOrder(truth.compareTo((BooleanValue) second));
+      default -> throw new IllegalStateException("no order for " + first.getItemType());
+    };
+  }
+
+  private static boolean hasKnownValue(Value literal) {
+    if (literal.getKind() == TermKind.STRING || literal.getNumberType() != NumberType.NONE) {
+      return true;
+    }
+    AtomicValue value = literal.getXsdValue();
+    return value instanceof CalendarValue
+        || value instanceof DurationValue
+        || value instanceof BooleanValue;
+  }
+
+  private long testOrder(OptionalInt order) {
+    return order.isPresent() ? testOrder(order.getAsInt()) : TermIds.UNBOUND;
   }
 
   private long testOrder(int order) {

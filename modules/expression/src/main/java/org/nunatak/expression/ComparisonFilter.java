@@ -148,9 +148,9 @@ final class ComparisonFilter {
   /** Returns whether two IDs with one tag compare as they sort. */
   private static boolean areOrderedByValue(long left, long right) {
     return switch (TermIds.getTag(left)) {
-      case TermIds.TAG_DATE, TermIds.TAG_DATE_TIME ->
-          InlineDates.hasZone(left) == InlineDates.hasZone(right);
-      case TermIds.TAG_DERIVED_INTEGER,
+      case TermIds.TAG_DATE -> InlineDates.hasZone(left) == InlineDates.hasZone(right);
+      case TermIds.TAG_DATE_TIME,
+          TermIds.TAG_DERIVED_INTEGER,
           TermIds.TAG_DECIMAL,
           TermIds.TAG_DOUBLE,
           TermIds.TAG_FLOAT ->

@@ -8,17 +8,12 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Coalesce;
 import org.apache.jena.sparql.expr.E_Datatype;
-import org.apache.jena.sparql.expr.E_DateTimeDay;
-import org.apache.jena.sparql.expr.E_DateTimeHours;
-import org.apache.jena.sparql.expr.E_DateTimeMinutes;
-import org.apache.jena.sparql.expr.E_DateTimeMonth;
-import org.apache.jena.sparql.expr.E_DateTimeYear;
 import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_IRI;
 import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_IsBlank;
 import org.apache.jena.sparql.expr.E_IsIRI;
@@ -41,7 +36,10 @@ import org.apache.jena.sparql.expr.E_StrAfter;
 import org.apache.jena.sparql.expr.E_StrBefore;
 import org.apache.jena.sparql.expr.E_StrConcat;
 import org.apache.jena.sparql.expr.E_StrContains;
+import org.apache.jena.sparql.expr.E_StrDatatype;
+import org.apache.jena.sparql.expr.E_StrEncodeForURI;
 import org.apache.jena.sparql.expr.E_StrEndsWith;
+import org.apache.jena.sparql.expr.E_StrLang;
 import org.apache.jena.sparql.expr.E_StrLength;
 import org.apache.jena.sparql.expr.E_StrLowerCase;
 import org.apache.jena.sparql.expr.E_StrReplace;
@@ -51,7 +49,6 @@ import org.apache.jena.sparql.expr.E_StrUpperCase;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
-import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
@@ -94,6 +91,7 @@ final class EvaluatorCompiler {
       case ExprVar variable -> compileVariable(variable.asVar());
       case ExprAggregator aggregate -> compileVariable(aggregate.getVar());
       case ExprFunctionOp _ -> throw new IllegalArgumentException("EXISTS must be a variable");
+      case E_Function call -> compileExtensionCall(call);
       case ExprFunction function -> compileFunction(function);
       default -> throw new IllegalArgumentException("unsupported expression: " + expr);
     };
@@ -107,20 +105,23 @@ final class EvaluatorCompiler {
   }
 
   private Evaluator compileFunction(ExprFunction function) {
-    List<Evaluator> operands = function.getArgs().stream().map(this::compileExpression).toList();
+    List<Evaluator> operands = compileArguments(function);
     Comparison comparison = Comparison.fromExpr(function);
     if (comparison != null) {
       return compileComparison(comparison, operands);
     }
     Arithmetic operator = Arithmetic.fromExpr(function);
     if (operator != null) {
-      return compileBinary(
-          operands, (a, b, r) -> operator.computeResult((ExprFunction2) function, a, b, r));
+      XPathCall call = operator.createXPathCall();
+      return compileBinary(operands, (a, b, r) -> operator.computeResult(call, a, b, r));
     }
     NumberFunctions numberFunction = NumberFunctions.fromExpr(function);
     if (numberFunction != null) {
-      return compileUnary(
-          operands, (number, r) -> numberFunction.computeResult(function, number, r));
+      return compileUnary(operands, numberFunction::computeResult);
+    }
+    TimeFields field = TimeFields.fromExpr(function);
+    if (field != null) {
+      return compileUnary(operands, field::getField);
     }
     return switch (function) {
       case E_LogicalAnd _ -> compileConnective(InlineLiterals.FALSE, operands);
@@ -143,17 +144,14 @@ final class EvaluatorCompiler {
       case E_Str _ -> compileUnary(operands, TermFunctions::getString);
       case E_Lang _ -> compileUnary(operands, TermFunctions::getLanguage);
       case E_Datatype _ -> compileUnary(operands, TermFunctions::getDatatype);
-      case E_DateTimeYear _,
-          E_DateTimeMonth _,
-          E_DateTimeDay _,
-          E_DateTimeHours _,
-          E_DateTimeMinutes _ ->
-          compileUnary(operands, (time, r) -> TermFunctions.getTimeField(function, time, r));
+      case E_StrDatatype _ -> compileBinary(operands, TermFunctions::createTypedLiteral);
+      case E_StrLang _ -> compileBinary(operands, TermFunctions::createLanguageString);
+      case E_IRI _ ->
+          compileUnary(operands, (term, r) -> TermFunctions.createIri(function, term, r));
       case E_Random _ ->
           compileNullary(
               r -> r.setFloatingPoint(NumberType.DOUBLE, ThreadLocalRandom.current().nextDouble()));
       case E_Now _ -> compileNullary(this::getNow);
-      case E_Function call -> compileExtensionCall(call, operands);
       case ExprFunction _ when Expression.isBlankNodeCall(function) -> compileBlankNode(operands);
       default -> compileStringFunction(function, operands);
     };
@@ -168,9 +166,8 @@ final class EvaluatorCompiler {
       case E_StrAfter _ -> compileSearch(Search.AFTER, operands);
       case E_StrLowerCase _ -> compileCaseConversion(false, operands);
       case E_StrUpperCase _ -> compileCaseConversion(true, operands);
-      case E_StrSubstring _ ->
-          compileVariadic(
-              operands, (values, r) -> StringFunctions.takeSubstring(function, values, r));
+      case E_StrSubstring _ -> compileVariadic(operands, StringFunctions::takeSubstring);
+      case E_StrEncodeForURI _ -> compileUnary(operands, StringFunctions::encodeForUri);
       case E_StrLength _ ->
           compileUnary(
               operands,
@@ -189,26 +186,27 @@ final class EvaluatorCompiler {
     return compileUnary(operands, (s, r) -> StringFunctions.convertCase(upperCase, s, buffer, r));
   }
 
-  private Evaluator compileExtensionCall(E_Function call, List<Evaluator> operands) {
-    String iri = call.getFunctionIRI();
-    int count = operands.size();
-    if (iri.equals(Expression.SCOPED_BLANK_NODE_IRI) && count == 2) {
-      return compileBinary(operands, TermFunctions::createNamedBlankNode);
-    }
-    if (iri.equals(Expression.EQUALITY_KEY_IRI) && count == 1) {
-      return compileUnary(operands, TermFunctions::computeEqualityKey);
-    }
-    if (iri.equals(ARQConstants.fnPrefix + "matches") && (count == 2 || count == 3)) {
-      return new RegexEvaluator(frame, operands, false);
-    }
-    if (iri.equals(ARQConstants.fnPrefix + "replace") && (count == 3 || count == 4)) {
-      return new RegexEvaluator(frame, operands, true);
-    }
-    if (!JenaFunctions.isAllowed(call)) {
-      return ERROR;
-    }
-    Casts cast = Casts.findCast(call);
-    return cast != null ? compileUnary(operands, cast::castTerm) : compileJenaCall(call, operands);
+  private List<Evaluator> compileArguments(ExprFunction function) {
+    return function.getArgs().stream().map(this::compileExpression).toList();
+  }
+
+  private Evaluator compileExtensionCall(E_Function call) {
+    return switch (Functions.getDefinition(call)) {
+      case Functions.Alias alias -> compileExpression(alias.rewrite().apply(call.getArgs()));
+      case Functions.XPath(String source) ->
+          compileVariadic(compileArguments(call), new XPathCall(source)::computeResult);
+      case Functions.Builtin builtin -> {
+        List<Evaluator> operands = compileArguments(call);
+        yield switch (builtin) {
+          case CAST -> compileUnary(operands, new Casts(call.getFunctionIRI())::castTerm);
+          case MATCHES -> new RegexEvaluator(frame, operands, false);
+          case REPLACE -> new RegexEvaluator(frame, operands, true);
+          case TRANSLATE -> compileVariadic(operands, StringFunctions::translateCharacters);
+          case SCOPED_BLANK_NODE -> compileBinary(operands, TermFunctions::createNamedBlankNode);
+          case EQUALITY_KEY -> compileUnary(operands, TermFunctions::computeEqualityKey);
+        };
+      }
+    };
   }
 
   private Evaluator compileJenaCall(ExprFunction function, List<Evaluator> operands) {

@@ -18,7 +18,8 @@ final class RegexEvaluator implements Evaluator {
 
   private final Text compiledPattern = new Text();
   private final Text compiledFlags = new Text();
-  private @Nullable RegularExpression compiled = RegularExpression.compilePattern("", "");
+  private @Nullable RegularExpression compiled;
+  private boolean isCompiled;
 
   /** The arguments are input, pattern, the replacement if {@code replaces}, and optional flags. */
   RegexEvaluator(Frame frame, List<Evaluator> arguments, boolean replaces) {
@@ -55,13 +56,13 @@ final class RegexEvaluator implements Evaluator {
     if (patternText == null || flagsText == null) {
       return null;
     }
-    if (!patternText.equalsText(compiledPattern) || !flagsText.equalsText(compiledFlags)) {
-      String source = patternText.toString();
-      String options = flagsText.toString();
+    if (!isCompiled
+        || !patternText.equalsText(compiledPattern)
+        || !flagsText.equalsText(compiledFlags)) {
       compiled =
           RegularExpression.compilePattern(
-              replacement == null ? RegularExpression.simplifySearch(source, options) : source,
-              options);
+              patternText.toString(), flagsText.toString(), replacement != null);
+      isCompiled = true;
       copyText(patternText, compiledPattern);
       copyText(flagsText, compiledFlags);
     }

@@ -3,12 +3,11 @@ package org.nunatak.expression;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
-import java.util.Objects;
-import javax.xml.datatype.DatatypeConstants;
-import javax.xml.datatype.Duration;
-import javax.xml.datatype.XMLGregorianCalendar;
-import org.apache.jena.sparql.expr.NodeValue;
+import net.sf.saxon.type.BuiltInAtomicType;
+import net.sf.saxon.value.AtomicValue;
+import net.sf.saxon.value.BooleanValue;
+import net.sf.saxon.value.CalendarValue;
+import net.sf.saxon.value.DurationValue;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.TermIds;
 
@@ -65,17 +64,20 @@ final class SortKeys {
           tag == TermIds.TAG_DATE ? Section.DATE : Section.DATE_TIME,
           (double) InlineDates.getEpochMillis(id));
     }
-    NodeValue parsed = value.getNodeValue();
-    if (parsed.isBoolean()) {
-      return createNumberKey(Section.BOOLEAN, parsed.getBoolean() ? 1 : 0);
+    AtomicValue parsed = value.getXsdValue();
+    if (parsed instanceof BooleanValue truth) {
+      return createNumberKey(Section.BOOLEAN, truth.getBooleanValue() ? 1 : 0);
     }
-    if (parsed.hasDateTime()) {
+    if (parsed instanceof CalendarValue time) {
+      BuiltInAtomicType type = time.getPrimitiveType();
       Section section =
-          parsed.isDate() ? Section.DATE : parsed.isTime() ? Section.TIME : Section.DATE_TIME;
-      return createNumberKey(section, getEpochMillis(parsed.getDateTime()));
+          type.equals(BuiltInAtomicType.DATE)
+              ? Section.DATE
+              : type.equals(BuiltInAtomicType.TIME) ? Section.TIME : Section.DATE_TIME;
+      return createNumberKey(section, TemporalValues.getEpochSeconds(time).movePointRight(3));
     }
-    if (parsed.isDuration()) {
-      return createNumberKey(Section.DURATION, getAverageSeconds(parsed.getDuration()));
+    if (parsed instanceof DurationValue duration) {
+      return createNumberKey(Section.DURATION, TemporalValues.getAverageSeconds(duration));
     }
     Text text = value.getText();
     Text suffix = value.getSuffix();
@@ -99,20 +101,29 @@ final class SortKeys {
 
   /** A number is a series of doubles that sum to it and end with zero, so no digit is lost. */
   private static byte[] createNumberKey(Section section, double number) {
-    ByteBuffer key = startKey(section, number == 0 ? Long.BYTES : 2 * Long.BYTES);
-    return (number == 0 ? key : key.putLong(getOrderedBits(number)))
+    return startKey(section, 2 * Long.BYTES)
+        .putLong(getOrderedBits(number == 0 ? 0 : number))
         .putLong(getOrderedBits(0))
         .array();
   }
 
   private static byte[] createNumberKey(Section section, BigDecimal number) {
+    if (number.signum() == 0) {
+      return createNumberKey(section, 0);
+    }
     LongArrayList parts = new LongArrayList();
     BigDecimal remainder = number;
+    double estimate = Math.abs(number.doubleValue());
+    if (estimate == 0 || Double.isInfinite(estimate)) {
+      // Beyond the range of doubles, the nearest bound, the exponent and the mantissa follow.
+      int exponent = number.precision() - number.scale();
+      parts.add(getOrderedBits(estimate == 0 ? 0 : number.signum() * Double.MAX_VALUE));
+      parts.add(getOrderedBits(number.signum() * (0x1p32 + exponent)));
+      remainder = number.scaleByPowerOfTen(-exponent);
+    }
     for (double part = remainder.doubleValue(); part != 0; part = remainder.doubleValue()) {
-      double finitePart = Math.clamp(part, -Double.MAX_VALUE, Double.MAX_VALUE);
-      parts.add(getOrderedBits(finitePart));
-      remainder =
-          finitePart == part ? remainder.subtract(BigDecimal.valueOf(part)) : BigDecimal.ZERO;
+      parts.add(getOrderedBits(part));
+      remainder = remainder.subtract(BigDecimal.valueOf(part));
     }
     ByteBuffer key = ByteBuffer.allocate(1 + (parts.size() + 1) * Long.BYTES);
     key.put((byte) section.ordinal());
@@ -127,39 +138,5 @@ final class SortKeys {
 
   private static ByteBuffer startKey(Section section, int length) {
     return ByteBuffer.allocate(1 + length).put((byte) section.ordinal());
-  }
-
-  /** Missing fields take their least value, and a missing zone is UTC. */
-  private static BigDecimal getEpochMillis(XMLGregorianCalendar time) {
-    int year = Math.clamp(getField(time.getYear(), 1972), -999_999_999, 999_999_999);
-    long day =
-        LocalDate.of(year, getField(time.getMonth(), 1), 1).toEpochDay()
-            + getField(time.getDay(), 1)
-            - 1;
-    long minutes =
-        (day * 24 + getField(time.getHour(), 0)) * 60
-            + getField(time.getMinute(), 0)
-            - getField(time.getTimezone(), 0);
-    return BigDecimal.valueOf(minutes * 60 + getField(time.getSecond(), 0))
-        .add(Objects.requireNonNullElse(time.getFractionalSecond(), BigDecimal.ZERO))
-        .movePointRight(3);
-  }
-
-  private static int getField(int field, int defaultValue) {
-    return field == DatatypeConstants.FIELD_UNDEFINED ? defaultValue : field;
-  }
-
-  private static double getAverageSeconds(Duration duration) {
-    DatatypeConstants.Field[] fields = {
-      DatatypeConstants.YEARS, DatatypeConstants.MONTHS, DatatypeConstants.DAYS,
-      DatatypeConstants.HOURS, DatatypeConstants.MINUTES, DatatypeConstants.SECONDS
-    };
-    double[] fieldSeconds = {31_556_952, 2_629_746, 86_400, 3600, 60, 1};
-    double seconds = 0;
-    for (int index = 0; index < fields.length; index++) {
-      Number amount = duration.getField(fields[index]);
-      seconds += amount == null ? 0 : amount.doubleValue() * fieldSeconds[index];
-    }
-    return duration.getSign() * seconds;
   }
 }

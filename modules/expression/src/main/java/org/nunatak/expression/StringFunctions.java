@@ -1,11 +1,14 @@
 package org.nunatak.expression;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermKind;
 
@@ -13,6 +16,8 @@ import org.nunatak.term.TermKind;
 final class StringFunctions {
   /** The longest string that a function or aggregate may produce, in bytes. */
   static final int LENGTH_LIMIT = 64 << 20;
+
+  private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   /** A function of a string and a substring to look for. */
   enum Search {
@@ -69,22 +74,73 @@ final class StringFunctions {
     return result.setStringLike(string, buffer.data, 0, buffer.end);
   }
 
-  /** Implements SUBSTR for integer positions; {@code function} is Jena's form, for the others. */
-  static @Nullable Value takeSubstring(ExprFunction function, List<Value> arguments, Value result) {
+  /** Implements SUBSTR. As in XPath, a position or length that is no integer is rounded. */
+  static @Nullable Value takeSubstring(List<Value> arguments, Value result) {
     Value string = arguments.getFirst();
     if (!string.isStringLiteral()
         || arguments.get(1).getNumberType().promote(arguments.getLast().getNumberType())
-            != NumberType.INTEGER) {
-      return JenaFunctions.callFunction(function, arguments, result);
+            == NumberType.NONE) {
+      return null;
+    }
+    double first = NumberFunctions.roundDouble(arguments.get(1).getDouble());
+    double limit =
+        arguments.size() == 2
+            ? Double.POSITIVE_INFINITY
+            : first + NumberFunctions.roundDouble(arguments.get(2).getDouble());
+    first = Math.max(1, first);
+    Text text = string.getText();
+    // A NaN makes the count NaN, which converts to 0.
+    int start = text.skipCodePoints(text.start, (long) (first - 1));
+    int end =
+        limit - first >= text.getLength()
+            ? text.end
+            : text.skipCodePoints(start, (long) (limit - first));
+    return result.setStringLike(string, text.data, start, end);
+  }
+
+  /** Implements ENCODE_FOR_URI. */
+  static @Nullable Value encodeForUri(Value string, Value result) {
+    if (!string.isStringLiteral()) {
+      return null;
     }
     Text text = string.getText();
-    long skipCount = arguments.get(1).getExactValue() - 1;
-    int start = text.skipCodePoints(text.start, skipCount);
-    int end =
-        arguments.size() == 2
-            ? text.end
-            : text.skipCodePoints(start, arguments.get(2).getExactValue() + Math.min(0, skipCount));
-    return result.setStringLike(string, text.data, start, end);
+    TermBatchBuilder encoded = new TermBatchBuilder(0, text.getLength());
+    for (int index = text.start; index < text.end; index++) {
+      byte next = text.data[index];
+      if (next > 0 && (Character.isLetterOrDigit(next) || "-_.~".indexOf(next) >= 0)) {
+        encoded.appendByte(next);
+      } else {
+        encoded.appendByte('%').appendByte(HEX.toHighHexDigit(next));
+        encoded.appendByte(HEX.toLowHexDigit(next));
+        checkLength(encoded.getSizeInBytes());
+      }
+    }
+    return result.setText(TermBytes.STRING, encoded.getData(), 0, encoded.getSizeInBytes());
+  }
+
+  /** Implements fn:translate, in linear time. */
+  static @Nullable Value translateCharacters(List<Value> strings, Value result) {
+    if (!strings.stream().allMatch(Value::isStringLiteral)) {
+      return null;
+    }
+    int[] sources = strings.get(1).getText().toString().codePoints().toArray();
+    int[] targets = strings.get(2).getText().toString().codePoints().toArray();
+    Int2IntOpenHashMap targetsBySource = new Int2IntOpenHashMap();
+    for (int index = 0; index < sources.length; index++) {
+      targetsBySource.putIfAbsent(sources[index], index < targets.length ? targets[index] : -1);
+    }
+    StringBuilder translated = new StringBuilder();
+    strings
+        .getFirst()
+        .getText()
+        .toString()
+        .codePoints()
+        .map(source -> targetsBySource.getOrDefault(source, source))
+        .filter(target -> target >= 0)
+        .forEach(translated::appendCodePoint);
+    byte[] bytes = translated.toString().getBytes(StandardCharsets.UTF_8);
+    checkLength(bytes.length);
+    return result.setText(TermBytes.STRING, bytes, 0, bytes.length);
   }
 
   static @Nullable Value concatenateStrings(List<Value> strings, Value result) {

@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.nodevalue.XSDFuncOp;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermBatch;
@@ -145,14 +143,10 @@ final class SumAccumulator implements Accumulator {
       }
       if ((flags & (HAS_FLOAT | HAS_DOUBLE)) != 0 && integerSum == 0 && decimalSum == 0) {
         double sum = Double.longBitsToDouble(states[offset + DOUBLE_SUM]);
-        return (flags & HAS_DOUBLE) != 0
-            ? result.setFloatingPoint(NumberType.DOUBLE, sum / Math.max(1, divisor))
-            : result.setFloatingPoint(NumberType.FLOAT, (float) sum / (float) Math.max(1, divisor));
+        return divideFloatingPointSum(flags, sum, divisor, result);
       }
     }
-    NodeValue sum = computeSum(group);
-    return result.setNodeValue(
-        divisor == 0 ? sum : XSDFuncOp.numDivide(sum, NodeValue.makeInteger(divisor)));
+    return computeMixedResult(group, divisor, result);
   }
 
   @Override
@@ -162,7 +156,7 @@ final class SumAccumulator implements Accumulator {
 
   /** Adds {@code value} to {@code group} and returns the flags that it sets. */
   private long addValue(int group, Value value) {
-    NumberType type = value.getNumberType();
+    NumberType type = value.isOversized() ? NumberType.NONE : value.getNumberType();
     switch (type) {
       case INTEGER -> addExact(group, INTEGER_SUM, value.getExactValue());
       case DECIMAL -> addExact(group, DECIMAL_SUM, value.getExactValue());
@@ -180,7 +174,8 @@ final class SumAccumulator implements Accumulator {
     };
   }
 
-  private NodeValue computeSum(int group) {
+  /** {@code divisor} is 0 for a sum. */
+  private Value computeMixedResult(int group, long divisor, Value result) {
     int offset = group * FIELD_COUNT;
     long flags = states[offset + FLAGS];
     BigDecimal exactSum =
@@ -189,12 +184,22 @@ final class SumAccumulator implements Accumulator {
             .add(BigDecimal.valueOf(states[offset + INTEGER_SUM]))
             .add(BigDecimal.valueOf(states[offset + DECIMAL_SUM], InlineDecimals.SCALE));
     if ((flags & (HAS_FLOAT | HAS_DOUBLE)) == 0) {
-      return flags == 0
-          ? NodeValue.makeInteger(exactSum.toBigInteger())
-          : NodeValue.makeDecimal(exactSum);
+      if (divisor != 0) {
+        return result.setDecimal(Arithmetic.divideDecimals(exactSum, BigDecimal.valueOf(divisor)));
+      }
+      return flags == 0 ? result.setInteger(exactSum) : result.setDecimal(exactSum);
     }
-    double sum = Double.longBitsToDouble(states[offset + DOUBLE_SUM]) + exactSum.doubleValue();
-    return (flags & HAS_DOUBLE) != 0 ? NodeValue.makeDouble(sum) : NodeValue.makeFloat((float) sum);
+    return divideFloatingPointSum(
+        flags,
+        Double.longBitsToDouble(states[offset + DOUBLE_SUM]) + exactSum.doubleValue(),
+        divisor,
+        result);
+  }
+
+  private static Value divideFloatingPointSum(long flags, double sum, long divisor, Value result) {
+    return (flags & HAS_DOUBLE) != 0
+        ? result.setFloatingPoint(NumberType.DOUBLE, sum / Math.max(1, divisor))
+        : result.setFloatingPoint(NumberType.FLOAT, (float) sum / (float) Math.max(1, divisor));
   }
 
   private void addExact(int group, int field, long value) {

@@ -3,15 +3,10 @@ package org.nunatak.expression;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.apache.jena.sparql.expr.E_DateTimeDay;
-import org.apache.jena.sparql.expr.E_DateTimeHours;
-import org.apache.jena.sparql.expr.E_DateTimeMonth;
-import org.apache.jena.sparql.expr.E_DateTimeYear;
+import java.util.regex.Pattern;
 import org.apache.jena.sparql.expr.ExprFunction;
-import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
@@ -20,7 +15,13 @@ import org.nunatak.term.XsdType;
 
 /** Functions that take terms apart or create them. Each returns null for a type error. */
 final class TermFunctions {
-  private static final int MILLIS_PER_MINUTE = 60_000;
+  /** Any other tag could not be written in N-Triples or Turtle. */
+  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(-[a-zA-Z0-9]++)*+");
+
+  /** An IRI with a scheme, and without the characters that a load refuses. */
+  private static final Pattern ABSOLUTE_IRI =
+      Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*+:[^\\x00-\\x20<>]*+");
+
   private static final byte[] XSD_STRING =
       (XsdType.NAMESPACE + "string").getBytes(StandardCharsets.UTF_8);
   private static final byte[] LANG_STRING =
@@ -64,30 +65,29 @@ final class TermFunctions {
     return result.setText(TermBytes.IRI, iri, 0, iri.length);
   }
 
-  /** Evaluates YEAR, MONTH, DAY, HOURS or MINUTES to a canonical integer. */
-  static @Nullable Value getTimeField(ExprFunction function, Value time, Value result) {
-    if (TermIds.isInline(time.getId()) && time.getKind() == TermKind.TEMPORAL) {
-      long id = time.getId();
-      int minutes =
-          TermIds.getTag(id) == TermIds.TAG_DATE_TIME
-              ? InlineDates.getLocalMillisOfDay(id) / MILLIS_PER_MINUTE
-              : -1;
-      int field =
-          switch (function) {
-            case E_DateTimeYear _ -> InlineDates.getLocalDate(id).getYear();
-            case E_DateTimeMonth _ -> InlineDates.getLocalDate(id).getMonthValue();
-            case E_DateTimeDay _ -> InlineDates.getLocalDate(id).getDayOfMonth();
-            case E_DateTimeHours _ -> Math.floorDiv(minutes, 60);
-            default -> minutes % 60;
-          };
-      if (field >= 0) {
-        return result.setInteger(field);
-      }
+  static @Nullable Value createTypedLiteral(Value lexicalForm, Value datatype, Value result) {
+    return lexicalForm.getKind() == TermKind.STRING && datatype.getKind() == TermKind.IRI
+        ? result.setTypedLiteral(lexicalForm.getText(), datatype.getText())
+        : null;
+  }
+
+  static @Nullable Value createLanguageString(Value lexicalForm, Value tag, Value result) {
+    return lexicalForm.getKind() == TermKind.STRING
+            && tag.getKind() == TermKind.STRING
+            && LANGUAGE_TAG.matcher(tag.getText().toString()).matches()
+        ? result.setLanguageString(lexicalForm.getText(), tag.getText())
+        : null;
+  }
+
+  /** Implements IRI. As in a load, an absolute IRI stays as written. {@code call} has the base. */
+  static @Nullable Value createIri(ExprFunction call, Value term, Value result) {
+    if (term.getKind() == TermKind.IRI) {
+      return term;
     }
-    Value field = JenaFunctions.callFunction(function, List.of(time), result);
-    return field == null || field.getNumberType() != NumberType.INTEGER
-        ? field
-        : result.setInteger(field.getExactValue());
+    return term.getKind() == TermKind.STRING
+            && ABSOLUTE_IRI.matcher(term.getText().toString()).matches()
+        ? setText(result, TermBytes.IRI, term.getText())
+        : JenaFunctions.callFunction(call, List.of(term), result);
   }
 
   /** Returns an integer that is the same for two terms if {@code =} can be true for them. */
@@ -99,11 +99,8 @@ final class TermFunctions {
     } else if (!term.isLiteral() || term.isStringLiteral()) {
       Text text = term.getText();
       hash = TermBytes.computeHash(text.data, text.start, text.end);
-    } else if (term.getKind() == TermKind.TEMPORAL) {
-      hash = hashBytes(SortKeys.createKey(term));
     } else {
-      NodeValue value = term.getNodeValue();
-      hash = value.isString() ? hashBytes(value.getString().getBytes(StandardCharsets.UTF_8)) : 0;
+      hash = hashBytes(SortKeys.createKey(term));
     }
     return result.setInteger(hash >> (Long.SIZE - TermIds.PAYLOAD_BITS));
   }

@@ -13,6 +13,12 @@ final class Text {
   int start;
   int end;
 
+  static Text wrapBytes(byte[] bytes) {
+    Text text = new Text();
+    text.setRange(bytes, 0, bytes.length);
+    return text;
+  }
+
   void setRange(byte[] newData, int newStart, int newEnd) {
     data = newData;
     start = newStart;

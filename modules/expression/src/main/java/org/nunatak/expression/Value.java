@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import org.apache.jena.graph.Node;
-import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sys.JenaSystem;
+import net.sf.saxon.value.AtomicValue;
+import net.sf.saxon.value.BooleanValue;
+import net.sf.saxon.value.NumericValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineDoubles;
@@ -17,19 +17,15 @@ import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
-import org.nunatak.term.TermNodes;
 import org.nunatak.term.XsdType;
 
 /**
- * A reusable register that holds one term. It is set from an ID, text, a double or a Jena value,
- * and derives the other forms only on demand, so most evaluations allocate and decode nothing.
+ * A reusable register that holds one term. It is set from an ID, text or a number, and derives the
+ * other forms only on demand, so most evaluations allocate and decode nothing.
  */
 final class Value {
-  static {
-    JenaSystem.init();
-    // Ill-typed literals are ordinary data; Jena would log each one.
-    NodeValue.VerboseWarnings = false;
-  }
+  /** Arithmetic on a longer integer or decimal is an error, which keeps repeated squaring cheap. */
+  static final int MAX_DIGIT_COUNT = 2000;
 
   /** Sets the text of a value whose ID is not inline. */
   interface TermLoader {
@@ -46,7 +42,10 @@ final class Value {
   /** The type byte, or 0 while text and suffix are not set. */
   private byte typeByte;
 
-  private @Nullable NodeValue nodeValue;
+  /** The datatype of a number that has no ID and was not set from text. */
+  private @Nullable XsdType computedType;
+
+  private @Nullable AtomicValue xsdValue;
   private @Nullable NumberType numberType;
   private @Nullable BigDecimal decimal;
   private long exactValue;
@@ -67,7 +66,8 @@ final class Value {
   Value setId(long newId) {
     id = newId;
     typeByte = 0;
-    nodeValue = null;
+    computedType = null;
+    xsdValue = null;
     numberType = null;
     decimal = null;
     return this;
@@ -86,7 +86,12 @@ final class Value {
     long integerId = InlineIntegers.createId(value);
     return integerId != TermIds.UNBOUND
         ? setId(integerId)
-        : setNodeValue(NodeValue.makeInteger(value));
+        : setBigNumber(XsdType.INTEGER, BigDecimal.valueOf(value));
+  }
+
+  /** Sets the value to an xsd:integer. {@code value} has no fraction. */
+  Value setInteger(BigDecimal value) {
+    return fitsLong(value) ? setInteger(value.longValue()) : setBigNumber(XsdType.INTEGER, value);
   }
 
   /** Sets the value to a {@code FLOAT}, to which {@code value} is rounded, or a {@code DOUBLE}. */
@@ -95,13 +100,17 @@ final class Value {
         type == NumberType.FLOAT
             ? ComputedNumbers.createFloatId((float) value)
             : ComputedNumbers.createDoubleId(value);
-    return numberId != TermIds.UNBOUND
-        ? setId(numberId)
-        : setNodeValue(NodeValue.makeDouble(value));
+    setId(numberId);
+    if (numberId == TermIds.UNBOUND) {
+      computedType = XsdType.DOUBLE;
+      numberType = NumberType.DOUBLE;
+      approximateValue = value;
+    }
+    return this;
   }
 
   Value setDecimal(BigDecimal value) {
-    return setNodeValue(NodeValue.makeDecimal(value));
+    return setBigNumber(XsdType.DECIMAL, value);
   }
 
   /** Sets the value to the xsd:decimal quotient of two numbers below 2^62. The divisor is not 0. */
@@ -119,9 +128,35 @@ final class Value {
         : setDecimal(Arithmetic.divideLongs(numerator, denominator));
   }
 
-  Value setNodeValue(NodeValue value) {
+  private Value setBigNumber(XsdType type, BigDecimal value) {
     setId(TermIds.UNBOUND);
-    nodeValue = value;
+    computedType = type;
+    numberType = NumberType.BIG;
+    decimal = value;
+    return this;
+  }
+
+  Value setTypedLiteral(Text lexicalForm, Text datatypeIri) {
+    TermBatchBuilder builder = startLiteral(lexicalForm);
+    builder.finishTypedLiteral(datatypeIri.data, datatypeIri.start, datatypeIri.end);
+    return setBuiltTerm(builder);
+  }
+
+  Value setLanguageString(Text lexicalForm, Text tag) {
+    TermBatchBuilder builder = startLiteral(lexicalForm);
+    builder.finishLanguageString(tag.data, tag.start, tag.end);
+    return setBuiltTerm(builder);
+  }
+
+  private TermBatchBuilder startLiteral(Text lexicalForm) {
+    TermBatchBuilder builder = clearScratch();
+    lexicalForm.appendTo(builder.appendByte(TermBytes.STRING));
+    return builder;
+  }
+
+  private Value setBuiltTerm(TermBatchBuilder builder) {
+    setId(InlineLiterals.encode(builder.getData(), 0, builder.getSizeInBytes()));
+    attachTerm(builder.getData(), 0, builder.getSizeInBytes());
     return this;
   }
 
@@ -178,9 +213,7 @@ final class Value {
     if (id != TermIds.UNBOUND) {
       return TermIds.getKind(id);
     }
-    return nodeValue != null && nodeValue.isNumber()
-        ? TermKind.NUMERIC
-        : TermBytes.getKind(getTypeByte());
+    return computedType != null ? TermKind.NUMERIC : TermBytes.getKind(getTypeByte());
   }
 
   boolean isLiteral() {
@@ -238,7 +271,16 @@ final class Value {
     };
   }
 
-  /** Returns the value of an integer or a decimal of any size. */
+  /** Returns the value of a number as a float, rounded once. */
+  float getFloat() {
+    return switch (getNumberType()) {
+      case INTEGER -> (float) exactValue;
+      case FLOAT, DOUBLE -> (float) approximateValue;
+      default -> getDecimal().floatValue();
+    };
+  }
+
+  /** Returns the value of an integer or a decimal; see {@link LongNumerals} for very long ones. */
   BigDecimal getDecimal() {
     NumberType type = getNumberType();
     if (decimal == null) {
@@ -247,10 +289,8 @@ final class Value {
             case INTEGER -> BigDecimal.valueOf(exactValue);
             case DECIMAL -> BigDecimal.valueOf(exactValue, InlineDecimals.SCALE);
             default ->
-                ComputedNumbers.isQuotient(id)
-                    ? Arithmetic.divideLongs(
-                        ComputedNumbers.getNumerator(id), ComputedNumbers.getDenominator(id))
-                    : getNodeValue().getDecimal();
+                Arithmetic.divideLongs(
+                    ComputedNumbers.getNumerator(id), ComputedNumbers.getDenominator(id));
           };
     }
     return decimal;
@@ -262,8 +302,19 @@ final class Value {
     return type == NumberType.INTEGER
         || (type == NumberType.BIG
             && !ComputedNumbers.isQuotient(id)
-            && typeByte != XsdType.DECIMAL.getTypeByte()
-            && getNodeValue().isInteger());
+            && (computedType != null
+                ? computedType == XsdType.INTEGER
+                : getTypeByte() != XsdType.DECIMAL.getTypeByte()));
+  }
+
+  /** Returns whether the value is an integer or decimal beyond {@link #MAX_DIGIT_COUNT}. */
+  boolean isOversized() {
+    if (getNumberType() != NumberType.BIG || ComputedNumbers.isQuotient(id)) {
+      return false;
+    }
+    BigDecimal number = getDecimal();
+    return Math.max(number.precision() - Math.min(0, number.scale()), number.scale())
+        > MAX_DIGIT_COUNT;
   }
 
   /** Returns the effective boolean value as an inline ID, or 0 for a type error. */
@@ -283,26 +334,18 @@ final class Value {
           });
     }
     if (getKind() == TermKind.OTHER && getTypeByte() == XsdType.BOOLEAN.getTypeByte()) {
-      return InlineLiterals.fromBoolean(getNodeValue().isBoolean() && getNodeValue().getBoolean());
+      return InlineLiterals.fromBoolean(
+          getXsdValue() instanceof BooleanValue truth && truth.getBooleanValue());
     }
     return TermIds.UNBOUND;
   }
 
-  NodeValue getNodeValue() {
-    if (nodeValue == null && TermIds.isComputedNumber(id)) {
-      nodeValue =
-          switch (getNumberType()) {
-            case FLOAT -> NodeValue.makeFloat((float) approximateValue);
-            case DOUBLE -> NodeValue.makeDouble(approximateValue);
-            default -> NodeValue.makeDecimal(getDecimal());
-          };
-    } else if (nodeValue == null) {
-      TermBatchBuilder builder = new TermBatchBuilder(1, getText().getLength() + 16);
-      addTo(builder);
-      Node node = TermNodes.toNode(builder.getData(), 0, builder.getSizeInBytes());
-      nodeValue = NodeValue.makeNode(node);
+  /** Returns what {@link XsdValues#createValue} does. */
+  @Nullable AtomicValue getXsdValue() {
+    if (xsdValue == null) {
+      xsdValue = XsdValues.createValue(this);
     }
-    return nodeValue;
+    return xsdValue;
   }
 
   /** Adds the term to {@code builder}. */
@@ -329,20 +372,42 @@ final class Value {
     if (typeByte != 0) {
       return;
     }
-    if (nodeValue == null && !isSelfContained(id)) {
+    if (computedType != null || TermIds.isComputedNumber(id)) {
+      formatNumber();
+    } else if (TermIds.isInline(id)) {
+      TermBatchBuilder builder = clearScratch();
+      InlineLiterals.addTerm(builder, id);
+      attachTerm(builder.getData(), 0, builder.getSizeInBytes());
+    } else {
       requireNonNull(loader).loadTerm(this);
-      return;
     }
+  }
+
+  private TermBatchBuilder clearScratch() {
     if (scratch == null) {
       scratch = new TermBatchBuilder(1, 64);
     }
     scratch.clear();
-    if (nodeValue != null || TermIds.isComputedNumber(id)) {
-      TermNodes.addNode(scratch, getNodeValue().asNode());
-    } else {
-      InlineLiterals.addTerm(scratch, id);
-    }
-    attachTerm(scratch.getData(), 0, scratch.getSizeInBytes());
+    return scratch;
+  }
+
+  private void formatNumber() {
+    XsdType type =
+        switch (getNumberType()) {
+          case FLOAT -> XsdType.FLOAT;
+          case DOUBLE -> XsdType.DOUBLE;
+          default -> computedType != null ? computedType : XsdType.DECIMAL;
+        };
+    String lexicalForm =
+        switch (type) {
+          case FLOAT -> NumberFormats.formatFloat((float) approximateValue);
+          case DOUBLE -> NumberFormats.formatDouble(approximateValue);
+          case DECIMAL -> NumberFormats.formatDecimal(getDecimal());
+          default -> getDecimal().toBigInteger().toString();
+        };
+    typeByte = type.getTypeByte();
+    text.setRange(lexicalForm.getBytes(StandardCharsets.US_ASCII), 0, lexicalForm.length());
+    suffix.clear();
   }
 
   private NumberType classifyNumber() {
@@ -363,44 +428,51 @@ final class Value {
       approximateValue = ComputedNumbers.getDouble(id);
       return ComputedNumbers.getType(id);
     }
-    if (getKind() != TermKind.NUMERIC) {
-      return NumberType.NONE;
-    }
-    NumberType parsedType = nodeValue == null ? parseNumeral() : NumberType.NONE;
-    if (parsedType != NumberType.NONE || !getNodeValue().isNumber()) {
-      return parsedType;
-    }
-    // Jena's type tests follow promotion: an integer is also a decimal, a float and a double.
-    NodeValue number = getNodeValue();
-    if (number.isInteger() && number.getInteger().bitLength() < TermIds.PAYLOAD_BITS) {
-      exactValue = number.getInteger().longValue();
-      return NumberType.INTEGER;
-    }
-    if (number.isDecimal()) {
-      return NumberType.BIG;
-    }
-    approximateValue = number.isFloat() ? number.getFloat() : number.getDouble();
-    return number.isFloat() ? NumberType.FLOAT : NumberType.DOUBLE;
+    return getKind() == TermKind.NUMERIC ? parseNumeral() : NumberType.NONE;
   }
 
-  /**
-   * Parses a plainly written decimal, float or double, in a fraction of the time that Jena takes.
-   */
   private NumberType parseNumeral() {
-    XsdType type = XsdType.fromTypeByte(getTypeByte());
-    if (type == XsdType.DECIMAL && text.isNumeral(false)) {
-      decimal = new BigDecimal(text.toString());
-      return NumberType.BIG;
+    XsdType type = requireNonNull(XsdType.fromTypeByte(getTypeByte()));
+    if (type == XsdType.DOUBLE || type == XsdType.FLOAT) {
+      return parseFloatingPoint(type);
     }
-    if (type == XsdType.DOUBLE && text.isNumeral(true)) {
-      approximateValue = Double.parseDouble(text.toString());
-      return NumberType.DOUBLE;
+    boolean isDecimal = type == XsdType.DECIMAL;
+    BigDecimal number =
+        isDecimal && text.getLength() <= MAX_DIGIT_COUNT && text.isNumeral(false)
+            ? new BigDecimal(text.toString())
+            : LongNumerals.parseNumeral(text, isDecimal);
+    if (number == null
+        || !(isDecimal
+            || type == XsdType.INTEGER
+            || XsdValues.isInRange(number, requireNonNull(XsdValues.findType(this))))) {
+      return NumberType.NONE;
     }
-    if (type == XsdType.FLOAT && text.isNumeral(true)) {
-      approximateValue = Float.parseFloat(text.toString());
-      return NumberType.FLOAT;
+    if (!isDecimal
+        && fitsLong(number)
+        && InlineIntegers.createId(number.longValue()) != TermIds.UNBOUND) {
+      exactValue = number.longValue();
+      return NumberType.INTEGER;
     }
-    return NumberType.NONE;
+    decimal = number;
+    return NumberType.BIG;
+  }
+
+  private NumberType parseFloatingPoint(XsdType type) {
+    if (text.isNumeral(true)) {
+      String numeral = text.toString();
+      approximateValue =
+          type == XsdType.FLOAT ? Float.parseFloat(numeral) : Double.parseDouble(numeral);
+    } else if (XsdValues.parseText(text, requireNonNull(XsdValues.findType(this)))
+        instanceof NumericValue number) {
+      approximateValue = number.getDoubleValue();
+    } else {
+      return NumberType.NONE;
+    }
+    return type == XsdType.FLOAT ? NumberType.FLOAT : NumberType.DOUBLE;
+  }
+
+  private static boolean fitsLong(BigDecimal integer) {
+    return integer.precision() - integer.scale() <= 18;
   }
 
   /** Returns whether the term of {@code id} can be derived from it without a lookup. */

@@ -26,6 +26,7 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.MemoryDictionary;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 class ExpressionTest {
@@ -45,9 +46,7 @@ class ExpressionTest {
         "?a IN (1, ?b, <http://example.org/item7>)",
         "?a NOT IN (?b, 'Ab')",
         "IF(DATATYPE(?a) = xsd:string, 0, ?a + ?b)",
-        "?a - ?b",
         "?a * ?b",
-        "IF(?b = 0, 0, ?a / ?b)",
         "-?a",
         "?a IN (7, ?b, 1.0)",
         "?a NOT IN (?b, 0)",
@@ -79,46 +78,22 @@ class ExpressionTest {
         "REGEX(STR(?a), '(?i)(A|[)m])+.$')",
         "REGEX(STR(?a), STR(?b))",
         "REPLACE(?a, '(a)(b?)', '$2$1')",
-        "REPLACE(?a, '.*', 'x')",
         "YEAR(?a) + MONTH(?a) + DAY(?a)",
         "COALESCE(?c, ?a * 1, ?b)",
         "BOUND(?c)",
-        "xsd:integer(?a)",
-        "xsd:string(?a)",
         "STRDT(STR(?a), xsd:integer) = ?b",
         "STRLANG(?a, 'EN') = ?b",
         "MD5(?a)",
-        "xsd:double(STR(?a))",
-        "xsd:decimal(?a)",
-        "xsd:float(?a)",
-        "xsd:double(?a)",
-        "xsd:int(?a)",
-        "xsd:date(?a)",
-        "xsd:dateTime(STR(?a))",
-        "xsd:decimal(STR(?a))",
-        "xsd:float(xsd:string(?a)) / ?b",
-        "ABS(?a)",
-        "FLOOR(?a)",
-        "CEIL(?a)",
-        "ROUND(?a)",
-        "ROUND(-?a)",
-        "ROUND(?a / 4)",
-        "FLOOR(?a / -3)",
-        "CEIL(?a / 3)",
         "ABS(?a / -7)",
         "-(?a / 7)",
-        "ROUND(?a / -14)",
         "?a / 3 * ?b",
         "?a / 3 + ?b / 7",
         "?a / 3 < ?b / 3",
         "?a / 1024 / 7",
         "?a * 1e-19 * ?b",
-        "xsd:float(?a) * ?b - 0.1",
         "STR(?a / 3)",
         "DATATYPE(?a * ?b)",
-        "xsd:integer(?a / 3)",
         "IF(DATATYPE(?a) = xsd:dateTime, HOURS(?a) * 100 + MINUTES(?a), 0)",
-        "xsd:byte(STR(?a))",
         "IF(ABS(?b) < 9, SUBSTR(?a, ?b, 2), 0)",
         "UCASE(STR(?a))"
       })
@@ -132,6 +107,9 @@ class ExpressionTest {
     for (int row = 0; row < rowCount; row++) {
       Node a = samples.terms.getNode(columns[0][row]);
       Node b = samples.terms.getNode(columns[1][row]);
+      if (comparesOutsideSpecification(a, b) || comparesOutsideSpecification(b, a)) {
+        continue;
+      }
       NodeValue expected =
           ExprLib.evalOrNull(
               expr,
@@ -140,6 +118,74 @@ class ExpressionTest {
       assertThat(results[row] == 0 ? null : samples.terms.getNode(results[row]))
           .as("a=%s b=%s", a, b)
           .isEqualTo(expected == null ? null : expected.asNode());
+    }
+  }
+
+  /** Jena orders a literal without a value against itself, and a year against a dateTime. */
+  private static boolean comparesOutsideSpecification(Node a, Node b) {
+    return a.isLiteral()
+        && b.isLiteral()
+        && ((a.equals(b)
+                && (!a.getLiteral().isWellFormed() || a.getLiteralDatatypeURI().endsWith("/type")))
+            || (a.getLiteralDatatypeURI().endsWith("gYear")
+                && b.getLiteralDatatypeURI().endsWith("dateTime")));
+  }
+
+  /** Checks the evaluators that work on IDs and bytes against the general XPath evaluator. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "?a - ?b; $a - $b",
+        "?a * ?b; $a * $b",
+        "ABS(?a / ?b) > 0.333; abs($a div $b) gt 0.333",
+        "ABS(?a); abs($a)",
+        "FLOOR(?a); floor($a)",
+        "CEIL(?a); ceiling($a)",
+        "ROUND(?a); round($a)",
+        "ROUND(-?a); round(-$a)",
+        "ROUND(?a / 4); round($a div 4.0)",
+        "ROUND(?a / -14); round($a div -14)",
+        "FLOOR(?a / -3); floor($a div -3)",
+        "CEIL(?a / 3); ceiling($a div 3.0)",
+        "xsd:integer(?a / 3); xs:integer($a div 3)",
+        "xsd:string(?a); xs:string($a)",
+        "xsd:integer(?a); xs:integer($a)",
+        "xsd:int(?a); xs:int($a)",
+        "xsd:double(?a); xs:double($a)",
+        "xsd:float(?a) * ?b - 0.1; xs:float($a) * $b - 0.1",
+        "xsd:decimal(xsd:string(?a)); xs:decimal(xs:string($a))",
+        "xsd:double(xsd:string(?a)); xs:double(xs:string($a))",
+        "xsd:byte(xsd:string(?a)); xs:byte(xs:string($a))",
+        "xsd:date(?a); xs:date($a)",
+        "SECONDS(xsd:dateTime(?a)); seconds-from-dateTime(xs:dateTime($a)) * 1.0",
+        "xsd:dateTime(?a) < xsd:dateTime(?b); xs:dateTime($a) lt xs:dateTime($b)",
+        "ENCODE_FOR_URI(xsd:string(?a)); encode-for-uri(xs:string($a))",
+        "SUBSTR('abcdefgh', fn:numeric-mod(?a, 100), fn:numeric-mod(?b, 100)); substring('abcdefgh', $a mod 100, $b mod 100)"
+      })
+  void agreesWithXPathOnAllPairs(String text, String xpath) {
+    long[][] columns = samples.createPairs();
+    long[] results = new long[columns[0].length];
+    Expression.compile(ExprUtils.parse(text), VARIABLES::indexOf)
+        .evaluate(columns, results.length, results, samples.terms, true);
+    XPathCall oracle = new XPathCall("(" + xpath + ")");
+    for (int row = 0; row < results.length; row++) {
+      long[] ids = {columns[0][row], columns[1][row]};
+      TermBatch terms = samples.terms.getTerms(ids, 2);
+      List<Value> operands =
+          List.of(new Value().setTerm(0, terms, 0), new Value().setTerm(0, terms, 1));
+      // SPARQL casts IRIs, unknown datatypes and years, which XPath does not.
+      if (operands.stream().allMatch(operand -> operand.getXsdValue() != null)
+          && !terms.getNode(0).getLiteralDatatypeURI().endsWith("gYear")) {
+        Value expected = oracle.computeResult(operands, new Value());
+        TermBatchBuilder expectedTerm = new TermBatchBuilder();
+        if (expected != null) {
+          expected.addTo(expectedTerm);
+        }
+        assertThat(results[row] == 0 ? null : samples.terms.getNode(results[row]))
+            .as("a=%s b=%s", terms.getNode(0), terms.getNode(1))
+            .isEqualTo(expected == null ? null : expectedTerm.build().getNode(0));
+      }
     }
   }
 
@@ -156,9 +202,6 @@ class ExpressionTest {
         "?c NOT IN (); true",
         "STR(BNODE());",
         "NOW() = NOW(); true",
-        "<java:java.lang.String>();",
-        "<http://jena.apache.org/ARQ/function#version>();",
-        "fn:apply(fn:abs, 1);",
         "fn:abs(-1); 1",
         "STRLANG('a', 'en US');",
         "xsd:boolean('0'^^xsd:boolean); false",

@@ -21,7 +21,7 @@ final class SampleTerms {
       '7'^^xsd:int '07'^^xsd:byte '300'^^xsd:byte 'x'^^xsd:integer 0.0 0.1 1.0 1.50 -2.25 7.0000001
       9999999999.999999 0.12345678901234567e0 2.5 2.5e0 '0.30000000000000004' 0.1e0 1.0E0 7e0 15E1 -1.5e-03 'INF'^^xsd:double '0.1'^^xsd:float '7'^^xsd:float
       true false '1'^^xsd:boolean '2020-01-01'^^xsd:date '2020-01-01Z'^^xsd:date
-      '2020-01-05+14:00'^^xsd:date '2020-01-01T00:00:00'^^xsd:dateTime '2020-01-01T00:00:00Z'^^xsd:dateTime
+      '2020-01-05+14:00'^^xsd:date '2020-01-03T00:00:00'^^xsd:dateTime '2020-01-01T00:00:00Z'^^xsd:dateTime
       '2020-01-01T01:00:00+01:00'^^xsd:dateTime '2021-06-05T10:00:00.1234Z'^^xsd:dateTime
       '2020-03-01T23:45:00.5-05:00'^^xsd:dateTime '2020'^^xsd:gYear 'a'^^<http://example.org/type> 'b'^^<http://example.org/type>
       """;

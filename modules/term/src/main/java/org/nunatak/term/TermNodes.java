@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.apache.jena.datatypes.BaseDatatype;
 import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -14,6 +15,8 @@ import org.apache.jena.sys.JenaSystem;
 
 /** Converts between {@link TermBytes} and Jena nodes. */
 public final class TermNodes {
+  private static final int MAX_PARSED_LENGTH = 1000;
+
   static {
     JenaSystem.init();
     TypeMapper.setInstance(new FixedDatatypeRegistry(TypeMapper.getInstance()));
@@ -68,8 +71,21 @@ public final class TermNodes {
     };
   }
 
+  /**
+   * Returns a literal. A long one gets no value, which Jena would compute at once, in time
+   * quadratic in the number of digits.
+   */
   public static Node createTypedLiteral(String lexicalForm, String datatypeIri) {
-    return NodeFactory.createLiteralDT(lexicalForm, NodeFactory.getType(datatypeIri));
+    return NodeFactory.createLiteralDT(
+        lexicalForm,
+        hasParsedValue(lexicalForm) || datatypeIri.equals(XsdType.NAMESPACE + "string")
+            ? NodeFactory.getType(datatypeIri)
+            : new BaseDatatype(datatypeIri));
+  }
+
+  /** Returns whether Jena may compute the value of a literal with {@code lexicalForm}. */
+  public static boolean hasParsedValue(String lexicalForm) {
+    return lexicalForm.length() <= MAX_PARSED_LENGTH;
   }
 
   private static byte[] encodeText(String text) {

@@ -50,6 +50,7 @@ final class DataUpdateParser {
 
   /** Returns the request, or null if it needs the full parser. */
   @Nullable DataUpdate parseRequest() {
+    lexer.acceptsLenientIris = true;
     lexer.readToken();
     do {
       if (!readPrefixes()) {
@@ -93,6 +94,7 @@ final class DataUpdateParser {
       return null;
     }
     int patternStart = lexer.start;
+    lexer.acceptsLenientIris = false;
     while (lexer.getDepth() > 0 && lexer.token != Token.END) {
       lexer.readToken();
     }

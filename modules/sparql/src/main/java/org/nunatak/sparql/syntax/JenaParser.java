@@ -1,10 +1,12 @@
 package org.nunatak.sparql.syntax;
 
 import com.google.common.base.Ascii;
-import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.irix.IRIException;
@@ -12,6 +14,8 @@ import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.shared.JenaException;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.javacc.ParseException;
 import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
@@ -24,11 +28,13 @@ import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermNodes;
+import org.nunatak.term.XsdType;
 
-/** Jena's SPARQL 1.1 parser, changed to keep absolute IRIs as written, as loads do. */
+/** Jena's SPARQL 1.1 parser, changed to accept and keep absolute IRIs as loads do. */
 final class JenaParser extends SPARQLParser11 {
   private static final int MESSAGE_LIMIT = 300;
   private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
+  private static final Pattern LONG_ESCAPE = Pattern.compile("\\\\U(\\p{XDigit}{8})");
 
   static {
     JenaSystem.init();
@@ -38,13 +44,43 @@ final class JenaParser extends SPARQLParser11 {
     void parseText() throws ParseException;
   }
 
-  private JenaParser(String text) {
-    super(new StringReader(text));
+  private JenaParser(JenaTokenizer tokenizer) {
+    super(tokenizer);
   }
 
   static Query parseQuery(String text, String baseIri) {
-    Query query = new Query();
-    JenaParser parser = new JenaParser(text);
+    return parseText(text, parser -> readQuery(parser, baseIri));
+  }
+
+  static UpdateRequest parseUpdate(String text, String baseIri) {
+    return parseText(text, parser -> readUpdate(parser, baseIri));
+  }
+
+  /** Lenient IRIs are tried second, because {@code ?a<f:g(?b)||?c>0} is valid and contains none. */
+  private static <T> T parseText(String text, Function<JenaParser, T> grammar) {
+    try {
+      return grammar.apply(new JenaParser(new JenaTokenizer(text, false)));
+    } catch (StoreException strictError) {
+      JenaTokenizer tokenizer = new JenaTokenizer(text, true);
+      try {
+        return grammar.apply(new JenaParser(tokenizer));
+      } catch (StoreException lenientError) {
+        throw tokenizer.hasReadLenientIri() ? lenientError : strictError;
+      }
+    }
+  }
+
+  private static Query readQuery(JenaParser parser, String baseIri) {
+    Query query =
+        new Query() {
+          // SPARQL allows a repeated FROM NAMED, which Jena refuses.
+          @Override
+          public void addNamedGraphURI(String iri) {
+            if (!usesNamedGraphURI(iri)) {
+              super.addNamedGraphURI(iri);
+            }
+          }
+        };
     parser.applyRule(() -> {
       query.setSyntax(Syntax.syntaxSPARQL_11);
       query.setStrict(true);
@@ -56,9 +92,8 @@ final class JenaParser extends SPARQLParser11 {
     return query;
   }
 
-  static UpdateRequest parseUpdate(String text, String baseIri) {
+  private static UpdateRequest readUpdate(JenaParser parser, String baseIri) {
     UpdateRequest request = new UpdateRequest();
-    JenaParser parser = new JenaParser(text);
     parser.applyRule(() -> {
       request.setBaseURI(baseIri);
       parser.setUpdate(request, new UpdateRequestSink(request));
@@ -70,6 +105,38 @@ final class JenaParser extends SPARQLParser11 {
       }
     });
     return request;
+  }
+
+  /** The character stream has decoded four-digit escapes; any other backslash is a character. */
+  @Override
+  protected String resolveQuotedIRI(String image, int line, int column) {
+    String iri =
+        LONG_ESCAPE
+            .matcher(stripQuotes(image))
+            .replaceAll(escape ->
+                Matcher.quoteReplacement(
+                    Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
+    checkString(iri, line, column);
+    return resolveIRI(iri, line, column);
+  }
+
+  @Override
+  protected Expr asExpr(Node node) {
+    return node.isLiteral()
+            && !TermNodes.hasParsedValue(node.getLiteralLexicalForm())
+            && !node.getLiteralDatatype().equals(XSDDatatype.XSDstring)
+        ? new NodeValueNode(node)
+        : super.asExpr(node);
+  }
+
+  @Override
+  protected Node createLiteralInteger(String lexicalForm) {
+    return TermNodes.createTypedLiteral(lexicalForm, XsdType.INTEGER.getIri());
+  }
+
+  @Override
+  protected Node createLiteralDecimal(String lexicalForm) {
+    return TermNodes.createTypedLiteral(lexicalForm, XsdType.DECIMAL.getIri());
   }
 
   @Override

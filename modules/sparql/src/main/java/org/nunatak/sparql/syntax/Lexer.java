@@ -25,12 +25,14 @@ final class Lexer {
   }
 
   private static final boolean[] IN_IRI = new boolean[256];
+  private static final boolean[] IN_LENIENT_IRI = new boolean[256];
   private static final boolean[] IN_WORD = new boolean[256];
   private static final boolean[] IN_NAME = new boolean[256];
 
   static {
     for (int value = 0; value < 256; value++) {
       IN_IRI[value] = value > ' ' && "<>\"{}|^`\\".indexOf(value) < 0;
+      IN_LENIENT_IRI[value] = JenaTokenizer.isIriCharacter(value) && value != '\\';
       IN_WORD[value] = value < 128 && (Character.isLetterOrDigit(value) || value == '_');
       IN_NAME[value] = IN_WORD[value] || value == '-' || value == '.';
     }
@@ -46,6 +48,9 @@ final class Lexer {
 
   private int depth;
   private boolean irregular;
+
+  /** Whether IRIs may be as {@link JenaTokenizer} describes. Only safe outside expressions. */
+  boolean acceptsLenientIris;
 
   Lexer(String source) {
     text = source.getBytes(StandardCharsets.UTF_8);
@@ -171,6 +176,11 @@ final class Lexer {
 
   private boolean scanIri(int from) {
     int close = skipBytes(IN_IRI, from + 1);
+    if (acceptsLenientIris
+        && getByte(close) != '>'
+        && ConstantReader.isAbsolute(text, from + 1, close)) {
+      close = skipBytes(IN_LENIENT_IRI, close);
+    }
     end = close + 1;
     return getByte(from) == '<' && getByte(close) == '>';
   }

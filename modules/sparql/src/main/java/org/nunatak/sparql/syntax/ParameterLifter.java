@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.jena.atlas.io.IndentedLineBuffer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
@@ -29,6 +30,7 @@ import org.apache.jena.sparql.expr.ExprTransformer;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.aggregate.Aggregator;
+import org.apache.jena.sparql.serializer.SerializationContext;
 
 /**
  * Replaces marker IRIs, which stand in for constants in a query's text, with parameter variables.
@@ -72,7 +74,12 @@ final class ParameterLifter extends TransformCopy {
 
   /** Returns whether a lifted pattern still has a marker. */
   boolean hasMissedMarker() {
-    return liftedPatterns.stream().anyMatch(pattern -> pattern.toString().contains(MARKER_PREFIX));
+    // To abbreviate a number, Jena would parse it, in time quadratic in its length.
+    SerializationContext context = new SerializationContext();
+    context.setUsePlainLiterals(false);
+    IndentedLineBuffer text = new IndentedLineBuffer();
+    liftedPatterns.forEach(pattern -> pattern.output(text, context));
+    return text.asString().contains(MARKER_PREFIX);
   }
 
   Op liftPattern(Op source) {

@@ -41,6 +41,11 @@ public record QuerySyntax(Query query, Op pattern, List<Node> templateNodes, Lis
   }
 
   @Override
+  public List<Op> getPatterns() {
+    return List.of(pattern);
+  }
+
+  @Override
   public Prologue prologue() {
     return query;
   }

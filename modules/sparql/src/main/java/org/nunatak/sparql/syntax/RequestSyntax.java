@@ -1,6 +1,7 @@
 package org.nunatak.sparql.syntax;
 
 import java.util.List;
+import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Prologue;
 import org.apache.jena.sparql.core.Var;
 
@@ -10,4 +11,7 @@ public sealed interface RequestSyntax permits QuerySyntax, UpdateSyntax {
 
   /** Returns the variables that stand for constants, in text order. */
   List<Var> parameters();
+
+  /** Returns the algebra of each query pattern. */
+  List<Op> getPatterns();
 }

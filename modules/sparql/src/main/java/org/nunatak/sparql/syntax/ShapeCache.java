@@ -48,7 +48,11 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     this.grammar =
         (text, baseIri, lifter) ->
             Nesting.parseOnDeepStack(text, () -> grammar.parseRequest(text, baseIri, lifter));
-    this.compiler = compiler;
+    this.compiler =
+        syntax -> {
+          syntax.getPatterns().forEach(UnsupportedFeatures::checkPattern);
+          return compiler.apply(syntax);
+        };
   }
 
   public static <S> ShapeCache<QuerySyntax, S> createForQueries(Function<QuerySyntax, S> compiler) {

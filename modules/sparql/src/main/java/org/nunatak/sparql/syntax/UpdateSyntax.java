@@ -43,6 +43,11 @@ public record UpdateSyntax(Prologue prologue, List<Operation> operations, List<V
     return new UpdateSyntax(request, operations, lifter.getParameters());
   }
 
+  @Override
+  public List<Op> getPatterns() {
+    return operations.stream().map(Operation::pattern).toList();
+  }
+
   private static Operation decomposeUpdate(Update update) {
     return switch (update) {
       case UpdateDataInsert insert ->
