@@ -20,6 +20,7 @@ import org.nunatak.bench.graph.Shard;
 import org.nunatak.load.client.BulkLoad;
 import org.nunatak.load.client.LoadOptions;
 import org.nunatak.load.client.LoadProgress;
+import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import picocli.CommandLine.ArgGroup;
@@ -69,6 +70,12 @@ final class LoadCommand implements Callable<Integer> {
       paramLabel = "IRI",
       description = "Base of relative IRIs (default: the URL of each file).")
   private @Nullable String baseIri;
+
+  @Option(
+      names = "--jsonld-context",
+      paramLabel = "URL=FILE",
+      description = "A local copy of a remote JSON-LD context; may be repeated.")
+  private List<String> contextEntries = new ArrayList<>();
 
   @Option(
       names = "--replace",
@@ -159,7 +166,7 @@ final class LoadCommand implements Callable<Integer> {
     return 0;
   }
 
-  private LoadOptions createOptions(@Nullable OutputStream rejects) {
+  private LoadOptions createOptions(@Nullable OutputStream rejects) throws IOException {
     RdfFormat format = formatName == null ? null : RdfFormat.findByName(formatName);
     if (formatName != null && format == null) {
       throw new CommandException(
@@ -172,10 +179,15 @@ final class LoadCommand implements Callable<Integer> {
       Shard shard = Shard.parse(group.shard);
       membership = new Membership(group.name, shard.index(), shard.count());
     }
+    List<JsonLdContext> contexts = new ArrayList<>();
+    for (String entry : contextEntries) {
+      contexts.add(JsonLdContext.readEntry(entry, Path.of("")));
+    }
     return new LoadOptions(
         format,
         graphIri,
         baseIri,
+        contexts,
         replacesGraph,
         replacesNamedGraphs,
         rejects,

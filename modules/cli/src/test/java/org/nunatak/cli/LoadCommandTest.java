@@ -53,4 +53,25 @@ class LoadCommandTest {
         .contains("Retracted 2 statements from 1 replaced graph");
     assertThat(program.runSuccessfully(listObjects)).isEqualTo("<u:a> <u:d> <u:e>\n");
   }
+
+  @Test
+  void takesLocalJsonLdContextsAndNamesArchives() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
+        echo '{"@context": {"name": "u:name"}}' > context.json
+        echo '{"@context": "https://example.org/?v=1", "name": "x", "nmae": "y"}' > data.jsonld
+        tar czf data.tar.gz data.jsonld
+        "$JAVA_HOME/bin/jar" cMf data.zip data.jsonld
+        """);
+
+    assertThat(program.runFailing("bin/nunatak load data.tar.gz")).contains("a tar archive");
+    assertThat(program.runFailing("bin/nunatak load data.zip")).contains("a ZIP archive");
+    assertThat(program.runFailing("bin/nunatak load data.jsonld"))
+        .contains("--jsonld-context https://example.org/?v=1=FILE");
+    assertThat(
+            program.runSuccessfully(
+                "bin/nunatak load --jsonld-context 'https://example.org/?v=1=context.json' data.jsonld 2>&1"))
+        .contains("Loaded 1 statements", "such as \"nmae\", are ignored");
+  }
 }

@@ -48,6 +48,7 @@ final class DataServices implements AutoCloseable {
             new FileDisk(dataDirectory.createScratchDirectory("load")),
             budget.getPool(MemoryBudget.Share.LOADS));
     closer.register(bulkWriters::close);
+    bulkWriters.getDocumentEncoder().setNodeContexts(settings.readJsonLdContexts());
     bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
     node.setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);

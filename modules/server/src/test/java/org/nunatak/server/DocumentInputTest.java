@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
@@ -15,11 +16,19 @@ import org.apache.jena.datatypes.TypeMapper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each upload is applied whole and unchanged, or refused with its cause. */
 @Timeout(120)
 class DocumentInputTest {
-  @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(3);
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      ClusterExtension.createOpenCluster(3)
+          .withSetting(
+              "jsonld-contexts",
+              Path.of("src/test/resources/contexts/list.txt").toAbsolutePath().toString());
 
   private static final String JSON_LD = "application/ld+json";
   private static final String RDF_XML = "application/rdf+xml";
@@ -83,6 +92,40 @@ class DocumentInputTest {
     assertThat(readGraph("u:json")).isEmpty();
     putGraph("u:json", JSON_LD, documents);
     assertThat(readGraph("u:json")).containsExactlyInAnyOrder("u:s,1,", "u:s,x,zh-classical");
+  }
+
+  @Test
+  void usesTheJsonLdContextsOfTheSettings() throws Exception {
+    String document = "{\"@context\": \"%s\", \"id\": \"u:s\", \"name\": \"x\"}";
+    assertRefused(
+        putGraph("u:context", JSON_LD, document.formatted("https://example.org/other")),
+        400,
+        "jsonld-contexts");
+    putGraph("u:context", JSON_LD, document.formatted("http://example.org/context/"));
+    assertThat(readGraph("u:context")).containsExactly("u:s,x,");
+    assertRefused(putGraph("u:context", JSON_LD, "{\"name\": \"y\"}"), 400, "such as \"name\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text/plain", "application/x-turtle", "text/n3"})
+  void readsTurtleUnderItsOlderMediaTypes(String mediaType) throws Exception {
+    assertThat(putGraph("u:" + mediaType, mediaType, "<u:s> <u:p> 1 .").statusCode())
+        .isEqualTo(201);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Prefix(:=<u:>) Ontology(<u:o>) | OWL functional syntax
+          Prefix: : <u:> Ontology: <u:o> | OWL Manchester syntax
+          <?xml version="1.0"?><!-- c --><Ontology xmlns="u:" ontologyIRI="u:o"/> | OWL/XML
+          format-version: 1.2 | OBO format
+          <!DOCTYPE html><html></html> | HTML page
+          """)
+  void namesAFormatThatIsNotRdf(String text, String formatName) throws Exception {
+    assertRefused(putGraph("u:g", RDF_XML, text), 400, formatName);
   }
 
   @Test

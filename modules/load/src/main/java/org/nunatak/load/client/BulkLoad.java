@@ -101,7 +101,7 @@ public final class BulkLoad implements AutoCloseable {
             Runtime.getRuntime().maxMemory() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(preferredNodes, partLimit, options.getLoaderCount(), warningListener);
-    totals = new SendTotals(options.invalidLineOutput());
+    totals = new SendTotals(options.invalidLineOutput(), warningListener);
     senders =
         documents.stream()
             .map(document -> new DocumentSender(document, options, sessions, totals))

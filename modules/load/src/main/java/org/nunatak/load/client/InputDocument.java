@@ -15,6 +15,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.Decompression;
+import org.nunatak.load.parse.ForeignFormats;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.runtime.StoreException;
@@ -81,12 +82,13 @@ final class InputDocument implements AutoCloseable {
                 : path.toAbsolutePath().normalize().toUri().toString();
         source =
             RdfSource.of(
-                name,
-                options.format() != null ? options.format() : detectFormat(input),
-                baseIri,
-                options.graphIri());
+                    name,
+                    options.format() != null ? options.format() : detectFormat(input),
+                    baseIri,
+                    options.graphIri())
+                .addContexts(options.contexts());
       }
-      return input;
+      return ForeignFormats.checkStart(input, source);
     } catch (IOException | RuntimeException failure) {
       rawInput.close();
       throw failure;

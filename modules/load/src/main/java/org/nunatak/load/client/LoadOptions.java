@@ -2,7 +2,9 @@ package org.nunatak.load.client;
 
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods.Membership;
@@ -13,6 +15,7 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
  * @param format the format of all input, or null to detect that of each file
  * @param graphIri the graph of statements that name none, or null for the default graph
  * @param baseIri resolves relative IRIs; by default, the URL of each file
+ * @param contexts copies of remote JSON-LD contexts, which go before those of the nodes
  * @param replacesGraph whether the same commit retracts the earlier contents of that graph
  * @param replacesNamedGraphs whether it retracts those of each named graph that the input fills
  * @param invalidLineOutput receives skipped lines; if null, an invalid line fails the load
@@ -24,6 +27,7 @@ public record LoadOptions(
     @Nullable RdfFormat format,
     @Nullable String graphIri,
     @Nullable String baseIri,
+    List<JsonLdContext> contexts,
     boolean replacesGraph,
     boolean replacesNamedGraphs,
     @Nullable OutputStream invalidLineOutput,

@@ -35,7 +35,7 @@ public final class Decompression {
   public static BufferedInputStream decompress(InputStream rawInput, String name)
       throws IOException {
     BufferedInputStream input = new BufferedInputStream(rawInput, BUFFER_BYTES);
-    String compression = detectCompression(input);
+    String compression = detectCompression(peekBytes(input));
     return compression == null
         ? input
         : new BufferedInputStream(new DecodedStream(input, compression, name), BUFFER_BYTES);
@@ -54,10 +54,9 @@ public final class Decompression {
     return bytes;
   }
 
-  private static @Nullable String detectCompression(BufferedInputStream input) throws IOException {
+  static @Nullable String detectCompression(byte[] start) {
     try {
-      String compression =
-          CompressorStreamFactory.detect(new ByteArrayInputStream(peekBytes(input)));
+      String compression = CompressorStreamFactory.detect(new ByteArrayInputStream(start));
       return COMPRESSIONS.contains(compression) ? compression : null;
     } catch (CompressorException _) {
       return null;

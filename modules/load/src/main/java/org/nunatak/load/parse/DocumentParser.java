@@ -6,21 +6,27 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
 /** Parses one Turtle, TriG, RDF/XML or JSON-LD document within {@link ParseLimits}. */
 record DocumentParser(RdfSource source, QuadBatcher batcher) {
   private static final String STATEMENT = "the text of one statement";
 
-  /** Calls {@code growthListener} with the number of bytes that the parser may be buffering. */
-  void parseDocument(InputStream rawInput, LongConsumer growthListener) throws IOException {
+  /**
+   * Calls {@code growthListener} with the number of bytes that the parser may be buffering. Returns
+   * a warning about ignored input, or null.
+   */
+  @Nullable String parseDocument(InputStream rawInput, LongConsumer growthListener)
+      throws IOException {
     GuardedInput input = guardInput(rawInput, growthListener);
     StatementSink sink = new StatementSink(source, batcher, input::resetByteCount);
+    String warning = null;
     try {
       switch (source.format()) {
         case TURTLE, TRIG -> TurtleParser.parseDocument(input, source, sink);
         case RDF_XML -> RdfXmlParser.parseDocument(input, source, sink);
-        case JSON_LD -> new JsonLdParser(source, sink).parseDocuments(input);
+        case JSON_LD -> warning = new JsonLdParser(source, sink).parseDocuments(input);
         case NTRIPLES, NQUADS ->
             throw new IllegalArgumentException("line-based format " + source.format());
       }
@@ -36,6 +42,7 @@ record DocumentParser(RdfSource source, QuadBatcher batcher) {
       throw source.createLimitError(0, 0, "the document is nested too deeply");
     }
     input.rethrowFailure();
+    return warning;
   }
 
   private GuardedInput guardInput(InputStream rawInput, LongConsumer growthListener)

@@ -1,19 +1,24 @@
 package org.nunatak.load.parse;
 
 import com.apicatalog.jsonld.JsonLdError;
+import com.apicatalog.jsonld.JsonLdErrorCode;
 import com.apicatalog.jsonld.JsonLdOptions;
 import com.apicatalog.jsonld.context.ActiveContext;
 import com.apicatalog.jsonld.document.Document;
+import com.apicatalog.jsonld.document.JsonDocument;
 import com.apicatalog.jsonld.expansion.Expansion;
 import com.apicatalog.jsonld.processor.ProcessingRuntime;
 import com.apicatalog.jsonld.uri.UriValidationPolicy;
 import com.google.common.base.Throwables;
 import jakarta.json.JsonStructure;
 import jakarta.json.JsonValue;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Parses a sequence of JSON-LD documents: Titanium expands each, and a converter lists it. */
 final class JsonLdParser {
@@ -23,14 +28,21 @@ final class JsonLdParser {
   private final StatementSink sink;
   private final JsonLdOptions options = new JsonLdOptions((url, _) -> loadContext(url));
 
+  private boolean mayChangeBase;
+
+  /** The first key that expansion has ignored, as the standard requires. */
+  private @Nullable String ignoredKey;
+
   JsonLdParser(RdfSource source, StatementSink sink) {
     this.source = source;
     this.sink = sink;
     // By default, statements with a sloppy or relative IRI are dropped without an error.
     options.setUriValidation(UriValidationPolicy.None);
+    options.setUndefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail);
   }
 
-  void parseDocuments(InputStream input) throws IOException {
+  /** Returns a warning if keys were ignored, or null. */
+  @Nullable String parseDocuments(InputStream input) throws IOException {
     JsonReader reader = new JsonReader(input, source);
     int documentCount = 0;
     for (JsonStructure document = reader.readDocument();
@@ -39,12 +51,22 @@ final class JsonLdParser {
       // Expansion discards positions, so errors can name only the start of a later document.
       sink.setPosition(documentCount == 0 ? 0 : reader.getDocumentLineNumber(), 0);
       JsonValue expanded = expandDocument(document);
-      new JsonLdConverter(sink, documentCount++, reader.hasBaseKey() ? null : source.baseIri())
+      mayChangeBase |= reader.hasBaseKey();
+      new JsonLdConverter(sink, documentCount++, mayChangeBase ? null : source.baseIri())
           .addDocument(expanded);
     }
     if (documentCount == 0) {
       throw sink.createError("invalid JSON: the document is empty");
     }
+    if (ignoredKey == null) {
+      return null;
+    }
+    String warning =
+        "keys that the context does not define, such as \"%s\", are ignored".formatted(ignoredKey);
+    if (!sink.hasStatements()) {
+      throw source.createSyntaxError(0, 0, "the JSON has no statements, because " + warning);
+    }
+    return source.describeError(0, 0, warning);
   }
 
   private JsonValue expandDocument(JsonStructure document) {
@@ -55,15 +77,35 @@ final class JsonLdParser {
               new ActiveContext(base, base, new PollingRuntime()), document, null, base)
           .compute();
     } catch (JsonLdError error) {
-      throw sink.createError(
-          JsonLdEscapes.restoreText(String.valueOf(Throwables.getRootCause(error).getMessage())));
+      String message =
+          JsonLdEscapes.restoreText(String.valueOf(Throwables.getRootCause(error).getMessage()));
+      if (error.getCode() != JsonLdErrorCode.UNDEFINED_TERM) {
+        throw sink.createError(message);
+      }
+      // Titanium reveals an ignored key only by failing on it.
+      ignoredKey = message.substring(message.indexOf('[') + 1, message.lastIndexOf(']'));
+      options.setUndefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Ignore);
+      return expandDocument(document);
     }
   }
 
-  private Document loadContext(URI url) {
-    throw sink.createError(
-        "the remote context <%s> is not fetched; put the context in the document"
-            .formatted(JsonLdEscapes.restoreText(url.toString())));
+  private Document loadContext(URI escapedUrl) {
+    String url = JsonLdEscapes.restoreText(escapedUrl.toString());
+    JsonLdContext context =
+        JsonLdContext.findByUrl(source.contexts(), url)
+            .orElseThrow(() ->
+                sink.createError(
+                    "the remote context <%s> is not fetched; supply a copy with load --jsonld-context %1$s=FILE or the setting jsonld-contexts"
+                        .formatted(url)));
+    try {
+      JsonReader reader = new JsonReader(new ByteArrayInputStream(context.document()), source);
+      Document document = JsonDocument.of(reader.readContextDocument());
+      document.setDocumentUrl(escapedUrl);
+      mayChangeBase |= reader.hasBaseKey();
+      return document;
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
   }
 
   /** Expansion takes long if many nodes have a large context of their own. */

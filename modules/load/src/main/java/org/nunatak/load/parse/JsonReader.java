@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import jakarta.json.JsonArrayBuilder;
+import jakarta.json.JsonObject;
 import jakarta.json.JsonObjectBuilder;
 import jakarta.json.JsonStructure;
 import jakarta.json.JsonValue;
@@ -67,6 +68,16 @@ final class JsonReader {
           location.getColumnNr(),
           "invalid JSON: " + removeLibraryHints(error.getOriginalMessage()));
     }
+  }
+
+  /** Reads input that must be one object with the key {@code @context}. */
+  JsonStructure readContextDocument() throws IOException {
+    if (readDocument() instanceof JsonObject document
+        && document.containsKey("@context")
+        && readDocument() == null) {
+      return document;
+    }
+    throw source.createSyntaxError(0, 0, "expected one JSON object with the key \"@context\"");
   }
 
   private static String removeLibraryHints(String message) {

@@ -23,9 +23,16 @@ public enum RdfFormat {
     this.names = ImmutableList.copyOf(names);
   }
 
-  /** Takes a media type without parameters. */
+  /** Takes a media type without parameters, or one that was in use before its registration. */
   public static @Nullable RdfFormat findByMediaType(String mediaType) {
-    return find(format -> format.mediaType.equalsIgnoreCase(mediaType));
+    return switch (mediaType.toLowerCase(Locale.ROOT)) {
+      // Plain text was the media type of N-Triples, of which Turtle is a superset.
+      case "text/plain", "application/x-turtle", "application/turtle", "text/n3", "text/rdf+n3" ->
+          TURTLE;
+      case "text/x-nquads", "text/nquads", "text/n-quads" -> NQUADS;
+      case "application/x-trig", "text/trig" -> TRIG;
+      default -> find(format -> format.mediaType.equalsIgnoreCase(mediaType));
+    };
   }
 
   /** Takes a name such as {@code N-Triples} or an extension such as {@code nt}, in any case. */

@@ -69,7 +69,11 @@ public final class RdfParser {
     int pieceBytes = source.format().isLineBased() ? PIECE_BYTES : TURTLE_PIECE_BYTES;
     try (LargeBufferPermit permit = new LargeBufferPermit(source.format())) {
       DocumentSplitter splitter =
-          DocumentSplitter.create(input, source, pieceBytes, permit::prepareToBuffer);
+          DocumentSplitter.create(
+              ForeignFormats.checkStart(input, source),
+              source,
+              pieceBytes,
+              permit::prepareToBuffer);
       for (DocumentPart part = splitter.readPart(null);
           part != null;
           part = splitter.readPart(null)) {
@@ -99,21 +103,27 @@ public final class RdfParser {
     parseDocument(input, source, consumer, null);
   }
 
-  /** Also skips invalid lines of a line-based format, if {@code invalidLineHandler} is given. */
-  public static void parseDocument(
-      InputStream input,
+  /**
+   * Also skips invalid lines of a line-based format, if {@code invalidLineHandler} is given.
+   * Returns a warning about other ignored input, or null.
+   */
+  public static @Nullable String parseDocument(
+      InputStream rawInput,
       RdfSource source,
       Consumer<TermBatch> consumer,
       @Nullable InvalidLineHandler invalidLineHandler)
       throws IOException {
+    InputStream input = ForeignFormats.checkStart(rawInput, source);
+    String warning = null;
     QuadBatcher batcher = new QuadBatcher(consumer);
     try (LargeBufferPermit permit = new LargeBufferPermit(source.format())) {
       if (source.format().isLineBased()) {
         new LineParser(source, batcher, invalidLineHandler).parseLines(input, permit);
       } else {
-        new DocumentParser(source, batcher).parseDocument(input, permit::prepareToBuffer);
+        warning = new DocumentParser(source, batcher).parseDocument(input, permit::prepareToBuffer);
       }
       batcher.flush();
     }
+    return warning;
   }
 }

@@ -3,7 +3,9 @@ package org.nunatak.load.parse;
 import com.google.common.base.Ascii;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -18,6 +20,7 @@ import org.nunatak.term.TermNodes;
  * @param blankNodeScope prefixes blank node labels; the same for all parts of a document
  * @param partIndex distinguishes the unlabelled blank nodes of the parts of a document
  * @param lineOffset converts a line number of this part into one of its document
+ * @param contexts the only remote JSON-LD contexts that the document can use
  */
 public record RdfSource(
     String name,
@@ -26,7 +29,8 @@ public record RdfSource(
     @Nullable String graphIri,
     String blankNodeScope,
     int partIndex,
-    long lineOffset) {
+    long lineOffset,
+    List<JsonLdContext> contexts) {
   private static final int SCOPE_BYTES = 12;
   private static final int MAX_MESSAGE_LENGTH = 400;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -41,13 +45,37 @@ public record RdfSource(
       String name, RdfFormat format, @Nullable String baseIri, @Nullable String graphIri) {
     byte[] scope = new byte[SCOPE_BYTES];
     RANDOM.nextBytes(scope);
-    return new RdfSource(name, format, baseIri, graphIri, HexFormat.of().formatHex(scope), 0, 0);
+    return new RdfSource(
+        name, format, baseIri, graphIri, HexFormat.of().formatHex(scope), 0, 0, List.of());
   }
 
   /** Describes a part of this text that starts at its line {@code firstLineNumber}. */
   RdfSource forPart(int index, long firstLineNumber) {
     return new RdfSource(
-        name, format, baseIri, graphIri, blankNodeScope, index, lineOffset + firstLineNumber - 1);
+        name,
+        format,
+        baseIri,
+        graphIri,
+        blankNodeScope,
+        index,
+        lineOffset + firstLineNumber - 1,
+        contexts);
+  }
+
+  /** Returns this source with {@code furtherContexts} after its own, if it is JSON-LD. */
+  public RdfSource addContexts(List<JsonLdContext> furtherContexts) {
+    if (format != RdfFormat.JSON_LD) {
+      return this;
+    }
+    return new RdfSource(
+        name,
+        format,
+        baseIri,
+        graphIri,
+        blankNodeScope,
+        partIndex,
+        lineOffset,
+        Stream.concat(contexts.stream(), furtherContexts.stream()).toList());
   }
 
   /** Throws {@code INVALID_INPUT} unless {@code iri} is null or absolute. */

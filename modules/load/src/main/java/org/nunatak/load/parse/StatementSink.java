@@ -24,6 +24,7 @@ final class StatementSink {
   private final boolean[] forbiddenCharacters = new boolean[128];
   private final String anonymousPrefix;
   private long anonymousCount;
+  private boolean hasStatements;
   private long lineNumber;
   private long columnNumber;
 
@@ -115,8 +116,13 @@ final class StatementSink {
     } else {
       addTerm(graph);
     }
+    hasStatements = true;
     statementListener.run();
     callConsumer(batcher::flushIfFull);
+  }
+
+  boolean hasStatements() {
+    return hasStatements;
   }
 
   /** Lets the consumer cancel a parser that works for long without a statement. */

@@ -85,9 +85,14 @@ public final class LoadMethods {
    *
    * @param graphIds the graphs in which it has statements
    * @param invalidLines each skipped line after a comment with its error
+   * @param warning describes other input that was ignored
    */
   public record PartResult(
-      long quadCount, long[] graphIds, long invalidLineCount, byte[] invalidLines) {}
+      long quadCount,
+      long[] graphIds,
+      long invalidLineCount,
+      byte[] invalidLines,
+      @Nullable String warning) {}
 
   public record GraphName(String iri) {}
 

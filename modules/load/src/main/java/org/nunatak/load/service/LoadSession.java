@@ -70,22 +70,24 @@ final class LoadSession implements AutoCloseable {
           invalidLines.write(data, start, end - start);
           invalidLines.write('\n');
         };
-    encoder.encodePart(
-        input,
-        part.source(),
-        part.skipsInvalidLines() ? skipLine : null,
-        quads -> {
-          int count = quads.length / WIDTH;
-          writer.addQuads(quads, count);
-          addGraphIds(quads, graphIds);
-          partQuadCount.add(count);
-          quadCount.add(count);
-        });
+    String warning =
+        encoder.encodePart(
+            input,
+            part.source(),
+            part.skipsInvalidLines() ? skipLine : null,
+            quads -> {
+              int count = quads.length / WIDTH;
+              writer.addQuads(quads, count);
+              addGraphIds(quads, graphIds);
+              partQuadCount.add(count);
+              quadCount.add(count);
+            });
     return new PartResult(
         partQuadCount.sum(),
         graphIds.toLongArray(),
         invalidLineCount.sum(),
-        invalidLines.toByteArray());
+        invalidLines.toByteArray(),
+        warning);
   }
 
   private static void addGraphIds(long[] quads, LongSet graphIds) {

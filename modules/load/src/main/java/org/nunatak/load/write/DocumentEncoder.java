@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
@@ -17,6 +18,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.DocumentPiece;
 import org.nunatak.load.parse.InvalidLineHandler;
+import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.runtime.StoreException;
@@ -51,6 +53,7 @@ public final class DocumentEncoder {
   private final ExecutorService workers;
   private final ThreadLocal<QuadEncoder> encoders;
   private final Semaphore piecePermits;
+  private volatile List<JsonLdContext> nodeContexts = List.of();
 
   DocumentEncoder(Gateway gateway, LoadThrottle throttle, long memoryByteLimit) {
     dictionary = gateway.getDictionary();
@@ -74,21 +77,36 @@ public final class DocumentEncoder {
     piecePermits = new Semaphore(workerCount, true);
   }
 
+  public void setNodeContexts(List<JsonLdContext> contexts) {
+    nodeContexts = contexts;
+  }
+
+  /** Returns {@code source} with the JSON-LD contexts of this node's settings. */
+  public RdfSource addNodeContexts(RdfSource source) {
+    return source.addContexts(nodeContexts);
+  }
+
   public int getWorkerCount() {
     return workerCount;
   }
 
   /**
    * Reads and encodes {@code input} on one worker, which also calls the handler and the consumer.
+   * Returns a warning about ignored input, or null.
    */
-  public void encodePart(
+  public @Nullable String encodePart(
       InputStream input,
       RdfSource source,
       @Nullable InvalidLineHandler invalidLineHandler,
       Consumer<long[]> consumer) {
+    AtomicReference<@Nullable String> warning = new AtomicReference<>();
     BatchSource batches =
-        batchConsumer -> RdfParser.parseDocument(input, source, batchConsumer, invalidLineHandler);
+        batchConsumer ->
+            warning.set(
+                RdfParser.parseDocument(
+                    input, addNodeContexts(source), batchConsumer, invalidLineHandler));
     Futures.await(CompletableFuture.runAsync(() -> encodeBatches(batches, consumer), workers));
+    return warning.get();
   }
 
   /**
@@ -101,7 +119,7 @@ public final class DocumentEncoder {
     AtomicBoolean isFirstPiece = new AtomicBoolean(true);
     RdfParser.splitDocument(
         input,
-        source,
+        addNodeContexts(source),
         piece -> {
           if (isFirstPiece.getAndSet(false) || piece.isOversized()) {
             drainResults(results, 0, consumer);

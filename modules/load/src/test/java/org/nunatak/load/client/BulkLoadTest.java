@@ -69,6 +69,7 @@ class BulkLoadTest {
         null,
         GRAPH,
         null,
+        List.of(),
         replacesGraph,
         false,
         invalidLines,
@@ -197,7 +198,8 @@ class BulkLoadTest {
   @Test
   void replacesEachNamedGraphOfTheInput() {
     LoadOptions options =
-        new LoadOptions(null, null, null, false, true, null, null, directory, PART_BYTE_COUNT);
+        new LoadOptions(
+            null, null, null, List.of(), false, true, null, null, directory, PART_BYTE_COUNT);
     IntFunction<String> createQuads =
         version ->
             IntStream.range(0, 5000)

@@ -29,7 +29,7 @@ import org.nunatak.runtime.StoreException;
 class LineParserTest {
   /** An empty scope keeps labels as written. */
   private static final RdfSource SOURCE =
-      new RdfSource("input", RdfFormat.NQUADS, null, null, "", 0, 0);
+      new RdfSource("input", RdfFormat.NQUADS, null, null, "", 0, 0, List.of());
 
   private static final String[] IRI_PIECES = {
     "a", "/b", "#", "%zz", "é", "𝄞", "\\u00E9", "\\U0001D11E", "|", "{", "0123456789"

@@ -2,6 +2,7 @@ package org.nunatak.server.settings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -10,9 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.write.LoadThrottle;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.security.RemoteHostPolicy;
@@ -233,6 +236,12 @@ public final class SharedSettings {
   public Duration loadTimeout = Duration.ZERO;
 
   @Option(
+      names = "--jsonld-contexts",
+      paramLabel = "FILE",
+      description = "A file with a line URL=FILE for each local copy of a remote JSON-LD context.")
+  public @Nullable Path jsonLdContextList;
+
+  @Option(
       names = "--guaranteed-load-rate",
       paramLabel = "COUNT",
       defaultValue = "" + LoadThrottle.DEFAULT_GUARANTEED_RATE,
@@ -319,6 +328,19 @@ public final class SharedSettings {
         maximumLocalCopyBytes,
         maximumCopyBytesPerSecond,
         relayThreshold);
+  }
+
+  /** Reads the files that {@code jsonld-contexts} lists, which are relative to it. */
+  public List<JsonLdContext> readJsonLdContexts() throws IOException {
+    List<JsonLdContext> contexts = new ArrayList<>();
+    if (jsonLdContextList != null) {
+      for (String line : TextFiles.readText(jsonLdContextList).lines().toList()) {
+        if (!line.isBlank() && !line.stripLeading().startsWith("#")) {
+          contexts.add(JsonLdContext.readEntry(line, jsonLdContextList.resolveSibling("")));
+        }
+      }
+    }
+    return contexts;
   }
 
   public RemoteHostPolicy getRemoteHostPolicy() {
