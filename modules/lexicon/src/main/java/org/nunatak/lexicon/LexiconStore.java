@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
@@ -267,7 +268,7 @@ public final class LexiconStore implements Lexicon {
         // The error names no file, so the next start verifies all of them.
         environment.halt(failure);
       }
-      throw failure;
+      throw new DamagedReplicaException(failure);
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.MappedFile;
 
 /**
@@ -199,7 +200,7 @@ final class SegmentRun implements TermRun {
 
   private CorruptDataException reportDamage(CorruptDataException failure) {
     segment.reportDamage(this, failure);
-    return failure;
+    return new DamagedReplicaException(failure);
   }
 
   private TermBlock loadBlock(int offset, ReadBuffers buffers) {

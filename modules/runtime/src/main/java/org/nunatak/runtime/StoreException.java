@@ -14,7 +14,9 @@ public final class StoreException extends RuntimeException {
     SNAPSHOT_COLLECTED,
     /** The request exceeds a stated limit. Nothing was applied. */
     LIMIT_EXCEEDED,
-    /** No majority is reachable, or the node is overloaded. Nothing was applied. */
+    /**
+     * No majority is reachable, or the node is overloaded or being repaired. Nothing was applied.
+     */
     UNAVAILABLE,
     /** The deadline passed or a connection was lost. The outcome is unknown. */
     TIMEOUT,
@@ -45,6 +47,9 @@ public final class StoreException extends RuntimeException {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof StoreException storeException) {
         return storeException;
+      }
+      if (cause instanceof DamagedReplicaException) {
+        return new StoreException(Code.UNAVAILABLE, String.valueOf(cause.getMessage()));
       }
     }
     return new StoreException(failure);

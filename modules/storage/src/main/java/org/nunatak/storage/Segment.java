@@ -17,6 +17,7 @@ import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.MappedFile;
 import org.nunatak.runtime.StoreException;
@@ -51,10 +52,11 @@ final class Segment {
   private final long[] groupPrefixes;
   private final Supplier<ZoneMap> zoneMap = Suppliers.memoize(() -> new ZoneMap(this));
   private final String name;
-  private final Consumer<CorruptDataException> corruptionHandler;
+  private final @Nullable Consumer<CorruptDataException> corruptionHandler;
 
   /** Opens a segment that passes damage found by a later read to the handler before it throws. */
-  Segment(MappedFile file, String name, Consumer<CorruptDataException> corruptionHandler) {
+  Segment(
+      MappedFile file, String name, @Nullable Consumer<CorruptDataException> corruptionHandler) {
     this.file = file;
     data = ByteBuffers.wrapMemory(file.getMemory());
     this.name = name;
@@ -98,7 +100,7 @@ final class Segment {
 
   /** Opens a segment whose corruption is reported only by the exception. */
   Segment(MemorySegment memory, String name) {
-    this(MappedFile.wrap(memory), name, _ -> {});
+    this(MappedFile.wrap(memory), name, null);
   }
 
   /** Opens a segment from another node and verifies all its blocks. */
@@ -298,8 +300,11 @@ final class Segment {
   }
 
   private CorruptDataException handleCorruption(CorruptDataException failure) {
+    if (corruptionHandler == null) {
+      return failure;
+    }
     corruptionHandler.accept(failure);
-    return failure;
+    return new DamagedReplicaException(failure);
   }
 
   private static int comparePairs(

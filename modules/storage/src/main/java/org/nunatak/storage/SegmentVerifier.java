@@ -75,7 +75,7 @@ final class SegmentVerifier implements VerifiableFiles {
     }
     try (MappedFile file = disk.mapFileForRandomAccess(name)) {
       file.prefetch(0, expectedSize);
-      Segment segment = new Segment(file, name, _ -> {});
+      Segment segment = new Segment(file, name, null);
       SegmentNames.checkFingerprint(name, segment);
       segment.verifyBlocks();
       segment.verifyFilter();

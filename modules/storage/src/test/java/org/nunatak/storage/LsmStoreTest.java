@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
@@ -214,7 +213,9 @@ class LsmStoreTest {
       file.write(100, ByteBuffer.allocate(100));
     }
 
-    assertThatThrownBy(() -> readKeys(1)).isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(() -> readKeys(1))
+        .extracting(failure -> StoreException.from(failure).getCode())
+        .isEqualTo(StoreException.Code.UNAVAILABLE);
     assertThat(store.findDamage().fileNames()).containsExactly(findSegmentName(disk));
     store.close();
   }

@@ -1,0 +1,13 @@
+package org.nunatak.runtime;
+
+/**
+ * A read has met damage in a replica's file, and recorded it for repair. Another replica can
+ * answer.
+ */
+public final class DamagedReplicaException extends CorruptDataException {
+  private static final long serialVersionUID = 1L;
+
+  public DamagedReplicaException(CorruptDataException cause) {
+    super("a file of this node is damaged: " + cause.getMessage(), cause);
+  }
+}
