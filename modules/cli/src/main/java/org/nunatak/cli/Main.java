@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
 import picocli.CommandLine;
@@ -79,6 +80,7 @@ public final class Main {
       case CommandException _,
           StoreException _,
           CorruptDataException _,
+          DivergenceException _,
           UnsupportedFormatException _,
           IOException _,
           IllegalArgumentException _ ->

@@ -159,7 +159,11 @@ public final class LogSubscription {
       timeoutCount = 0;
     }
     LogFetch.Response response = part.response();
-    if (response instanceof LogFetch.Unavailable || isLagging(attempt, part)) {
+    // A voter other than the leader may itself be the one that has diverged from the cluster.
+    boolean isDisputed =
+        response instanceof LogFetch.Diverged
+            && !attempt.source().peer().equals(leaderTracker.getLeader());
+    if (response instanceof LogFetch.Unavailable || isDisputed || isLagging(attempt, part)) {
       recordFailure(attempt);
       startPacing(attempt);
     } else if (subscriber.isAt(part.afterPosition(), part.afterHash())) {

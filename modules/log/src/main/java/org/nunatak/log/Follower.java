@@ -1,8 +1,7 @@
 package org.nunatak.log;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DivergenceException;
 
 /** A member's side of replication from one leader in one term. */
 final class Follower {
@@ -39,11 +38,9 @@ final class Follower {
         previousId.position() < outline.getBasePosition() || outline.containsId(previousId);
     boolean lacksVoters = outline.getVoters().peers().isEmpty();
     if (append.base() != null && (!isAttached || lacksVoters)) {
-      checkState(
-          previousId.position() > store.getCommitPosition() || lacksVoters,
-          "log mismatch: the leader's base %s conflicts with the log committed through %s",
-          previousId,
-          store.getCommitPosition());
+      if (!lacksVoters) {
+        store.checkReplaceable(previousId);
+      }
       store.resetEntries(append.base());
     } else if (!isAttached) {
       messenger.send(
@@ -76,10 +73,11 @@ final class Follower {
   private void addEntry(Entry entry) {
     LogOutline outline = store.getOutline();
     if (entry.position() > outline.getLastPosition()) {
-      checkState(
-          entry.followsHash(outline.getLastHash()),
-          "log mismatch: the leader's entry %s does not continue the local hash chain",
-          entry.position());
+      if (!entry.followsHash(outline.getLastHash())) {
+        throw new DivergenceException(
+            "the leader's entry %d does not continue this log's hash chain"
+                .formatted(entry.position()));
+      }
       store.addEntry(entry);
     } else if (entry.position() > outline.getBasePosition()
         && outline.getId(entry.position()).term() != entry.term()) {
@@ -93,11 +91,7 @@ final class Follower {
     if (previousId.position() > outline.getLastPosition()) {
       return outline.getLastPosition() + 1;
     }
-    checkState(
-        previousId.position() > store.getCommitPosition(),
-        "log mismatch: the leader's entry %s conflicts with the log committed through %s",
-        previousId,
-        store.getCommitPosition());
+    store.checkReplaceable(previousId);
     return Math.max(store.getCommitPosition() + 1, outline.findTermStart(previousId.position()));
   }
 

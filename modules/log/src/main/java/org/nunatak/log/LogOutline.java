@@ -77,6 +77,13 @@ final class LogOutline {
         && getId(id.position()).equals(id);
   }
 
+  /** Returns whether the entries through {@code commitPosition} rule out {@code id}. */
+  boolean contradictsId(EntryId id, long commitPosition) {
+    return id.position() > commitPosition
+        ? id.term() < getId(commitPosition).term()
+        : id.position() >= basePosition && !containsId(id);
+  }
+
   /** Returns the first known position with the same term as {@code position}. */
   long findTermStart(long position) {
     return requireNonNull(termsByFirstPosition.floorKey(position));

@@ -1,13 +1,12 @@
 package org.nunatak.log;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 
@@ -56,7 +55,7 @@ final class LogStore {
       throw failure;
     }
     commitPosition = outline.getBasePosition();
-    recoveredCommitPosition = files.getCommitPosition();
+    recoveredCommitPosition = Math.min(files.getCommitPosition(), outline.getLastPosition());
     unverifiedReason = files.getUnverifiedReason();
     cache.reset(outline.getLastPosition() + 1);
     writer =
@@ -116,15 +115,23 @@ final class LogStore {
 
   /** Like {@link #addEntry}, but the write waits for {@link #writeStagedEntries}. */
   void stageEntry(Entry entry) {
-    checkState(
-        entry.position() > commitPosition,
-        "log mismatch: entry %s of term %s conflicts with the log committed through %s",
-        entry.position(),
-        entry.term(),
-        commitPosition);
+    checkReplaceable(new EntryId(entry.term(), entry.position()));
     outline.addEntry(entry);
     cache.addEntry(entry);
     stagedEntries.add(entry);
+  }
+
+  /**
+   * Checks that the leader's entry {@code id}, which this log lacks, contradicts no committed one.
+   *
+   * @throws DivergenceException if it does
+   */
+  void checkReplaceable(EntryId id) {
+    if (id.position() <= getKnownCommitPosition()) {
+      throw new DivergenceException(
+          "the leader's entry %d of term %d conflicts with this log, which is committed through %d"
+              .formatted(id.position(), id.term(), getKnownCommitPosition()));
+    }
   }
 
   void writeStagedEntries() {
@@ -170,6 +177,10 @@ final class LogStore {
   /** Like {@link #getCommitPosition}, but includes what was known before the last restart. */
   long getKnownCommitPosition() {
     return Math.max(commitPosition, recoveredCommitPosition);
+  }
+
+  EntryId getKnownCommitId() {
+    return outline.getId(getKnownCommitPosition());
   }
 
   void advanceCommitPosition(long position) {

@@ -56,18 +56,24 @@ sealed interface Message {
   /** Tells the sender of an outdated message about the current term. */
   record TermNotice() implements Message {}
 
-  /** Asks what the receiver has seen. Handled at any time, and never changes a term. */
-  record StatusRequest(long incarnation) implements Message {}
+  /**
+   * Asks what the receiver has seen. Handled at any time, and never changes a term.
+   *
+   * @param commitId the last entry that the sender knows to be committed
+   */
+  record StatusRequest(long incarnation, EntryId commitId) implements Message {}
 
   /**
    * Answers the request of {@code incarnation}.
    *
    * @param isVerified whether the sender's log has all that the sender ever acknowledged
+   * @param hasConflict whether the sender's committed entries rule out the request's commit ID
    */
   record Status(
       long incarnation,
       boolean isLeader,
       boolean isVerified,
+      boolean hasConflict,
       EntryId voteFloor,
       EntryId lastId,
       Voters voters,

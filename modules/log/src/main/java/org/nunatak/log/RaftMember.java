@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +88,8 @@ final class RaftMember implements Election.Listener {
       election.handleTick();
       if (++leaderSilentTicks % Timing.REMOVAL_CHECK_TICKS == 0) {
         messenger.sendToOthers(
-            store.getOutline().getVoters(), new Message.StatusRequest(incarnation));
+            store.getOutline().getVoters(),
+            new Message.StatusRequest(incarnation, store.getKnownCommitId()));
       }
     } else if (!leader.hasQuorum()) {
       resign(NO_SUCCESSOR);
@@ -242,6 +244,7 @@ final class RaftMember implements Election.Listener {
             request.incarnation(),
             leader != null,
             store.isVerified(),
+            outline.contradictsId(request.commitId(), commitPosition),
             store.getState().voteFloor(),
             outline.getLastId(),
             outline.getVoters(),
@@ -252,6 +255,12 @@ final class RaftMember implements Election.Listener {
   private void handleStatus(Peer sender, long term, Message.Status status) {
     if (status.incarnation() != incarnation) {
       return;
+    }
+    if (status.hasConflict() && status.isLeader() && term >= store.getTerm()) {
+      // The leader sends no entries to a voter that it has removed, and this one would release its.
+      throw new DivergenceException(
+          "the log of the leader %s lacks this log's committed entry %d"
+              .formatted(sender, store.getKnownCommitPosition()));
     }
     guard.handleStatus(sender.nodeId(), term, status);
     if (leader == null

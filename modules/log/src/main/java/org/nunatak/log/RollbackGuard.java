@@ -67,14 +67,14 @@ final class RollbackGuard {
   }
 
   void requestStatuses() {
-    messenger.sendToOthers(voters, new Message.StatusRequest(incarnation));
+    messenger.sendToOthers(voters, createRequest());
     updateState();
   }
 
   /** Asks the sender of an ignored message, who may know voters that this member does not. */
   void requestStatus(Peer peer) {
     if (!reports.containsKey(peer.nodeId())) {
-      messenger.send(peer, new Message.StatusRequest(incarnation));
+      messenger.send(peer, createRequest());
     }
   }
 
@@ -104,10 +104,14 @@ final class RollbackGuard {
     boolean isNewer = votersLastId.isBefore(status.lastId()) || voters.peers().isEmpty();
     if (isNewer && !status.voters().peers().isEmpty() && !status.voters().equals(voters)) {
       voters = status.voters();
-      messenger.sendToOthers(voters, new Message.StatusRequest(incarnation));
+      messenger.sendToOthers(voters, createRequest());
     }
     votersLastId = Comparators.max(votersLastId, status.lastId());
     updateState();
+  }
+
+  private Message.StatusRequest createRequest() {
+    return new Message.StatusRequest(incarnation, store.getKnownCommitId());
   }
 
   private void updateState() {

@@ -14,6 +14,8 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DivergenceException;
+import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.UnsupportedFormatException;
@@ -86,12 +88,13 @@ public final class NodeFactory {
   private void runStep(Runnable step) {
     try {
       step.run();
-    } catch (CorruptDataException | UnsupportedFormatException failure) {
+    } catch (CorruptDataException | DivergenceException | UnsupportedFormatException failure) {
       future.completeExceptionally(failure);
     }
   }
 
   private void recoverIdentity() {
+    DivergenceMarker.checkAbsent(disk);
     NodeIdentity identity = null;
     try {
       identity = NodeIdentity.read(disk);

@@ -10,6 +10,7 @@ import org.nunatak.cluster.LogSubscription.Source;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DivergenceException;
 
 /** Applies this node's part of the log, from its relay or a voter. Confined to the apply loop. */
 final class LogFollower implements LogSubscription.Subscriber {
@@ -75,7 +76,7 @@ final class LogFollower implements LogSubscription.Subscriber {
       case LogFetch.Advance advance -> context.writer().apply(advance);
       case LogFetch.FilterRequired _ -> filterHolder = null;
       case LogFetch.Diverged(long expectedHash) ->
-          throw new IllegalStateException(
+          throw new DivergenceException(
               "the log has hash %016x at position %d, but this node applied hash %016x"
                   .formatted(
                       expectedHash, context.getState().position(), context.getState().hash()));

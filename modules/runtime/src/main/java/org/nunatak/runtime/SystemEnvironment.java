@@ -95,6 +95,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       try {
         LOGGER.error("halting the node", cause);
         DamageMarker.recordFailure(disk, cause);
+        DivergenceMarker.recordFailure(disk, cause);
       } finally {
         haltHandler.accept(cause);
       }

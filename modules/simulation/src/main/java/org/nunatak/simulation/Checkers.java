@@ -9,20 +9,23 @@ record Checkers(
     RetractionConflicts retractionConflicts,
     MinorityRefusal minorityRefusal,
     NoInternalErrors noInternalErrors) {
+  static Checkers create(RunContext context) {
+    return new Checkers(
+        new SnapshotContents(context),
+        new MonotonicSnapshots(context.recorder()),
+        new UniqueTermIds(context.recorder()),
+        new TruthfulOutcomes(context),
+        new RetractionConflicts(context),
+        new MinorityRefusal(context),
+        new NoInternalErrors(context));
+  }
+
   /** Creates these checkers, and starts those that watch the cluster by themselves. */
   static Checkers start(RunContext context) {
     new SingleLog(context).startPolling();
     context.cluster().addSubmissionListener(new DurableAcknowledgements(context));
     context.history().addStateListener(new SafeReconfiguration(context.recorder()));
-    Checkers checkers =
-        new Checkers(
-            new SnapshotContents(context),
-            new MonotonicSnapshots(context.recorder()),
-            new UniqueTermIds(context.recorder()),
-            new TruthfulOutcomes(context),
-            new RetractionConflicts(context),
-            new MinorityRefusal(context),
-            new NoInternalErrors(context));
+    Checkers checkers = create(context);
     context
         .history()
         .addTermListener(

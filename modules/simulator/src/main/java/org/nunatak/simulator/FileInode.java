@@ -64,6 +64,11 @@ final class FileInode implements Inode {
     return new FileStamp(inodeNumber, changeCount, changeCount);
   }
 
+  void setStamp(FileStamp stamp) {
+    inodeNumber = stamp.inodeNumber();
+    changeCount = stamp.changeNanos();
+  }
+
   void read(long offset, ByteBuffer target) {
     if (offset + target.remaining() > visible.size) {
       throw new UncheckedIOException(

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileStamp;
 
 /** An in-memory disk that keeps only what {@link Disk} promises, with injectable faults. */
 public final class SimulatedDisk extends SimulatedDirectory {
@@ -69,6 +70,20 @@ public final class SimulatedDisk extends SimulatedDirectory {
       device.root.copyFrom(source.device.root);
       crash();
     }
+  }
+
+  /**
+   * Returns an action that resets the disk to its current contents together with their inode
+   * numbers and change times, as the rollback of a block device or a virtual machine does.
+   */
+  public Runnable takeDeviceSnapshot() {
+    SimulatedDisk contents = copy();
+    Map<String, FileStamp> stamps = new TreeMap<>();
+    listFiles().forEach((path, file) -> stamps.put(path, file.getStamp(device.random)));
+    return () -> {
+      restoreFrom(contents);
+      listFiles().forEach((path, file) -> file.setStamp(requireNonNull(stamps.get(path))));
+    };
   }
 
   /** Returns the sizes of all files by their slash-separated paths. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.DamageMarker;
+import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
 
 /**
@@ -128,6 +129,7 @@ public final class SimulatedNode {
     kill();
     try {
       DamageMarker.recordFailure(disk, cause);
+      DivergenceMarker.recordFailure(disk, cause);
     } catch (PowerLossError lostPower) {
       powerOff();
     }
