@@ -1,16 +1,20 @@
 package org.nunatak.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.simulator.SimulatedDisk;
+import org.nunatak.simulator.SimulatedNode;
+import org.nunatak.simulator.Simulation;
 
 /** Faults that damage a disk. Those that lose synced data are for a fully replicated cluster. */
 final class DiskFaults {
-  private record Backup(long nodeId, SimulatedDisk disk) {}
+  private record Backup(long nodeId, SimulatedDisk disk, Runnable deviceRollback) {}
 
   /** Shorter than an election timeout. */
   private static final Duration LAG_DURATION = Duration.ofMillis(350);
@@ -26,7 +30,7 @@ final class DiskFaults {
     random = context.getRandom();
   }
 
-  /** Makes writes or syncs fail for a while. The machine is then repaired and rebooted. */
+  /** Makes writes or syncs fail for a while. Without a reboot, failed writes stay readable. */
   void failWrites(Member member) {
     SimulatedDisk disk = member.getMachine().getDisk();
     if (member.hasFailingDisk()) {
@@ -47,7 +51,11 @@ final class DiskFaults {
             () -> {
               disk.setCapacityBytes(Long.MAX_VALUE);
               disk.failNextSyncs(0);
-              member.getMachine().crash();
+              if (random.nextBoolean()) {
+                member.getMachine().crash();
+              } else {
+                member.getMachine().kill();
+              }
               member.setFailingDisk(false);
               transientFaults.scheduleStart(member, Duration.ZERO);
             });
@@ -55,54 +63,107 @@ final class DiskFaults {
 
   void wipeDisk(Member member) {
     loseData("wiped disk", member, SimulatedDisk::wipe);
+    member.allowNewIdentity();
     transientFaults.scheduleStart(member, Choices.drawDuration(random, 5000));
   }
 
-  void corruptDisk(Member member) {
-    member.markCorrupt();
-    loseData(
-        "corrupt disk",
-        member,
-        disk ->
-            context
-                .recorder()
-                .traceEvent("corrupt file", String.valueOf(disk.corruptRandomFile())));
-    context.cluster().startMember(member);
+  /** Kills {@code member}, damages one of its files or restores an old copy, and starts it. */
+  void damageDisk(Member member) {
+    if (stopWithDurableMark(member)) {
+      damageStoppedDisk(member, "");
+      transientFaults.scheduleStart(member, Choices.drawDuration(random, 2000));
+    }
   }
 
   void takeBackup(Member member) {
+    SimulatedDisk disk = member.getMachine().getDisk();
     backupsByMember.put(
-        member, new Backup(member.getNodeId(), member.getMachine().getDisk().copy()));
+        member, new Backup(member.getNodeId(), disk.copy(), disk.takeDeviceSnapshot()));
   }
 
-  /** Restores the last backup of {@code member}, if it has one of its current identity. */
-  void rollBackDisk(Member member) {
-    Backup backup = backupsByMember.get(member);
-    if (backup != null && backup.nodeId() == member.getNodeId()) {
-      loseData("rolled-back disk", member, disk -> disk.restoreFrom(backup.disk()));
+  /** Rolls the device of {@code member} back to its last backup, which leaves no trace. */
+  void rollBackDevice(Member member) {
+    Backup backup = findBackup(member);
+    if (backup != null) {
+      loseData("rolled-back device", member, _ -> backup.deviceRollback().run());
       context.cluster().startMember(member);
     }
   }
 
   /**
-   * Lets only a bare majority of the log voters receive entries, and then rolls one of them back.
-   * Together with it, the lagging voters are a majority that lacks committed entries.
+   * Lets only a bare majority of the log voters receive entries, and then makes one of them lose
+   * those. Together with it, the lagging voters are a majority that lacks committed entries. Unless
+   * the loss leaves no trace, the other holders of the entries are unreachable when it starts.
    */
-  void rollBackBareMajority(Member leader, List<Member> followers) {
+  void damageBareMajority(Member leader, List<Member> followers) {
     List<Member> shuffled = Choices.pickSeveral(random, followers, followers.size());
     List<Member> lagging = shuffled.subList(0, shuffled.size() / 2);
-    Member victim = shuffled.getLast();
+    List<Member> holders = new ArrayList<>(shuffled.subList(lagging.size(), shuffled.size()));
+    Member victim = holders.removeLast();
+    holders.add(leader);
     context.recorder().traceEvent("lagging voters", lagging);
     takeBackup(victim);
-    lagging.forEach(member ->
-        context.simulation().getNetwork().blockLink(leader.getMachine(), member.getMachine()));
-    context.simulation().schedule(LAG_DURATION, victim.getMachine()::crash);
-    context
-        .simulation()
-        .schedule(LAG_DURATION.plusMillis(random.nextInt(300, 1300)), () -> rollBackDisk(victim));
-    context
-        .simulation()
-        .schedule(LAG_DURATION.multipliedBy(6), transientFaults::healNetworkAndDisks);
+    Simulation simulation = context.simulation();
+    lagging.forEach(
+        member -> simulation.getNetwork().blockLink(leader.getMachine(), member.getMachine()));
+    simulation.schedule(LAG_DURATION.multipliedBy(6), transientFaults::healNetworkAndDisks);
+    if (random.nextInt(4) == 0) {
+      simulation.schedule(LAG_DURATION, victim.getMachine()::crash);
+      simulation.schedule(
+          LAG_DURATION.plusMillis(random.nextInt(300, 1300)), () -> rollBackDevice(victim));
+      return;
+    }
+    simulation.schedule(
+        LAG_DURATION,
+        () -> {
+          if (stopWithDurableMark(victim)) {
+            transientFaults.suspendMembers(holders, Duration.ofMillis(random.nextInt(3000, 8000)));
+            damageStoppedDisk(victim, random.nextBoolean() ? "/log/segment" : "/log/");
+            context.cluster().startMember(victim);
+          }
+        });
+  }
+
+  /**
+   * Stops a node, and returns false if it was not running. Damage to what the log synced after its
+   * last durable sync mark may look like a torn write, and is outside the guarantees.
+   */
+  private boolean stopWithDurableMark(Member member) {
+    SimulatedNode machine = member.getMachine();
+    if (member.getSession() == null || member.hasFailingDisk()) {
+      return false;
+    }
+    machine.getDisk().syncFile(member.getStorePath() + "/log/synced");
+    machine.crash();
+    return true;
+  }
+
+  private void damageStoppedDisk(Member member, String pathPart) {
+    SimulatedDisk disk = member.getMachine().getDisk();
+    Backup backup = findBackup(member);
+    if (backup != null && random.nextInt(5) == 0) {
+      loseData("old copy", member, _ -> disk.restoreFrom(backup.disk()));
+      return;
+    }
+    String path = FileDamage.pickFile(random, disk, pathPart);
+    if (path.isEmpty()) {
+      return;
+    }
+    FileDamage damage = Choices.pick(random, List.of(FileDamage.values()));
+    String damagedPath =
+        damage.damageFile(random, disk, backup == null ? new SimulatedDisk(0) : backup.disk(), path);
+    context.recorder().traceEvent("damaged file, " + damage, member + " " + damagedPath);
+    member.setDiskLossNanos(context.getNanoTime());
+    member.markCorrupt();
+    if (!damagedPath.contains("/") || damagedPath.contains("/log")) {
+      member.allowNewIdentity();
+    }
+  }
+
+  /** Returns the last backup of {@code member}, if it is of its current identity. */
+  private @Nullable Backup findBackup(Member member) {
+    Backup backup = backupsByMember.get(member);
+    return backup != null && backup.nodeId() == member.getNodeId() ? backup : null;
   }
 
   private void loseData(String name, Member member, Consumer<SimulatedDisk> damage) {

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import org.nunatak.replica.DamageStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ final class FaultSchedule {
   /** The time without faults in which a rolled-back voter can reach the other voters. */
   private static final Duration QUIET_TIME = Duration.ofMillis(2500);
 
+  private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
   private static final int MIN_NODE_COUNT_FOR_DATA_LOSS = 3;
 
   private final RunContext context;
@@ -32,6 +36,7 @@ final class FaultSchedule {
   private final RandomGenerator random;
   private final TransientFaults transientFaults;
   private final DiskFaults diskFaults;
+  private final Set<Session> scrubbingSessions = new HashSet<>();
   private @Nullable ClusterStatus lastStatus;
   private long quietUntilNanos;
   private long lastLossNanos;
@@ -74,7 +79,7 @@ final class FaultSchedule {
     switch (random.nextInt(20)) {
       case 0 -> diskFaults.failWrites(target);
       case 1 -> addNode();
-      case 5 -> loseDiskUnannounced(target);
+      case 5, 6 -> loseDiskUnannounced(target);
       case 2, 3, 4 -> prepareLoss();
       default -> transientFaults.injectFault(target, hasFormed);
     }
@@ -92,7 +97,11 @@ final class FaultSchedule {
   private void loseDiskUnannounced(Member target) {
     if (isRepaired && !isLossDue) {
       recordLoss();
-      diskFaults.wipeDisk(target);
+      if (random.nextInt(3) == 0) {
+        diskFaults.wipeDisk(target);
+      } else {
+        diskFaults.damageDisk(target);
+      }
     }
   }
 
@@ -124,6 +133,10 @@ final class FaultSchedule {
       if (!member.getMachine().isRunning() && (isStopped || member.isCorrupt())) {
         transientFaults.scheduleStart(member, Duration.ZERO);
       }
+      Session session = member.getSession();
+      if (session != null && member.isCorrupt()) {
+        checkRepair(member, session);
+      }
     }
     if (isStopped) {
       return;
@@ -141,6 +154,20 @@ final class FaultSchedule {
                     .schedule(Duration.ZERO, () -> handleStatus(value, requestNanos))));
   }
 
+  /** Counts the damage as gone once a whole scrub pass has followed the one that found it. */
+  private void checkRepair(Member member, Session session) {
+    DamageStatistics statistics = session.getNode().getDamageStatistics();
+    if (scrubbingSessions.add(session)) {
+      session.getNode().setScrubInterval(SCRUB_INTERVAL);
+    } else if (statistics.scrubPassCount() > 1 && !statistics.hasUnrepairedDamage()) {
+      context.recorder().traceEvent("damage repaired", member);
+      scrubbingSessions.remove(session);
+      member.markRepaired();
+      member.setDiskLossNanos(context.getNanoTime());
+      recordLoss();
+    }
+  }
+
   private void handleStatus(ClusterStatus status, long requestNanos) {
     lastStatus = status;
     if (isStopped
@@ -151,7 +178,10 @@ final class FaultSchedule {
     hasFormed = true;
     List<Member> members = cluster.listMembers();
     if (members.size() < MIN_NODE_COUNT_FOR_DATA_LOSS
-        || members.stream().anyMatch(member -> member.isCorrupt() || member.hasFailingDisk())) {
+        || members.stream().anyMatch(member -> member.isCorrupt() || member.hasFailingDisk())
+        || members.stream()
+            .filter(member -> status.metadata().logVoters().contains(member.getNodeId()))
+            .anyMatch(member -> !member.hasVerifiedLog())) {
       return;
     }
     isRepaired = true;
@@ -174,20 +204,20 @@ final class FaultSchedule {
         cluster.listMembers().size()
             > Math.max(MIN_NODE_COUNT_FOR_DATA_LOSS, status.metadata().replicationFactor());
     quietUntilNanos = context.getNanoTime();
-    switch (random.nextInt(hasSpareNode ? 6 : 4)) {
+    switch (random.nextInt(hasSpareNode ? 8 : 6)) {
       case 0 -> pickMinority(status, target).forEach(diskFaults::wipeDisk);
-      case 1 -> runQuietly(() -> diskFaults.corruptDisk(target));
-      case 2 -> runQuietly(() -> pickMinority(status, target).forEach(diskFaults::rollBackDisk));
-      case 3 ->
+      case 1 -> pickMinority(status, target).forEach(diskFaults::damageDisk);
+      case 2 -> runQuietly(() -> pickMinority(status, target).forEach(diskFaults::rollBackDevice));
+      case 3, 4, 5 ->
           runQuietly(() ->
-              diskFaults.rollBackBareMajority(
+              diskFaults.damageBareMajority(
                   requireNonNull(cluster.findMember(status.leaderId())),
                   cluster.listMembers().stream()
                       .filter(member ->
                           member.getNodeId() != status.leaderId()
                               && status.metadata().logVoters().contains(member.getNodeId()))
                       .toList()));
-      case 4 -> cluster.retireMember(target);
+      case 6 -> cluster.retireMember(target);
       default -> decommissionMember(target);
     }
   }

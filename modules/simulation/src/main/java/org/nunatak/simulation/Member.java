@@ -11,6 +11,7 @@ final class Member {
   private long nodeId;
   private boolean isRetired;
   private long corruptNodeId;
+  private long replaceableNodeId;
   private boolean hasFailingDisk;
   private long diskLossNanos = Long.MIN_VALUE / 2;
 
@@ -65,7 +66,30 @@ final class Member {
     corruptNodeId = nodeId;
   }
 
-  /** Returns whether the files of the current identity may have an injected bit flip. */
+  void markRepaired() {
+    corruptNodeId = 0;
+  }
+
+  /** Records that the identity file or the log of the current identity has been damaged. */
+  void allowNewIdentity() {
+    replaceableNodeId = nodeId;
+  }
+
+  /** Returns whether the node has no identity yet, or a reason to give up the current one. */
+  boolean mayChangeIdentity() {
+    return nodeId == replaceableNodeId;
+  }
+
+  String getStorePath() {
+    return "store-" + nodeId;
+  }
+
+  /** Returns whether the log of the current identity counts as complete. */
+  boolean hasVerifiedLog() {
+    return machine.getDisk().getFileSizes().containsKey(getStorePath() + "/log/origin");
+  }
+
+  /** Returns whether the files of the current identity may have injected damage. */
   boolean isCorrupt() {
     return corruptNodeId != 0 && corruptNodeId == nodeId;
   }

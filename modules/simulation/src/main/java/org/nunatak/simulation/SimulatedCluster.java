@@ -106,6 +106,11 @@ final class SimulatedCluster {
                 new Balancer(scenario.settings()), environment.getRandom(), () -> isReshaping);
     NodeFactory.start(environment, transport, createSettings(member), placements)
         .thenAccept(node -> {
+          recorder.check(
+              this,
+              member.mayChangeIdentity() || member.getNodeId() == node.getGateway().getNodeId(),
+              "%s has given up its identity, although its log was not damaged",
+              member);
           member.beginSession(new Session(member, node, transport));
           node.getDecommissionFuture()
               .thenRun(() -> simulation.schedule(Duration.ZERO, () -> retireMember(member)));

@@ -50,12 +50,7 @@ final class TransientFaults {
               random.nextBoolean() ? context.cluster().listMembers() : pickGroup(target),
               SimulatedNode::crash,
               duration.dividedBy(4));
-      case 4 -> {
-        trace("pause", target, duration);
-        minorityRefusal.setMinority(List.of());
-        lastPauseEndNanos = Math.max(lastPauseEndNanos, context.getNanoTime() + duration.toNanos());
-        machine.pause(duration);
-      }
+      case 4 -> pauseMember(target, duration);
       case 5, 6 -> partitionNetwork(pickGroup(target), duration, hasFormed);
       case 7 -> blockLinks(target, duration);
       case 8 -> {
@@ -70,6 +65,15 @@ final class TransientFaults {
       }
       case 10 -> degradeNetwork();
       default -> restartGracefully(target);
+    }
+  }
+
+  /** Pauses or kills {@code members} for {@code duration}. */
+  void suspendMembers(List<Member> members, Duration duration) {
+    if (random.nextBoolean()) {
+      members.forEach(member -> pauseMember(member, duration));
+    } else {
+      stopMembers("kill", members, SimulatedNode::kill, duration);
     }
   }
 
@@ -111,6 +115,13 @@ final class TransientFaults {
                 context.cluster().startMember(member);
               }
             });
+  }
+
+  private void pauseMember(Member member, Duration duration) {
+    trace("pause", member, duration);
+    minorityRefusal.setMinority(List.of());
+    lastPauseEndNanos = Math.max(lastPauseEndNanos, context.getNanoTime() + duration.toNanos());
+    member.getMachine().pause(duration);
   }
 
   private void stopMembers(

@@ -149,17 +149,10 @@ public final class SimulatedDisk extends SimulatedDirectory {
     return offset;
   }
 
-  /** Flips one bit of a random file and returns its path, or null if all files are empty. */
-  public @Nullable String corruptRandomFile() {
+  /** Writes the file at {@code path} back, as the operating system may do at any time. */
+  public void syncFile(String path) {
     synchronized (device) {
-      List<Map.Entry<String, Long>> files =
-          getFileSizes().entrySet().stream().filter(file -> file.getValue() > 0).toList();
-      if (files.isEmpty()) {
-        return null;
-      }
-      Map.Entry<String, Long> file = files.get(device.random.nextInt(files.size()));
-      corruptByte(file.getKey(), device.random.nextLong(file.getValue()));
-      return file.getKey();
+      requireNonNull(listFiles().get(path), path).sync();
     }
   }
 
