@@ -1,0 +1,100 @@
+# When a voter may trust its files
+
+## Problem
+
+Three voters; C lags, A and B commit, B's disk loses that, A is paused, B and C start. At c011a3e they
+elected a leader and lost acknowledged commits in three ways, all reproduced on real processes:
+
+| B's disk | Why B voted |
+|---|---|
+| One flipped bit in the last record | No later frame proved that the record had been synced, so it was cut off as a torn write |
+| Store directory deleted, identity file kept | A missing log was created empty under the old node ID |
+| An older copy of the directory | The [rollback rule](raft-library.md#the-rollback-rule) accepted a majority after 2 s, and B itself was half of it |
+
+A fourth fault: after a failed fsync Linux keeps the pages readable and marks them clean. Recovery read
+them, called fsync, got success, and appended behind a hole.
+
+The rollback rule could not simply wait for all voters, because two nodes of three must serve after an
+ordinary restart. So the voter needs evidence of which kind of start this is.
+
+## Telling a damaged tail from a torn one
+
+| Option | Verdict |
+|---|---|
+| Sync a mark of the synced size before each acknowledgement | Exact, but two sequential fsyncs per commit |
+| Put the size being written into the file's header, under the same fsync | A short tail is still either torn or damaged |
+| Treat every invalid tail as possibly damaged, as "Protocol-Aware Recovery for Consensus-Based Storage" does for the last entry | The first plan. Dropped before it was built: one lost disk plus one ordinary power loss would stop three nodes for good, and a tail that vanishes whole would still go unnoticed |
+| Overwrite a mark after each fsync and before the acknowledgement, and sync it 250 ms later off the commit path; beyond the mark, judge by the shape (chosen) | Exact after a kill, and after a power loss for all but the last 250 ms plus one fsync |
+
+A power loss leaves each sector old or new, and the old contents are zeros or absent. So an invalid
+record of which no sector is zero or missing has been damaged. What remains is damage that looks like
+unwritten sectors, in the writes of the last 250 ms before a power loss. Those bytes on disk equal those of
+a power loss just before the fsync, so no recovery can tell the two apart.
+
+The mark is a file of its own, so that truncating or deleting a segment does not remove the evidence. It
+has 56 bytes and cannot tear. It costs one `pwrite` into the page cache per group commit and at most
+four fsyncs a second; neither was timed. It also holds the term and vote, which exposes an older `state`
+file, and the known commit position.
+
+A log that is shorter than its mark, or missing, costs the node its identity. That is the existing path
+for an empty disk, and needs no new protocol.
+
+## Telling a copy from the original
+
+No program can choose a file's inode number or change time. The change time of a segment is useless
+after a kill, because the last write is not on record. So the log has an empty file, `origin`, that is
+written once, and the mark holds a hash of its stamp. Two ways of restoring leave `origin` alone,
+because it does not differ:
+
+- `rsync -a` renames new files over the changed ones, so the hash covers the mark's own inode too.
+- `rsync -a --inplace` keeps the inode but sets the modification time back, so a mark whose change time
+  differs from its modification time also counts. After a write the two are equal.
+
+Such a log is *unverified*. The first step is to delete `origin`, so the doubt survives restarts without
+a new field in `state`, whose format is unchanged. A log from c011a3e has no `origin` and is unverified
+once: a copy taken before an upgrade is the most likely old copy of all.
+
+Rolling back a block device, a file system snapshot or a virtual machine restores the stamps too. The
+disk then equals that of a node which was down since the snapshot, and that node must vote.
+
+## Whom an unverified voter waits for
+
+The first guess was "a majority of the others", three of the four others among five voters. It is not
+enough. The silent voter may be a leader that still counts B's lost acknowledgement, and whose append
+reaches a third voter only after that one has answered B. Or it may be a candidate that holds B's lost
+vote for a term that nobody else has seen. Hearing the leader makes it forget B's progress, and hearing
+the candidate reveals the term. Waiting for all voters covers both, and costs little: where the others
+could cover B's quorums they are a majority, serve without B, and replace the silent voter.
+
+- The voters are those of the longest reported log. A removed voter has released its entries, so its
+  empty answer looked like agreement; it now reports its vote floor, which shows that later voters exist.
+- Reports to an unverified voter never expire. Otherwise A could answer once, fail, and be disregarded.
+- A node that is not among the voters needs only a majority of verified ones. Otherwise, after an upgrade,
+  no node could replace a dead voter.
+
+## Failed fsync
+
+Recovery writes the records again that no later frame proves synced, checks them once more in case a page
+was evicted meanwhile, and syncs. The write-ahead log of the replica shares that code.
+
+## Commits that the cluster lacks
+
+A restarted voter knew no commit position, so it let the leader overwrite its log; its replica then
+halted on the hash at every start. Now the mark's commit position protects the entries, and the status
+exchange covers a voter that the cluster has removed. A replica accepts a hash mismatch only from the
+leader, since another voter may be the odd one. The node leaves a marker, because the evidence ends
+when the cluster releases that part of its log.
+
+## Elections when a zone returns
+
+On 48 machines a leader was deposed when a zone came back. No logs of that run exist, so the cause is
+inferred, and reproduced in `ReconnectionTest`. Connections that were silent for 5 s are closed, and each is
+retried with a timeout of 1 s, so returning voters reach their peers one by one. Until they hear the
+leader they granted every pre-vote. Two of them and one follower that missed heartbeats for 0.5 s are a
+majority, and that is the moment at which every node has dozens of TLS handshakes on its control thread.
+
+Pre-vote requests now carry the length of the leader's silence. Two voters whose silences differ by more
+than the lease agree only once the shorter has lasted 0.9 s, by when a leader that lacks both has stepped
+down. An ordinary failover is unchanged, because all voters lose the leader together. A stall of 650 ms
+deposed the leader in the first seed of all four cases before, and in none of 80 runs after. A leader that
+stalls for longer than 0.9 s is still replaced.
