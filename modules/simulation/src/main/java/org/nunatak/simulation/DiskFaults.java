@@ -151,7 +151,8 @@ final class DiskFaults {
     }
     FileDamage damage = Choices.pick(random, List.of(FileDamage.values()));
     String damagedPath =
-        damage.damageFile(random, disk, backup == null ? new SimulatedDisk(0) : backup.disk(), path);
+        damage.damageFile(
+            random, disk, backup == null ? new SimulatedDisk(0) : backup.disk(), path);
     context.recorder().traceEvent("damaged file, " + damage, member + " " + damagedPath);
     member.setDiskLossNanos(context.getNanoTime());
     member.markCorrupt();

@@ -6,16 +6,16 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Set;
-import org.nunatak.replica.DamageStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Range;
+import org.nunatak.replica.DamageStatistics;
 
 /**
  * Chooses faults within the promised model. Transient ones may hit any number of machines at once.
