@@ -33,4 +33,8 @@ public record LogStream(LogFetch fetch, Peer subscriber, long number) {
 
   /** One node's part of the log, from a relay to that node. */
   public static final Methods TO_REPLICA = new Methods("relay.stream");
+
+  /** One node's part of the log, from a voter of a cluster without relays. */
+  public static final Methods FROM_VOTER =
+      new Methods(new Methods("voter.stream").open(), TO_REPLICA.push());
 }

@@ -127,16 +127,24 @@ public final class LogSubscription {
                 .thenApply(response -> LogStream.Part.of(attempt.number(), fetch, response))
             : transport.call(
                 source.peer(),
-                streamMethods.open(),
+                (isReplica && !source.isRelay() ? LogStream.FROM_VOTER : streamMethods).open(),
                 new LogStream(fetch, self, attempt.number()),
                 CALL_TIMEOUT);
     Futures.onCompletion(
         lastPart, loop, part -> handleLastPart(attempt, part), _ -> recordFailure(attempt));
   }
 
-  /** Returns whether a replica fetches from a voter, which takes one request per batch. */
+  /** Returns whether a replica takes one request per batch, rather than a stream. */
   private boolean isDirect(Source source) {
-    return isReplica && !source.isRelay();
+    return isBypass(source) || (isReplica && !source.isRelay() && source.peer().equals(self));
+  }
+
+  /** Returns whether a replica addresses a remote voter although the cluster has relays. */
+  private boolean isBypass(Source source) {
+    return isReplica
+        && !source.isRelay()
+        && !source.peer().equals(self)
+        && leaderTracker.getRelayCount() > 0;
   }
 
   private void handlePush(LogStream.Part part) {
@@ -193,11 +201,11 @@ public final class LogSubscription {
   }
 
   private void startPacing(Attempt attempt) {
-    int relayCount = leaderTracker.getRelayCount();
+    if (!isBypass(attempt.source())) {
+      return;
+    }
     Duration interval =
-        isDirect(attempt.source()) && !attempt.source().peer().equals(self)
-            ? Pacing.getBypassInterval(relayCount, subscriber.getClusterState())
-            : Pacing.getInterval(relayCount);
+        Pacing.getBypassInterval(leaderTracker.getRelayCount(), subscriber.getClusterState());
     Duration delay = interval.minusNanos(loop.getNanoTime() - attempt.startNanos());
     if (delay.isPositive() && !isPacing) {
       isPacing = true;
@@ -250,8 +258,8 @@ public final class LogSubscription {
     // A range has one replica per zone, so this also makes its replicas depend on different voters.
     voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
     if (leader != null) {
-      // The leader has each entry one message earlier, but in a large cluster it is the bottleneck.
-      voters.add(leaderTracker.getRelayCount() == 0 ? 0 : voters.size(), leader);
+      // The leader has each entry earlier, but cannot serve all nodes of a large cluster.
+      voters.add(!isReplica || leaderTracker.getRelayCount() == 0 ? 0 : voters.size(), leader);
     }
     if (cluster.getLogVoters().contains(self.nodeId())) {
       voters.addFirst(self);

@@ -3,9 +3,8 @@ package org.nunatak.cluster;
 import java.time.Duration;
 
 /**
- * The minimum intervals between the batches of the log that one node receives, its snapshot
- * requests, and a relay's progress messages. They apply only under load, and not in a cluster
- * without relays.
+ * The minimum intervals between the rounds of the log, and between the requests of one node. They
+ * apply only under load, and not in a cluster without relays.
  */
 public final class Pacing {
   private static final Duration BASE_INTERVAL = Duration.ofMillis(1);
@@ -18,7 +17,14 @@ public final class Pacing {
 
   private Pacing() {}
 
-  /** Returns the interval for a relay, a log voter, or a node that uses its relay. */
+  /**
+   * Returns the interval between the leader's rounds, each of which sends a batch to every node.
+   */
+  public static Duration getRoundInterval(int relayCount) {
+    return relayCount == 0 ? Duration.ZERO : getInterval(relayCount).multipliedBy(2);
+  }
+
+  /** Returns the interval for the snapshot requests of a node that uses its relay. */
   public static Duration getInterval(int relayCount) {
     return relayCount == 0
         ? Duration.ZERO

@@ -71,6 +71,10 @@ final class Leader {
     return position;
   }
 
+  void setRoundInterval(Duration interval) {
+    pacer.setInterval(interval);
+  }
+
   void setTargetVoters(Voters voters) {
     if (targetVoters == null
         || !Set.copyOf(targetVoters.peers()).equals(Set.copyOf(voters.peers()))) {
@@ -127,7 +131,7 @@ final class Leader {
   /** Returns a voter that could win an election now, preferably a target voter, or null. */
   @Nullable Peer findSuccessor() {
     startRound();
-    replicators.values().forEach(Replicator::sendUpdates);
+    replicators.values().forEach(Replicator::sendAppends);
     Voters preferred = targetVoters == null ? getVoters() : targetVoters;
     return replicators.values().stream()
         .filter(replicator ->
@@ -206,7 +210,12 @@ final class Leader {
                 });
       }
     }
-    replicators.values().forEach(Replicator::sendUpdates);
+    for (Replicator replicator : replicators.values()) {
+      replicator.sendAppends();
+      if (!pacer.defersCommitNotices() || !store.hasStagedEntries()) {
+        replicator.sendCommitPosition();
+      }
+    }
   }
 
   private boolean isIdle() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -156,6 +157,14 @@ public final class RaftLog implements ReplicatedLog {
     Leader leader = member.getLeaderRole();
     if (leader != null) {
       leader.setTargetVoters(new Voters(List.copyOf(voters)));
+    }
+  }
+
+  @Override
+  public void setRoundInterval(Duration interval) {
+    Leader leader = member.getLeaderRole();
+    if (leader != null) {
+      leader.setRoundInterval(interval);
     }
   }
 

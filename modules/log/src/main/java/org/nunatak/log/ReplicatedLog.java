@@ -1,5 +1,6 @@
 package org.nunatak.log;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.rpc.Peer;
@@ -85,6 +86,12 @@ public interface ReplicatedLog extends AutoCloseable {
    * lasts for the current leadership; other nodes ignore it.
    */
   void setTargetVoters(List<Peer> voters);
+
+  /**
+   * Makes concurrent appends of the current leadership share rounds that are at least {@code
+   * interval} apart. Above the default, a round also announces the previous ones' commit.
+   */
+  void setRoundInterval(Duration interval);
 
   /** Hands the leadership, if this node has it, to another voter. */
   CompletableFuture<Void> transferLeadership();

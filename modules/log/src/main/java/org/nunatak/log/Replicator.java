@@ -75,8 +75,8 @@ final class Replicator {
     return isAttached && isResponsive() && nextPosition > store.getOutline().getLastPosition();
   }
 
-  /** Sends the entries that the window allows, and the commit position if it has advanced. */
-  void sendUpdates() {
+  /** Sends the entries that the window allows. */
+  void sendAppends() {
     LogOutline outline = store.getOutline();
     while (canSendAppend() && nextPosition <= getLastPosition()) {
       nextPosition = Math.max(nextPosition, outline.getBasePosition() + 1);
@@ -87,6 +87,10 @@ final class Replicator {
         messenger.send(peer, recordAppend(entries));
       }
     }
+  }
+
+  /** Sends the commit position if it has advanced since the last message. */
+  void sendCommitPosition() {
     if (isAttached && sentCommitPosition < Math.min(store.getCommitPosition(), nextPosition - 1)) {
       sendHeartbeat(false);
     }
@@ -192,7 +196,8 @@ final class Replicator {
           if (position == nextPosition && position > store.getOutline().getBasePosition()) {
             messenger.sendBulk(peer, recordAppend(entries));
           }
-          sendUpdates();
+          sendAppends();
+          sendCommitPosition();
         });
   }
 

@@ -1,5 +1,7 @@
 package org.nunatak.log;
 
+import java.time.Duration;
+
 /**
  * Decides when the leader writes and sends its staged entries. A round costs each voter an fsync
  * and several thread wakeups whatever its size, so concurrent writers share rounds, while a single
@@ -15,8 +17,20 @@ final class RoundPacer {
   /** Writers count as concurrent for this many rounds after one had to wait for another. */
   private static final int PACED_ROUND_COUNT = 4;
 
+  private long intervalNanos = MIN_INTERVAL_NANOS;
   private long roundStartNanos;
   private int pacedRoundsLeft;
+
+  void setInterval(Duration interval) {
+    intervalNanos = Math.max(MIN_INTERVAL_NANOS, interval.toNanos());
+  }
+
+  /**
+   * Returns whether rounds are so far apart, to save messages, that a commit waits for the next.
+   */
+  boolean defersCommitNotices() {
+    return intervalNanos > MIN_INTERVAL_NANOS;
+  }
 
   void recordRound(long nowNanos) {
     roundStartNanos = nowNanos;
@@ -38,7 +52,8 @@ final class RoundPacer {
     if (isIdle && pacedRoundsLeft == 0) {
       return 0;
     }
-    long intervalNanos = isIdle || hasNewCommit ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
-    return roundStartNanos + intervalNanos - nowNanos;
+    return roundStartNanos
+        + (isIdle || hasNewCommit ? intervalNanos : Math.max(intervalNanos, MAX_INTERVAL_NANOS))
+        - nowNanos;
   }
 }

@@ -9,6 +9,7 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.Pacing;
 import org.nunatak.cluster.RelayMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -104,6 +105,7 @@ final class HeartbeatSender {
       LOGGER.info("relays: {}", newRelays.stream().map(NodeInfo::httpUrl).toList());
     }
     relays = newRelays;
+    context.log().setRoundInterval(Pacing.getRoundInterval(relays.size()));
     groupedState = state;
     groupingNanos = nowNanos;
     groups =

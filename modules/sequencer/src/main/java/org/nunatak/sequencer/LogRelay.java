@@ -15,7 +15,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 
 /**
- * While this node is a relay, fetches the whole log from a voter and serves each member of its
+ * While this node is a relay, fetches the whole log from the leader and serves each member of its
  * group that member's part. Confined to the control loop.
  */
 final class LogRelay {
@@ -57,9 +57,8 @@ final class LogRelay {
             LogStream.TO_RELAY,
             new RelaySubscriber());
     lastResponseNanos = loop.getNanoTime() - STALL_TIMEOUT.toNanos();
-    // The voter paces the batches, and each goes on to all members at once.
-    LogStreamServer.register(
-        loop, transport, LogStream.TO_REPLICA, this::handleFetch, () -> Duration.ZERO);
+
+    LogStreamServer.register(loop, transport, LogStream.TO_REPLICA, this::handleFetch);
   }
 
   /** Starts to relay the log if the last heartbeat made this node a relay. */

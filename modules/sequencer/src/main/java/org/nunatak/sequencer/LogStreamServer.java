@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LogFetch;
@@ -22,30 +21,26 @@ final class LogStreamServer {
   private final Transport transport;
   private final LogStream.Methods methods;
   private final Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler;
-  private final Supplier<Duration> pushInterval;
+
   private final Map<Long, OpenStream> streamsByNode = new HashMap<>();
 
   private LogStreamServer(
       EventLoop loop,
       Transport transport,
       LogStream.Methods methods,
-      Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler,
-      Supplier<Duration> pushInterval) {
+      Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler) {
     this.loop = loop;
     this.transport = transport;
     this.methods = methods;
     this.fetchHandler = fetchHandler;
-    this.pushInterval = pushInterval;
   }
 
   static void register(
       EventLoop loop,
       Transport transport,
       LogStream.Methods methods,
-      Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler,
-      Supplier<Duration> pushInterval) {
-    LogStreamServer server =
-        new LogStreamServer(loop, transport, methods, fetchHandler, pushInterval);
+      Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler) {
+    LogStreamServer server = new LogStreamServer(loop, transport, methods, fetchHandler);
     transport.register(methods.open(), loop, server::openStream);
   }
 
@@ -87,12 +82,7 @@ final class LogStreamServer {
         return;
       }
       transport.send(request.subscriber(), methods.push(), part);
-      Duration interval = pushInterval.get();
-      if (interval.isPositive()) {
-        loop.schedule(interval, () -> fetchPart(next));
-      } else {
-        fetchPart(next);
-      }
+      fetchPart(next);
     }
 
     /** Counts the bytes of {@code response}, and returns null if the subscriber must act on it. */

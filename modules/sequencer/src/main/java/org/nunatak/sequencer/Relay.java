@@ -1,11 +1,10 @@
 package org.nunatak.sequencer;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
@@ -14,6 +13,7 @@ import org.nunatak.cluster.ProgressReport;
 import org.nunatak.cluster.RelayMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -26,14 +26,15 @@ public final class Relay {
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
-  private final Map<Long, ProgressReport> unsentReportsByNode = new LinkedHashMap<>();
-  private long lastFlushNanos;
+  private final ProgressBuffer reports;
+  private @Nullable Cancellable flushTimer;
+  private long flushNanos;
 
-  private Relay(EventLoop loop, Transport transport, LeaderTracker leaderTracker) {
+  private Relay(EventLoop loop, Transport transport, LeaderTracker leaderTracker, Peer self) {
     this.loop = loop;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
-    lastFlushNanos = loop.getNanoTime();
+    reports = new ProgressBuffer(self.nodeId());
   }
 
   /** Registers the role, which is passive until the leader assigns it. */
@@ -46,12 +47,17 @@ public final class Relay {
       Supplier<ClusterState> state) {
     LogRelay logRelay = new LogRelay(environment, loop, transport, leaderTracker, self, state);
     leaderTracker.addListener(_ -> logRelay.updateRole());
-    Relay relay = new Relay(loop, transport, leaderTracker);
+    Relay relay = new Relay(loop, transport, leaderTracker, self);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
     transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
   }
 
   private CompletableFuture<Empty> forwardHeartbeat(RelayMethods.GroupHeartbeat group) {
+    reports.setMembers(
+        group.members().stream()
+            .map(Peer::nodeId)
+            .filter(nodeId -> !group.heartbeat().suspectedNodeIds().contains(nodeId))
+            .collect(Collectors.toSet()));
     for (Peer member : group.members()) {
       transport.send(member, LeaderTracker.HEARTBEAT, group.heartbeat());
     }
@@ -59,31 +65,32 @@ public final class Relay {
   }
 
   private CompletableFuture<Empty> addReport(ProgressReport report) {
-    if (unsentReportsByNode.isEmpty()) {
-      Duration delay =
-          Pacing.getInterval(leaderTracker.getRelayCount())
-              .minusNanos(loop.getNanoTime() - lastFlushNanos);
-      if (delay.isPositive()) {
-        loop.schedule(delay, this::flushReports);
-      } else {
-        loop.execute(this::flushReports);
-      }
+    Duration delay =
+        reports.addReport(report, Pacing.getRoundInterval(leaderTracker.getRelayCount()));
+    long deadlineNanos = loop.getNanoTime() + delay.toNanos();
+    if (delay.isZero()) {
+      flushReports();
+    } else if (flushTimer == null || deadlineNanos - flushNanos < 0) {
+      cancelFlushTimer();
+      flushNanos = deadlineNanos;
+      flushTimer = loop.schedule(delay, this::flushReports);
     }
-    unsentReportsByNode.merge(
-        report.nodeId(), report, (previous, next) -> next.supersedes(previous) ? next : previous);
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
-  /** Sends each report once, so that the leader hears only of nodes that are alive. */
   private void flushReports() {
-    lastFlushNanos = loop.getNanoTime();
+    cancelFlushTimer();
+    LeaderMethods.GroupProgress progress = new LeaderMethods.GroupProgress(reports.removeReports());
     Peer leader = leaderTracker.getLeader();
     if (leader != null) {
-      transport.send(
-          leader,
-          LeaderMethods.REPORT_GROUP_PROGRESS,
-          new LeaderMethods.GroupProgress(List.copyOf(unsentReportsByNode.values())));
+      transport.send(leader, LeaderMethods.REPORT_GROUP_PROGRESS, progress);
     }
-    unsentReportsByNode.clear();
+  }
+
+  private void cancelFlushTimer() {
+    if (flushTimer != null) {
+      flushTimer.cancel();
+      flushTimer = null;
+    }
   }
 }

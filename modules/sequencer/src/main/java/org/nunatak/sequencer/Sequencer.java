@@ -14,7 +14,6 @@ import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.LogStream;
 import org.nunatak.cluster.NodeInfo;
-import org.nunatak.cluster.Pacing;
 import org.nunatak.cluster.TermProbe;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
@@ -48,7 +47,6 @@ public final class Sequencer implements AutoCloseable {
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
 
-  private int relayCount;
   private Runnable syncListener = () -> {};
 
   /**
@@ -82,9 +80,9 @@ public final class Sequencer implements AutoCloseable {
     registerHandlers();
   }
 
-  /** Records the leader's current snapshot and relay count. Must be called on the event loop. */
+  /** Records the leader's current snapshot. Must be called on the event loop. */
   public void onHeartbeat(Heartbeat heartbeat) {
-    relayCount = heartbeat.relayCount();
+
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
   }
 
@@ -119,12 +117,8 @@ public final class Sequencer implements AutoCloseable {
 
   private void registerHandlers() {
     transport.register(LogFetch.METHOD, Runnable::run, logServer::handleFetch);
-    LogStreamServer.register(
-        loop,
-        transport,
-        LogStream.TO_RELAY,
-        tailServer::handleFetch,
-        () -> Pacing.getInterval(relayCount));
+    LogStreamServer.register(loop, transport, LogStream.TO_RELAY, tailServer::handleFetch);
+    LogStreamServer.register(loop, transport, LogStream.FROM_VOTER, logServer::handleFetch);
     transport.register(
         TermProbe.METHOD,
         Runnable::run,

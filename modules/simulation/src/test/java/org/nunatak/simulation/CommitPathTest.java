@@ -1,0 +1,34 @@
+package org.nunatak.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.nunatak.cluster.LeaderMethods;
+import org.nunatak.cluster.Pacing;
+
+/** The rounds and messages of a commit in a cluster with relays. */
+final class CommitPathTest {
+  @Test
+  void aRoundOfTheLogCostsTwoMessagesPerNode() {
+    int nodeCount = 20;
+    CommitTraffic traffic = new CommitTraffic(1, nodeCount);
+
+    CommitTraffic.Result result = traffic.runCommits(2000, Duration.ofSeconds(1));
+
+    long roundCount = Duration.ofSeconds(1).dividedBy(Pacing.getRoundInterval(3));
+    long logMessageCount =
+        result.messageCounts().entrySet().stream()
+            .filter(entry ->
+                !entry.getKey().startsWith("lexicon.")
+                    && !entry.getKey().equals(LeaderMethods.SUBMIT.name()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    // Voters also exchange appends, and heartbeats and late reports add a few.
+    assertThat(logMessageCount).isLessThan(roundCount * nodeCount * 5 / 2);
+    // At most five round trips of 3 ms, two fsyncs, and the wait for a round.
+    assertThat(result.getLatencyMillis(0.5)).isLessThan(20);
+    assertThat(result.failureCount()).isZero();
+  }
+}
