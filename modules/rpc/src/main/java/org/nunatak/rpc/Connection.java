@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One end of a TCP connection. Requests flow from the end that opened it. */
+/** One end of a TCP connection. Calls flow from the end that opened it. */
 abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 

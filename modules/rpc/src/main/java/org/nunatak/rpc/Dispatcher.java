@@ -37,8 +37,9 @@ public final class Dispatcher {
     this.nodeId = nodeId;
   }
 
-  public long getClusterId() {
-    return clusterId;
+  /** Returns the header of a request from this node. */
+  public RequestHeader createHeader(Peer receiver, RpcMethod<?, ?> method) {
+    return new RequestHeader(clusterId, nodeId, receiver.nodeId(), method.getId());
   }
 
   public boolean isLocal(Peer peer) {

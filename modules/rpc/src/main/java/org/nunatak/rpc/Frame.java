@@ -9,8 +9,8 @@ import org.nunatak.runtime.StoreException;
 /**
  * One message on a connection.
  *
- * <p>Layout, big-endian: kind (1 byte), payload length (4), call ID (8), cluster ID (8), receiver
- * ID (8), method ID (4), payload.
+ * <p>Layout, big-endian: kind (1 byte), payload length (4), call ID (8), cluster ID (8), sender ID
+ * (8), receiver ID (8), method ID (4), payload.
  */
 record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
   enum Kind {
@@ -22,11 +22,11 @@ record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
 
   private record Failure(StoreException.Code code, String message) {}
 
-  static final int HEADER_BYTES = 33;
+  static final int HEADER_BYTES = 41;
   static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   private static final Kind[] KINDS = Kind.values();
-  private static final RequestHeader NO_HEADER = new RequestHeader(0, 0, 0);
+  private static final RequestHeader NO_HEADER = new RequestHeader(0, 0, 0, 0);
   private static final Codec<Failure> FAILURE_CODEC = Codecs.of(Failure.class);
 
   static Frame createResponse(long callId, byte[] payload) {
@@ -51,7 +51,8 @@ record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
       throw new CorruptDataException(describeExcess(length));
     }
     long callId = input.readLong();
-    RequestHeader header = new RequestHeader(input.readLong(), input.readLong(), input.readInt());
+    RequestHeader header =
+        new RequestHeader(input.readLong(), input.readLong(), input.readLong(), input.readInt());
     return new Frame(KINDS[kind], callId, header, new byte[length]);
   }
 
@@ -63,7 +64,8 @@ record Frame(Kind kind, long callId, RequestHeader header, byte[] payload) {
   void writeHeader(ByteBuf output) {
     output.writeByte(kind.ordinal());
     output.writeInt(payload.length).writeLong(callId);
-    output.writeLong(header.clusterId()).writeLong(header.receiverId()).writeInt(header.methodId());
+    output.writeLong(header.clusterId()).writeLong(header.senderId());
+    output.writeLong(header.receiverId()).writeInt(header.methodId());
   }
 
   int getSize() {

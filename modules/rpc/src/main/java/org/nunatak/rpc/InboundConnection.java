@@ -1,20 +1,35 @@
 package org.nunatak.rpc;
 
 import io.netty.channel.ChannelHandlerContext;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
 /** An accepted connection, which receives requests and sends their outcomes. */
 final class InboundConnection extends Connection {
   private final Dispatcher dispatcher;
+  private final @Nullable ReturnPaths returnPaths;
 
-  InboundConnection(Dispatcher dispatcher, QueueBudget budget) {
+  /** With {@code returnPaths}, the connection also carries one-way messages to its peer. */
+  InboundConnection(Dispatcher dispatcher, QueueBudget budget, @Nullable ReturnPaths returnPaths) {
     super(budget, frame -> true);
     this.dispatcher = dispatcher;
+    this.returnPaths = returnPaths;
+  }
+
+  @Override
+  void handleClose(String reason) {
+    super.handleClose(reason);
+    if (returnPaths != null) {
+      returnPaths.removePath(writer);
+    }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    if (returnPaths != null) {
+      returnPaths.recordRequest(frame.header(), writer);
+    }
     CallResponder responder =
         frame.kind() == Frame.Kind.CALL ? new CallResponder(frame.callId()) : null;
     dispatcher.dispatchRemote(frame.header(), frame.payload(), responder);

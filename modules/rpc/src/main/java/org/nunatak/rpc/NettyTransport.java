@@ -63,6 +63,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private final Dispatcher dispatcher = new Dispatcher();
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final ReturnPaths returnPaths = new ReturnPaths();
   private final TrafficCounters counters;
   private final QueueBudget queueBudget;
   private final Sockets sockets;
@@ -81,7 +82,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     queueBudget = new QueueBudget(options.queueLimitBytes());
     pendingCalls = new PendingCalls(threads.getGroup(Lane.INTERACTIVE).next());
     try {
-      sockets = new Sockets(options, threads, () -> new InboundConnection(dispatcher, queueBudget));
+      sockets =
+          new Sockets(
+              options,
+              threads,
+              lane ->
+                  new InboundConnection(
+                      dispatcher, queueBudget, lane == Lane.CONTROL ? returnPaths : null));
     } catch (IOException failure) {
       threads.close();
       throw new UncheckedIOException(
@@ -134,7 +141,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     CompletableFuture<R> result = new CompletableFuture<>();
     OutboundConnection connection = getConnection(peer, method);
     long callId = pendingCalls.addCall(method, peer, result, connection, timeout);
-    connection.sendRequest(new Frame(Frame.Kind.CALL, callId, createHeader(peer, method), payload));
+    connection.sendRequest(
+        new Frame(Frame.Kind.CALL, callId, dispatcher.createHeader(peer, method), payload));
     return result;
   }
 
@@ -151,13 +159,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
         method.name(),
         payload.length);
     counters.recordRequest(method, payload.length);
-    getConnection(peer, method)
-        .sendRequest(
-            new Frame(
-                Frame.Kind.ONE_WAY,
-                OutboundConnection.NO_CALL_ID,
-                createHeader(peer, method),
-                payload));
+    Frame frame =
+        new Frame(
+            Frame.Kind.ONE_WAY,
+            OutboundConnection.NO_CALL_ID,
+            dispatcher.createHeader(peer, method),
+            payload);
+    if (method.lane() != Lane.CONTROL || !returnPaths.trySend(frame)) {
+      getConnection(peer, method).sendRequest(frame);
+    }
   }
 
   /** Stops the control loops, closes all connections and fails all pending calls. */
@@ -169,17 +179,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
     pendingCalls.abortCalls(connection -> true, "the transport is closed");
   }
 
-  private RequestHeader createHeader(Peer peer, RpcMethod<?, ?> method) {
-    return new RequestHeader(dispatcher.getClusterId(), peer.nodeId(), method.getId());
-  }
-
   private OutboundConnection getConnection(Peer peer, RpcMethod<?, ?> method) {
     Route route = new Route(peer.host(), peer.port(), method.lane());
     OutboundConnection current = connections.get(route);
     if (current != null && !current.isReplaceable()) {
       return current;
     }
-    OutboundConnection created = new OutboundConnection(pendingCalls, queueBudget, method.lane());
+    OutboundConnection created =
+        new OutboundConnection(dispatcher, pendingCalls, queueBudget, method.lane());
     OutboundConnection selected =
         connections.merge(
             route,

@@ -25,8 +25,10 @@ final class OutboundConnection extends Connection {
 
   /** A call that every node answers, with a refusal. */
   private static final Frame PROBE =
-      new Frame(Frame.Kind.CALL, NO_CALL_ID, new RequestHeader(0, Peer.ANY_NODE, 0), new byte[0]);
+      new Frame(
+          Frame.Kind.CALL, NO_CALL_ID, new RequestHeader(0, 0, Peer.ANY_NODE, 0), new byte[0]);
 
+  private final Dispatcher dispatcher;
   private final PendingCalls pendingCalls;
   private final boolean combinesCalls;
   private volatile @Nullable RequestWindow window;
@@ -37,10 +39,12 @@ final class OutboundConnection extends Connection {
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
 
-  OutboundConnection(PendingCalls pendingCalls, QueueBudget budget, Lane lane) {
+  OutboundConnection(
+      Dispatcher dispatcher, PendingCalls pendingCalls, QueueBudget budget, Lane lane) {
     super(
         budget,
         frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
+    this.dispatcher = dispatcher;
     this.pendingCalls = pendingCalls;
     combinesCalls = lane == Lane.INTERACTIVE;
   }
@@ -112,8 +116,12 @@ final class OutboundConnection extends Connection {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-    responseCount++;
-    pendingCalls.completeCall(frame);
+    if (frame.kind() == Frame.Kind.ONE_WAY) {
+      dispatcher.dispatchRemote(frame.header(), frame.payload(), null);
+    } else {
+      responseCount++;
+      pendingCalls.completeCall(frame);
+    }
   }
 
   private void checkLiveness(ChannelHandlerContext context) {

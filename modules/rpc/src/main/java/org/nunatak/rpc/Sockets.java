@@ -17,7 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +57,7 @@ final class Sockets implements AutoCloseable {
   Sockets(
       NettyTransport.Options options,
       NetworkThreads threads,
-      Supplier<Connection> connectionFactory)
+      Function<Lane, Connection> connectionFactory)
       throws IOException {
     this.threads = threads;
     tls = options.tls();
@@ -122,13 +122,13 @@ final class Sockets implements AutoCloseable {
     }
   }
 
-  private void acceptSockets(Supplier<Connection> connectionFactory) {
+  private void acceptSockets(Function<Lane, Connection> connectionFactory) {
     while (listener.isOpen()) {
       SocketChannel socket = null;
       try {
         SocketChannel accepted = listener.accept();
         socket = accepted;
-        setupExecutor.execute(() -> adoptSocket(accepted, connectionFactory.get()));
+        setupExecutor.execute(() -> adoptSocket(accepted, connectionFactory));
       } catch (IOException | RejectedExecutionException failure) {
         closeSocket(socket);
         if (listener.isOpen()) {
@@ -139,9 +139,10 @@ final class Sockets implements AutoCloseable {
     }
   }
 
-  private void adoptSocket(SocketChannel socket, Connection connection) {
+  private void adoptSocket(SocketChannel socket, Function<Lane, Connection> connectionFactory) {
     try {
       Lane lane = Preamble.receive(socket.socket());
+      Connection connection = connectionFactory.apply(lane);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel, tls == null ? null : tls.serverContext().newHandler(channel.alloc()));

@@ -103,6 +103,31 @@ class NettyTransportTest {
   }
 
   @Test
+  void answersControlMessagesOnTheConnectionOfTheLowerNodeId() throws Exception {
+    RpcMethod<String, Empty> method = RpcMethod.ofControl("control", String.class, Empty.class);
+    CompletableFuture<String> answer = new CompletableFuture<>();
+    client.register(
+        method,
+        Runnable::run,
+        text -> {
+          answer.complete(text);
+          return new CompletableFuture<>();
+        });
+    server.register(
+        method,
+        Runnable::run,
+        text -> {
+          // The port is the server's own, so only the client's connection leads to the client.
+          server.send(new Peer(1, HOST, server.getPort()), method, text + " answered");
+          return new CompletableFuture<>();
+        });
+
+    client.send(serverPeer, method, "sent");
+
+    assertThat(answer.get(30, TimeUnit.SECONDS)).isEqualTo("sent answered");
+  }
+
+  @Test
   void passesLocalMessagesByReference() {
     byte[] payload = {1};
     assertThat(server.call(serverPeer, ECHO, payload, TIMEOUT).join()).isSameAs(payload);

@@ -82,8 +82,7 @@ final class SimulatedTransport implements Transport {
     if (receiver == null || !process.isRunning()) {
       return;
     }
-    RequestHeader header =
-        new RequestHeader(dispatcher.getClusterId(), peer.nodeId(), method.getId());
+    RequestHeader header = dispatcher.createHeader(peer, method);
     byte[] payload = method.requestCodec().encode(request);
     network.recordMessage(method.name(), payload);
     boolean isDuplicated = result == null && network.drawDuplication();
