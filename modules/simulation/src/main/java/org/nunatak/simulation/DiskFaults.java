@@ -3,8 +3,10 @@ package org.nunatak.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +25,13 @@ final class DiskFaults {
   private final TransientFaults transientFaults;
   private final RandomGenerator random;
   private final Map<Member, Backup> backupsByMember = new HashMap<>();
+  private final Set<Long> replaceableNodeIds = new HashSet<>(List.of(0L));
 
   DiskFaults(RunContext context, TransientFaults transientFaults) {
     this.context = context;
     this.transientFaults = transientFaults;
     random = context.getRandom();
+    context.cluster().setStartListener(this::checkIdentity);
   }
 
   /** Makes writes or syncs fail for a while. Without a reboot, failed writes stay readable. */
@@ -63,7 +67,7 @@ final class DiskFaults {
 
   void wipeDisk(Member member) {
     loseData("wiped disk", member, SimulatedDisk::wipe);
-    member.allowNewIdentity();
+    replaceableNodeIds.add(member.getNodeId());
     transientFaults.scheduleStart(member, Choices.drawDuration(random, 5000));
   }
 
@@ -157,8 +161,18 @@ final class DiskFaults {
     member.setDiskLossNanos(context.getNanoTime());
     member.markCorrupt();
     if (!damagedPath.contains("/") || damagedPath.contains("/log")) {
-      member.allowNewIdentity();
+      replaceableNodeIds.add(member.getNodeId());
     }
+  }
+
+  private void checkIdentity(Member member, long nodeId) {
+    context
+        .recorder()
+        .check(
+            this,
+            nodeId == member.getNodeId() || replaceableNodeIds.contains(member.getNodeId()),
+            "%s has given up its identity without losing its identity file or its store",
+            member);
   }
 
   /** Returns the last backup of {@code member}, if it is of its current identity. */

@@ -11,7 +11,6 @@ final class Member {
   private long nodeId;
   private boolean isRetired;
   private long corruptNodeId;
-  private long replaceableNodeId;
   private boolean hasFailingDisk;
   private long diskLossNanos = Long.MIN_VALUE / 2;
 
@@ -68,16 +67,6 @@ final class Member {
 
   void markRepaired() {
     corruptNodeId = 0;
-  }
-
-  /** Records that the identity file or the log of the current identity has been damaged. */
-  void allowNewIdentity() {
-    replaceableNodeId = nodeId;
-  }
-
-  /** Returns whether the node has no identity yet, or a reason to give up the current one. */
-  boolean mayChangeIdentity() {
-    return nodeId == replaceableNodeId;
   }
 
   String getStorePath() {

@@ -36,6 +36,7 @@ final class SimulatedCluster {
   private final List<Member> members = new ArrayList<>();
   private final List<TappedTransport.ResponseListener> submissionListeners = new ArrayList<>();
   private BiConsumer<Member, Throwable> haltListener = (_, _) -> {};
+  private BiConsumer<Member, Long> startListener = (_, _) -> {};
   private boolean isReshaping;
   private int seedCount = SEED_NODE_COUNT;
 
@@ -53,6 +54,11 @@ final class SimulatedCluster {
   /** Sets the listener for nodes that halt or fail to start. */
   void setHaltListener(BiConsumer<Member, Throwable> listener) {
     haltListener = listener;
+  }
+
+  /** Sets the listener for the node ID of each start, while the member still has its last one. */
+  void setStartListener(BiConsumer<Member, Long> listener) {
+    startListener = listener;
   }
 
   void setReshaping(boolean isEnabled) {
@@ -106,11 +112,7 @@ final class SimulatedCluster {
                 new Balancer(scenario.settings()), environment.getRandom(), () -> isReshaping);
     NodeFactory.start(environment, transport, createSettings(member), placements)
         .thenAccept(node -> {
-          recorder.check(
-              this,
-              member.mayChangeIdentity() || member.getNodeId() == node.getGateway().getNodeId(),
-              "%s has given up its identity, although its log was not damaged",
-              member);
+          startListener.accept(member, node.getGateway().getNodeId());
           member.beginSession(new Session(member, node, transport));
           node.getDecommissionFuture()
               .thenRun(() -> simulation.schedule(Duration.ZERO, () -> retireMember(member)));
