@@ -78,8 +78,32 @@ window: 262,144 terms of small batches and 4 million of large ones. A refusal ap
 cause another. A new leader starts with an empty window, which costs the commits that waited for it one
 lookup each. Rebuilding the window would need the fingerprints in the log, to save one round after an election.
 
-The lookup itself stays: only a holder of the shard can know that a term is absent. It is local on a node
-that has the shard, and may be seconds old.
+## No lookup round for new terms
+
+On 48 machines the lookups were then the largest share of all calls: 15,600 per second for 2,000 commits, or
+7 per commit, because each term goes to the group of its own shard.
+
+| Option | Verdict |
+|---|---|
+| The leader looks up for all commits of a round | A third of the calls, all on the busiest node. Not built |
+| Lookups ride on the log's batches and reports | No calls, but two round trips in place of one. Not built |
+| Fingerprints in the log, which every node follows | 8 bytes per loaded term in the voters' logs and on every commit's path. Not built |
+| The leader's window reaches back to the gateway's copy of the lexicon | Minutes of a load's terms on the leader, lost at each election. Not built |
+| Gateways poll the hashes of each shard's newest terms every 2 s (chosen) | The answer is a lookup at a position, up to 2 s old, which the leader checks like any other |
+
+A stale lookup misses the terms of the last commits, such as the literal that the next revision retracts. The
+leader therefore keeps its recent term records and fills in those IDs itself, after comparing the bytes.
+
+A tail takes 4 bytes per term, within an eighth of the term cache. It continues whatever prefix of the shard
+the node has, and a shard whose tail does not fit is looked up as before. So is a term that exists and is not
+known locally. A node polls only while it has more such terms than there are ranges to poll.
+
+| 48 simulated nodes, 2,000 commits/s with 4 new terms each | p50, ms | p99, ms | Messages for terms, per commit |
+|---|---|---|---|
+| Lookups | 19.1 | 23.4 | 5.0 |
+| Tails | 16.0 | 19.1 | 0.2 |
+
+After an election the tails are too old for the new leader, and lookups return for up to 2 s.
 
 ## No snapshot for a write that reads nothing
 

@@ -25,9 +25,8 @@ The first assignment was stateless. With 100 processes on an overloaded machine 
 several times a second, each time for most nodes, and a change costs two TLS handshakes on the control
 thread. Relays and groups are now kept unless a relay is suspected or two voters of a range meet.
 
-Relays read from the followers, not from the leader. That costs half a round trip, but the leader has
-twice the packet rate of any other node already. A relay prefers the voter of its own zone, so the
-replicas of a range depend on different voters as well as on different relays.
+At first relays read from the followers, because the leader had twice the packet rate of any other node.
+They now [read from the leader](#one-pace-from-the-leader).
 
 ## Requests or streams
 
@@ -48,6 +47,44 @@ phase of that cycle.
 
 Each cell spans the medians seen from three or four nodes. The second build also raised the priority of protocol threads
 and delayed the second snapshot probe, so the gain is not that of streams alone.
+
+## One pace, from the leader
+
+On 48 machines a commit took 31 ms on an idle cluster, and a member sent 14,000 TCP segments per second. An
+entry passed three timers: Raft's round, the stream to the relay, and the relay's reports. Each added its own
+wait, and none was in step with the others.
+
+All figures are from `CommitTraffic`: 48 simulated nodes, 2,000 commits/s, 1.1 to 1.8 ms one way, fsyncs of 0.5 to
+1.5 ms, no CPU time, one seed. Latency excludes the client's round trip and includes a lookup of 5 messages.
+
+| Variant | p50, ms | p99, ms | Messages per commit | Messages/s at the leader |
+|---|---|---|---|---|
+| Before | 20.6 | 24.6 | 33.3 | 16,800 |
+| Relays read from the leader; the timers stay | 19.1 | 23.1 | 34.8 | 19,700 |
+| Rounds of 3.2 ms are the only timer; relays read from followers | 22.5 | 26.9 | 23.2 | 12,200 |
+| Both (chosen) | 19.1 | 23.3 | 23.5 | 14,100 |
+| Both, with rounds of 2 ms | 18.5 | 22.6 | 33.7 | 19,800 |
+| Both, with a message of its own for each commit position | 19.1 | 23.4 | 24.0 | 15,100 |
+| Both, and a relay waits a quarter of a round for late reports, not half | 19.1 | 23.4 | 24.3 | 15,300 |
+| The four followers are the relays, with rounds of 3.2 ms | 19.2 | 23.2 | 23.9 | 11,000 |
+
+Followers as relays spare the leader another fifth of its messages, at the same number of hops. They were not
+kept: each would serve 11 members on the thread that answers Raft and snapshot probes, four relays do not divide
+into three zones, and larger clusters need separate relays anyway. In the third row the followers
+hear of a commit only with the next round, which is why it is slower than the first.
+
+At 10,000 commits/s the chosen variant takes 19.7 ms and 10.4 messages (before: 21.2 and 12.4), and at 50
+commits/s 17.5 ms (19.4). Clusters without relays now stream from the leader too: 14.9 ms in place of 16.4 on
+12 nodes, with equally many messages.
+
+Delivering entries while Raft replicates them was not built. It would save one round trip and one fsync, 4 ms.
+But members could apply an entry only after a later message, so the acknowledgement would overtake that, and
+queries at the new snapshot would wait instead. Today a member has applied a commit two hops and an fsync
+before it is acknowledged, which absorbs most of the network's jitter.
+
+The message counts exposed an old fault: after an election one member reopened its stream once per round trip, for
+as long as commits continued. A replaced stream answered its call with entries, so the member took its newer stream
+for outdated and replaced that too. A replaced stream now ends without entries.
 
 ## Snapshots
 

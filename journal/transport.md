@@ -98,3 +98,14 @@ before, and 2.1 us in each of three runs after.
 The envelope of routed reads had a hand-written codec. With two spans and 300 bytes of payload it took
 461, 346 and 184 ns per round trip, and the derived one 360, 382 and 453 ns, on a busy machine. That is a
 thousandth of a message's cost, so it was deleted.
+
+## One connection for messages in both directions
+
+Raft's appends, the log's batches and the progress reports are one-way messages, and each node sent its own on
+the connection that it had opened. Neither connection carried anything back, so TCP acknowledged nearly every
+message with a packet of its own. One-way control messages now use the connection of the node with the lower ID,
+as long as that node has sent on it within 500 ms. Making each pair of messages a call would have needed a change
+in every protocol; delaying acknowledgements with `TCP_QUICKACK` risks stalls at the initial congestion window.
+
+On 11 local nodes with relays at 600 commits/s, segments without data fell from 14.6 to 4.6 per commit, by the
+sockets' own counters, in one run each. Segments with data fell from 33.1 to 24.0, through [other changes](relays.md#one-pace-from-the-leader).

@@ -19,9 +19,11 @@ final class ClusterTermResolver implements TermResolver {
 
   ClusterTermResolver(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
-    mintedTerms = new MintedTermReader(context, reader, cacheBytes);
+    long tailBytes = cacheBytes / 8;
+    mintedTerms = new MintedTermReader(context, reader, cacheBytes - tailBytes);
     encoder =
-        new TermEncoder(context, mintedTerms, new NewTermFinder(context, reader, mintedTerms));
+        new TermEncoder(
+            context, mintedTerms, new NewTermFinder(context, reader, mintedTerms, tailBytes));
     decoder = new TermDecoder(mintedTerms);
     rowTerms = mintedTerms.createRowTerms();
   }

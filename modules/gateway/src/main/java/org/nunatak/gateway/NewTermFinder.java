@@ -36,10 +36,13 @@ final class NewTermFinder {
 
   private final GatewayContext context;
   private final MintedTermReader reader;
+  private final ShardTails tails;
   private final ShardedRead<TermBatch, Lookup> lookupRead;
 
-  NewTermFinder(GatewayContext context, RangeReader rangeReader, MintedTermReader reader) {
+  NewTermFinder(
+      GatewayContext context, RangeReader rangeReader, MintedTermReader reader, long tailBytes) {
     this.context = context;
+    tails = new ShardTails(context, rangeReader, _ -> 0, tailBytes);
     this.reader = reader;
     lookupRead =
         new ShardedRead<>(
@@ -52,10 +55,28 @@ final class NewTermFinder {
   }
 
   /**
+   * Looks up the distinct minted {@code terms} of a commit, at a position that may be seconds old.
+   * The leader knows the terms that commits have minted since.
+   */
+  CompletableFuture<Result> findCommitTerms(TermBatch terms) {
+    return findNewTerms(terms, RangeReader.ANY_SNAPSHOT, SearchStarts.NONE, true);
+  }
+
+  /** Records that the leader has refused a lookup, and asked for one at {@code position}. */
+  void recordRefusal(long position) {
+    tails.expireBefore(position);
+  }
+
+  /**
    * Looks up the distinct minted {@code terms} at {@code position} or later: in the local lexicon,
    * whose search {@code starts} shortens, then in the cache, and then on the replicas.
    */
   CompletableFuture<Result> findNewTerms(TermBatch terms, long position, SearchStarts starts) {
+    return findNewTerms(terms, position, starts, false);
+  }
+
+  private CompletableFuture<Result> findNewTerms(
+      TermBatch terms, long position, SearchStarts starts, boolean usesTails) {
     if (terms.getCount() == 0) {
       return CompletableFuture.completedFuture(new Result(new long[0], null));
     }
@@ -83,7 +104,14 @@ final class NewTermFinder {
         continue;
       }
       values[index] = reader.findCachedId(terms, index);
-      if (values[index] == TermIds.UNBOUND) {
+      if (values[index] != TermIds.UNBOUND) {
+        continue;
+      }
+      ShardTail tail = usesTails ? tails.requestTail(shard) : null;
+      if (tail != null && tail.provesAbsence(ShardTail.computeHash(terms, index), 0)) {
+        values[index] = ~tail.endIndex();
+        lookupPosition.accumulate(tail.position());
+      } else {
         indexes.add(index);
         shards.add(shard);
       }

@@ -3,7 +3,6 @@ package org.nunatak.gateway;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHash;
-import java.util.Arrays;
 import org.nunatak.cluster.Placeholders;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.term.TermBatch;
@@ -28,15 +27,7 @@ record PartialEncoding(long[] ids, TermBatch unknownTerms) {
     @Override
     public boolean equals(int left, int right) {
       return left == right
-          || (left != 0
-              && right != 0
-              && Arrays.equals(
-                  terms.data(),
-                  terms.getStart(left - 1),
-                  terms.getEnd(left - 1),
-                  terms.data(),
-                  terms.getStart(right - 1),
-                  terms.getEnd(right - 1)));
+          || (left != 0 && right != 0 && terms.isEqual(left - 1, terms, right - 1));
     }
   }
 

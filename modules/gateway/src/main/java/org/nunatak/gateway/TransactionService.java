@@ -54,9 +54,8 @@ final class TransactionService {
     long startNanos = context.loop().getNanoTime();
     return encoder
         .encodeKnownTerms(transaction.terms())
-        .thenCompose(encoding ->
-            new RunningCommit(transaction, encoding, startNanos, timeout)
-                .lookUpAndSubmit(RangeReader.ANY_SNAPSHOT));
+        .thenCompose(
+            encoding -> new RunningCommit(transaction, encoding, startNanos, timeout).start());
   }
 
   /** The attempts of one transaction. */
@@ -86,13 +85,16 @@ final class TransactionService {
       this.timeout = timeout;
     }
 
-    CompletableFuture<Long> lookUpAndSubmit(long position) {
-      return lookUpTerms(position)
-          .thenCompose(found -> submitRecord(createRecord(found.ids()), found.newTerms()));
+    CompletableFuture<Long> start() {
+      return newTermFinder.findCommitTerms(unknownTerms).thenCompose(this::submitRecord);
     }
 
-    private CompletableFuture<Long> submitRecord(
-        LogRecord.Commit record, Submission.@Nullable NewTerms newTerms) {
+    private CompletableFuture<Long> repeatLookup(long position) {
+      newTermFinder.recordRefusal(position);
+      return lookUpTerms(position).thenCompose(this::submitRecord);
+    }
+
+    private CompletableFuture<Long> submitRecord(NewTermFinder.Result lookup) {
       // Retractions that are unchanged since any committed position are so since later ones too.
       long validatedPosition =
           baseSnapshot == Transaction.CURRENT_SNAPSHOT
@@ -102,10 +104,15 @@ final class TransactionService {
               : baseSnapshot;
       return context
           .leader()
-          .submit(record, binding, validatedPosition, newTerms, getRemainingTime())
+          .submit(
+              createRecord(lookup.ids()),
+              binding,
+              validatedPosition,
+              lookup.newTerms(),
+              getRemainingTime())
           .thenCompose(result ->
               switch (result) {
-                case Submission.LookupRequired(long position) -> lookUpAndSubmit(position);
+                case Submission.LookupRequired(long position) -> repeatLookup(position);
                 case Submission.ValidationRequired(long position) ->
                     lookUpTerms(position)
                         .thenCompose(found -> {

@@ -70,14 +70,18 @@ final class LogStreamServer {
     }
 
     private void sendPart(LogFetch fetch, LogFetch.Response response) {
+      long nodeId = request.subscriber().nodeId();
+      if (!equals(streamsByNode.get(nodeId))) {
+        // Entries would make the subscriber replace the newer stream too, and so on forever.
+        lastPart.complete(LogStream.Part.of(request.number(), fetch, new LogFetch.Idle()));
+        return;
+      }
       LogStream.Part part = LogStream.Part.of(request.number(), fetch, response);
       LogFetch next = findNextFetch(fetch, response);
-      long nodeId = request.subscriber().nodeId();
       if (next == null
           || byteCount >= ServedLog.BATCH_BYTE_LIMIT
-          || loop.getNanoTime() - startNanos > STREAM_DURATION.toNanos()
-          || !equals(streamsByNode.get(nodeId))) {
-        streamsByNode.remove(nodeId, this);
+          || loop.getNanoTime() - startNanos > STREAM_DURATION.toNanos()) {
+        streamsByNode.remove(nodeId);
         lastPart.complete(part);
         return;
       }

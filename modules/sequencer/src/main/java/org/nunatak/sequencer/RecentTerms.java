@@ -6,7 +6,13 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.LongConsumer;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.TermShards;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
 
 /**
  * The fingerprints of the terms that the last batches minted. Large batches are kept as sorted
@@ -18,6 +24,10 @@ final class RecentTerms {
   /** 32 MiB, and several seconds of the fastest loads. */
   private static final int LARGE_BATCH_TERM_LIMIT = 1 << 22;
 
+  /** Several seconds of commits, which is longer than their lookups lag. */
+  private static final int RECORD_BYTE_LIMIT = 16 << 20;
+
+  private static final int RECORD_OVERHEAD_BYTES = 200;
   private static final int FILTER_BITS_PER_TERM = 32;
 
   private record LargeBatch(long position, long[] sortedFingerprints) {}
@@ -27,6 +37,8 @@ final class RecentTerms {
   /** Newest first. */
   private final Deque<LargeBatch> largeBatches = new ArrayDeque<>();
 
+  private final SequencedMap<Long, LogRecord.Intern> recordsByPosition = new LinkedHashMap<>();
+  private long recordByteCount;
   private long largeBatchTermCount;
   private long largeBatchHorizon;
 
@@ -55,6 +67,30 @@ final class RecentTerms {
       largeBatchTermCount -= oldest.sortedFingerprints().length;
       largeBatchHorizon = oldest.position();
     }
+  }
+
+  /** Adds a batch whose terms are in the log, and keeps a small one for {@link #findId}. */
+  void addRecord(LogRecord.Intern record, long position) {
+    addBatch(TermShards.computeFingerprints(record.terms()), position);
+    if (record.terms().getCount() <= SMALL_BATCH_SIZE) {
+      recordsByPosition.put(position, record);
+      recordByteCount += getByteCount(record);
+      while (recordByteCount > RECORD_BYTE_LIMIT) {
+        recordByteCount -= getByteCount(recordsByPosition.pollFirstEntry().getValue());
+      }
+    }
+  }
+
+  /** Returns the ID that a recent small record gave to the term at {@code index}, or 0. */
+  long findId(TermBatch terms, int index) {
+    LogRecord.Intern record =
+        recordsByPosition.get(smallBatches.get(TermShards.computeFingerprint(terms, index)));
+    for (int other = 0; record != null && other < record.terms().getCount(); other++) {
+      if (terms.isEqual(index, record.terms(), other)) {
+        return record.predictedIds()[other];
+      }
+    }
+    return TermIds.UNBOUND;
   }
 
   /** Returns those {@code fingerprints} that occurred after a position from the horizon on. */
@@ -107,6 +143,10 @@ final class RecentTerms {
         consumer.accept(fingerprint);
       }
     }
+  }
+
+  private static int getByteCount(LogRecord.Intern record) {
+    return RECORD_OVERHEAD_BYTES + record.terms().data().length;
   }
 
   /** Takes linear time for the sorted fingerprints of a staged batch. */

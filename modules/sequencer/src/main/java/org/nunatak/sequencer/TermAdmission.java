@@ -3,6 +3,7 @@ package org.nunatak.sequencer;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.FutureSequence;
 import org.nunatak.cluster.LogRecord;
@@ -10,6 +11,7 @@ import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermIds;
 
 /**
  * Orders batches of terms. It must see all of them, because it predicts the IDs of later ones. A
@@ -31,7 +33,10 @@ final class TermAdmission {
   /** Appends the terms that are certainly new, and returns the position for the next lookup. */
   CompletableFuture<Long> intern(NewTerms newTerms) {
     if (!predictor.isExpired(newTerms.lookupPosition())) {
-      int[] indexes = TermShards.findOtherTerms(newTerms.terms(), findMatches(newTerms));
+      LongSet matches =
+          predictor.findMatches(
+              TermShards.computeFingerprints(newTerms.terms()), newTerms.lookupPosition());
+      int[] indexes = TermShards.findOtherTerms(newTerms.terms(), matches);
       if (indexes.length > 0) {
         appendTerms(newTerms.select(indexes));
       }
@@ -48,9 +53,19 @@ final class TermAdmission {
   /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */
   CompletableFuture<Submission.Result> admitNewTerms(
       NewTerms newTerms, Function<long[], CompletableFuture<Submission.Result>> admitCommit) {
-    return predictor.isExpired(newTerms.lookupPosition()) || !findMatches(newTerms).isEmpty()
-        ? requireLookup()
-        : admitCommit.apply(appendTerms(newTerms));
+    long[] ids = predictor.findRecentIds(newTerms);
+    if (ids == null) {
+      return requireLookup();
+    }
+    int[] indexes =
+        IntStream.range(0, ids.length).filter(index -> ids[index] == TermIds.UNBOUND).toArray();
+    if (indexes.length > 0) {
+      long[] newIds = appendTerms(newTerms.select(indexes));
+      for (int element = 0; element < indexes.length; element++) {
+        ids[indexes[element]] = newIds[element];
+      }
+    }
+    return admitCommit.apply(ids);
   }
 
   /**
@@ -74,11 +89,6 @@ final class TermAdmission {
 
   void close(StoreException failure) {
     closeFailure = failure;
-  }
-
-  private LongSet findMatches(NewTerms newTerms) {
-    return predictor.findMatches(
-        TermShards.computeFingerprints(newTerms.terms()), newTerms.lookupPosition());
   }
 
   private CompletableFuture<Submission.Result> requireLookup() {

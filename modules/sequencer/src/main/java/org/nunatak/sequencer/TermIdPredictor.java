@@ -2,6 +2,7 @@ package org.nunatak.sequencer;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.Submission.NewTerms;
@@ -40,6 +41,28 @@ final class TermIdPredictor {
     return recentTerms.findMatches(fingerprints, lookupPosition);
   }
 
+  /**
+   * Returns the ID of each term that has been minted since the lookup, and 0 for the others.
+   * Returns null if that is unknown for any term, so that they must be looked up again.
+   */
+  long @Nullable [] findRecentIds(NewTerms newTerms) {
+    if (isExpired(newTerms.lookupPosition())) {
+      return null;
+    }
+    long[] fingerprints = TermShards.computeFingerprints(newTerms.terms());
+    LongSet matches = findMatches(fingerprints, newTerms.lookupPosition());
+    long[] ids = new long[fingerprints.length];
+    for (int index = 0; index < ids.length; index++) {
+      if (matches.contains(fingerprints[index])) {
+        ids[index] = recentTerms.findId(newTerms.terms(), index);
+        if (ids[index] == TermIds.UNBOUND) {
+          return null;
+        }
+      }
+    }
+    return ids;
+  }
+
   /** Returns the IDs that {@code newTerms}, which have no matches, get as the next batch. */
   long[] predictIds(NewTerms newTerms) {
     TermBatch terms = newTerms.terms();
@@ -62,7 +85,7 @@ final class TermIdPredictor {
     for (long id : batch.predictedIds()) {
       setTermCount(TermIds.getShard(id), TermIds.getCounter(id) + 1, position);
     }
-    recentTerms.addBatch(TermShards.computeFingerprints(batch.terms()), position);
+    recentTerms.addRecord(batch, position);
   }
 
   /** Records the terms of {@code staged}, apart from its {@code matches}, at {@code position}. */

@@ -63,6 +63,19 @@ class TermIdPredictorTest {
   }
 
   @Test
+  void knowsTheIdsOfRecentLoggedTermsButNotOfStagedOnes() {
+    long[] ids = appendBatch(new NewTerms(createTerms(0, 2), new long[2], START_POSITION), 11);
+    addStagedBatch(TermShards.computeFingerprints(createTerms(3, 1)), LongSet.of(), 12);
+
+    assertThat(
+            predictor.findRecentIds(new NewTerms(createTerms(1, 2), new long[2], START_POSITION)))
+        .containsExactly(ids[1], TermIds.UNBOUND);
+    assertThat(
+            predictor.findRecentIds(new NewTerms(createTerms(1, 3), new long[3], START_POSITION)))
+        .isNull();
+  }
+
+  @Test
   void continuesFromTheSubmittedCountOfAShardThatItHasNotSeen() {
     assertThat(
             TermIds.getCounter(

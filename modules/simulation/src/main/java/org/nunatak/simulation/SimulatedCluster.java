@@ -37,6 +37,7 @@ final class SimulatedCluster {
   private final List<TappedTransport.ResponseListener> submissionListeners = new ArrayList<>();
   private BiConsumer<Member, Throwable> haltListener = (_, _) -> {};
   private BiConsumer<Member, Long> startListener = (_, _) -> {};
+  private long termCacheBytes = TERM_MEMORY_BYTES;
   private boolean isReshaping;
   private int seedCount = SEED_NODE_COUNT;
 
@@ -59,6 +60,11 @@ final class SimulatedCluster {
   /** Sets the listener for the node ID of each start, while the member still has its last one. */
   void setStartListener(BiConsumer<Member, Long> listener) {
     startListener = listener;
+  }
+
+  /** Applies to the nodes that start later. */
+  void setTermCacheBytes(long byteCount) {
+    termCacheBytes = byteCount;
   }
 
   void setReshaping(boolean isEnabled) {
@@ -192,7 +198,7 @@ final class SimulatedCluster {
         FOUNDING_DELAY,
         scenario.memtableBytes(),
         TERM_MEMORY_BYTES,
-        TERM_MEMORY_BYTES,
+        termCacheBytes,
         scenario.settings());
   }
 

@@ -11,9 +11,12 @@ import org.nunatak.cluster.Pacing;
 /** The rounds and messages of a commit in a cluster with relays. */
 final class CommitPathTest {
   @Test
-  void aRoundOfTheLogCostsTwoMessagesPerNode() {
+  void aCommitTakesFourRoundTripsAndSharesTwoMessagesPerNode() {
     int nodeCount = 20;
     CommitTraffic traffic = new CommitTraffic(1, nodeCount);
+
+    // The gateways start to follow the lexicon within two polls.
+    traffic.runCommits(500, Duration.ofSeconds(4));
 
     CommitTraffic.Result result = traffic.runCommits(2000, Duration.ofSeconds(1));
 
@@ -27,8 +30,9 @@ final class CommitPathTest {
             .sum();
     // Voters also exchange appends, and heartbeats and late reports add a few.
     assertThat(logMessageCount).isLessThan(roundCount * nodeCount * 5 / 2);
-    // At most five round trips of 3 ms, two fsyncs, and the wait for a round.
-    assertThat(result.getLatencyMillis(0.5)).isLessThan(20);
+    assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
+    // Four round trips of 3 ms, two fsyncs, and the wait for a round.
+    assertThat(result.getLatencyMillis(0.5)).isLessThan(17);
     assertThat(result.failureCount()).isZero();
   }
 }

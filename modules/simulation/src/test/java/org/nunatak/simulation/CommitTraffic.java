@@ -95,6 +95,7 @@ final class CommitTraffic {
         .addSubmissionListener((_, _, response) ->
             repeatedLookupCount += response instanceof Submission.LookupRequired ? 1 : 0);
     context.cluster().setHaltListener(new NoInternalErrors(context)::checkHalt);
+    context.cluster().setTermCacheBytes(8 << 20);
     context.cluster().start();
     waitUntilSettled();
     spreadRanges(nodeCount);

@@ -36,6 +36,17 @@ public record TermBatch(byte[] data, int[] offsets) {
     return offsets[index] == offsets[index + 1];
   }
 
+  /** Returns whether the term at {@code index} is that of {@code other} at {@code otherIndex}. */
+  public boolean isEqual(int index, TermBatch other, int otherIndex) {
+    return Arrays.equals(
+        data,
+        getStart(index),
+        getEnd(index),
+        other.data,
+        other.getStart(otherIndex),
+        other.getEnd(otherIndex));
+  }
+
   /** Returns a copy of the bytes of the term at {@code index}. */
   public byte[] copyTerm(int index) {
     return Arrays.copyOfRange(data, offsets[index], offsets[index + 1]);

@@ -1,0 +1,42 @@
+package org.nunatak.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardTailTest {
+  /** The term at each index has that index as its hash. The prefix grows, and sometimes shrinks. */
+  @Test
+  void provesAbsenceOnlyOfTermsThatTheShardLacked() {
+    RandomGenerator random = new SplittableRandom(1);
+    ShardTail tail = ShardTail.createEmpty(0);
+    int termCount = 0;
+    for (int position = 1; position < 500; position++) {
+      termCount += random.nextInt(2000);
+      int prefixTermCount = Math.max(0, termCount - random.nextInt(20_000, 22_000));
+      tail = tail.continuePrefix(prefixTermCount);
+      tail = tail.append(IntStream.range((int) tail.endIndex(), termCount).toArray(), position);
+
+      assertThat(tail.endIndex()).isEqualTo(termCount);
+      assertThat(tail.endIndex() - tail.firstIndex()).isLessThan(2 * 22_000);
+      assertThat(tail.parts()).hasSizeLessThan(16);
+      assertThat(tail.provesAbsence(termCount, prefixTermCount)).isTrue();
+      for (int index = prefixTermCount; index < termCount; index += 1 + random.nextInt(100)) {
+        assertThat(tail.provesAbsence(index, prefixTermCount)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void provesNothingWithoutAPositionOrAcrossAGap() {
+    ShardTail tail = ShardTail.createEmpty(10);
+
+    assertThat(tail.provesAbsence(1, 10)).isFalse();
+    assertThat(tail.append(new int[0], 5).provesAbsence(1, 10)).isTrue();
+    assertThat(tail.append(new int[0], 5).provesAbsence(1, 9)).isFalse();
+    assertThat(tail.append(new int[0], 5).continuePrefix(11).provesAbsence(1, 11)).isFalse();
+  }
+}
