@@ -9,7 +9,7 @@ import org.nunatak.rpc.RpcMethod;
  * there is nothing to return.
  *
  * @param afterHash the log hash at {@code afterPosition}
- * @param filterVersion the position at which the node's spans last changed
+ * @param filterVersion the position at which the node's spans last changed, or {@link #UNFILTERED}
  * @param filter those spans; omitted while the server is expected to remember them
  */
 public record LogFetch(
@@ -21,6 +21,13 @@ public record LogFetch(
 
   public static final RpcMethod<LogFetch, Response> METHOD =
       RpcMethod.ofControl("log.fetch", LogFetch.class, Response.class);
+
+  /** The filter version that asks for the changes of all keys, and needs no filter. */
+  public static final long UNFILTERED = -1;
+
+  public boolean isUnfiltered() {
+    return filterVersion == UNFILTERED;
+  }
 
   /** Returns the request that follows this one at the same server. */
   public LogFetch continueAfter(long position, long hash) {

@@ -13,9 +13,15 @@ import org.nunatak.runtime.Empty;
  */
 public record LogStream(LogFetch fetch, Peer subscriber, long number) {
   /** The answer to the fetch after {@code afterPosition}, where the log has {@code afterHash}. */
-  public record Part(long number, long afterPosition, long afterHash, LogFetch.Response response) {
+  public record Part(
+      long number,
+      long afterPosition,
+      long afterHash,
+      boolean isUnfiltered,
+      LogFetch.Response response) {
     public static Part of(long number, LogFetch fetch, LogFetch.Response response) {
-      return new Part(number, fetch.afterPosition(), fetch.afterHash(), response);
+      return new Part(
+          number, fetch.afterPosition(), fetch.afterHash(), fetch.isUnfiltered(), response);
     }
   }
 

@@ -45,7 +45,7 @@ public final class LogSubscription {
     LogFetch createRequest(Source source);
 
     /** Handles a response to the current position, unless it shows a failed or lagging source. */
-    void handleResponse(LogFetch.Response response);
+    void handleResponse(LogFetch.Response response, boolean isUnfiltered);
   }
 
   /** One request. {@code leaderPosition} was committed before it began. */
@@ -152,7 +152,7 @@ public final class LogSubscription {
       return;
     }
     if (subscriber.isReady() && subscriber.isAt(part.afterPosition(), part.afterHash())) {
-      subscriber.handleResponse(part.response());
+      subscriber.handleResponse(part.response(), part.isUnfiltered());
       lastMessageNanos = loop.getNanoTime();
       timeoutCount = 0;
     } else {
@@ -175,7 +175,7 @@ public final class LogSubscription {
       recordFailure(attempt);
       startPacing(attempt);
     } else if (subscriber.isAt(part.afterPosition(), part.afterHash())) {
-      subscriber.handleResponse(response);
+      subscriber.handleResponse(response, part.isUnfiltered());
       if (!subscriber.isAt(part.afterPosition(), part.afterHash())) {
         // Any awaited request is for an earlier position.
         awaitedAttempt = null;

@@ -71,7 +71,7 @@ final class LogFollower implements LogSubscription.Subscriber {
   }
 
   @Override
-  public void handleResponse(LogFetch.Response response) {
+  public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
     switch (response) {
       case LogFetch.Advance advance -> context.writer().apply(advance);
       case LogFetch.FilterRequired _ -> filterHolder = null;

@@ -118,7 +118,7 @@ final class LogRelay {
     }
 
     @Override
-    public void handleResponse(LogFetch.Response response) {
+    public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
       if (!isRunning) {
         return;
       }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Span;
@@ -22,6 +24,9 @@ import org.nunatak.runtime.EventLoop;
 final class LogServer {
   /** Filtering more than this for each subscriber would hold up the calling thread. */
   private static final int INLINE_BYTE_LIMIT = 64 << 10;
+
+  private static final RecordFilter COMPLETE_FILTER =
+      new RecordFilter(SpanSet.of(Stream.of(Keyspace.values()).map(Span::ofAll).toList()));
 
   private record Subscription(long version, RecordFilter filter) {}
 
@@ -45,7 +50,7 @@ final class LogServer {
   }
 
   CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
-    RecordFilter filter = findFilter(request);
+    RecordFilter filter = request.isUnfiltered() ? COMPLETE_FILTER : findFilter(request);
     if (filter == null) {
       return CompletableFuture.completedFuture(new LogFetch.FilterRequired());
     }
@@ -128,7 +133,7 @@ final class LogServer {
       byte[] payload =
           part.equals(record.getRecord()) ? entry.payload() : LogRecord.CODEC.encode(part);
       entries.add(new LogFetch.Entry(entry.position(), payload));
-      if (fetch.filter().isChangedBy(part, request.nodeId())) {
+      if (!request.isUnfiltered() && fetch.filter().isChangedBy(part, request.nodeId())) {
         return new LogFetch.Batch(entries, entry.position(), entry.hash(), true);
       }
     }

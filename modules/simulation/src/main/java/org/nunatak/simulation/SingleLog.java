@@ -4,13 +4,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
-import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
-import org.nunatak.cluster.Span;
 
 /**
  * Invariants 1 and 6: there is one committed log. Follows it on all voters, past the network and
@@ -19,8 +16,6 @@ import org.nunatak.cluster.Span;
 final class SingleLog {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final long OBSERVER_NODE_ID = -1;
-  private static final List<Span> ALL_SPANS =
-      Stream.of(Keyspace.values()).map(Span::ofAll).toList();
 
   private final RunContext context;
   private final History history;
@@ -47,7 +42,8 @@ final class SingleLog {
 
   private void fetchEntries(Session session) {
     if (askedSessions.add(session)) {
-      LogFetch request = new LogFetch(OBSERVER_NODE_ID, history.getPosition(), hash, 0, ALL_SPANS);
+      LogFetch request =
+          new LogFetch(OBSERVER_NODE_ID, history.getPosition(), hash, LogFetch.UNFILTERED, null);
       session
           .getTransport()
           .callHandler(LogFetch.METHOD, request)
