@@ -36,8 +36,9 @@ has 56 bytes and cannot tear. It costs one `pwrite` into the page cache per grou
 four fsyncs a second; neither was timed. It also holds the term and vote, which exposes an older `state`
 file, and the known commit position.
 
-A log that is shorter than its mark, or missing, costs the node its identity. That is the existing path
-for an empty disk, and needs no new protocol.
+A log that is shorter than its mark, or missing, at first cost the node its identity, like an empty disk.
+That made it copy all its replicas for one bit in the log, even if it was no voter. Now only the log is
+replaced, by an empty one that is unverified in the sense below.
 
 ## Telling a copy from the original
 

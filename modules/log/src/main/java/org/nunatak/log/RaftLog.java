@@ -74,7 +74,7 @@ public final class RaftLog implements ReplicatedLog {
    *
    * @param isBootstrap whether an empty directory starts a new log with this node as its only voter
    * @throws CorruptDataException if the files have damage other than a torn tail; the node must
-   *     then discard them together with its node ID
+   *     then call {@link StoredLog#createReplacement} or give up its node ID
    */
   public static ReplicatedLog open(
       Environment environment,

@@ -3,13 +3,23 @@ package org.nunatak.log;
 import java.util.List;
 import org.nunatak.runtime.Disk;
 
-/** Inspects the files of a log that is not open. */
+/** Operates on the files of a log that is not open. */
 public final class StoredLog {
   private StoredLog() {}
 
   /** Returns whether a log has been created in {@code directory}. */
   public static boolean isPresent(Disk directory) {
     return directory.exists(LogFiles.STATE_FILE_NAME);
+  }
+
+  /**
+   * Creates a log without entries in place of a lost one. It is unverified, so its member does not
+   * vote until it has heard from all voters.
+   */
+  public static void createReplacement(Disk directory) {
+    try (LogFiles files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT)) {
+      files.writeState(DurableState.INITIAL, true);
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package org.nunatak.node;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
@@ -27,9 +28,12 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.sequencer.Relay;
 import org.nunatak.sequencer.Sequencer;
 import org.nunatak.storage.StoreMaintenance;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The roles of one node, wired together. Constructed on the control loop. */
 final class ClusterNode implements Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);
   private static final String LOG_DIRECTORY_NAME = "log";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
@@ -56,6 +60,9 @@ final class ClusterNode implements Node {
     this.loop = loop;
     Peer peer = new Peer(identity.nodeId(), settings.host(), settings.port());
     NodeInfo self = new NodeInfo(peer, settings.zone(), settings.httpUrl(), NodeInfo.State.ACTIVE);
+    boolean isNew =
+        identity.isFounding() || !environment.getDisk().exists(identity.getStoreDirectoryName());
+    boolean hasPeers = !identity.knownPeers().isEmpty();
     Disk directory = environment.getDisk().openDirectory(identity.getStoreDirectoryName());
     // Files are opened before any message is registered, so that a damaged disk can start over.
     storage =
@@ -63,21 +70,26 @@ final class ClusterNode implements Node {
             environment,
             directory,
             peer.nodeId(),
-            !identity.knownPeers().isEmpty(),
+            hasPeers,
             settings.memtableBytes(),
             settings.lexiconBytes());
     transport.setIdentity(identity.clusterId(), identity.nodeId());
     try {
       sequencer =
-          new Sequencer(
-              environment,
-              loop,
-              directory.openDirectory(LOG_DIRECTORY_NAME),
-              transport,
-              self,
-              settings.cluster(),
-              placementFactory,
-              identity.isFounding());
+          openLog(
+              directory,
+              isNew,
+              hasPeers,
+              logDirectory ->
+                  new Sequencer(
+                      environment,
+                      loop,
+                      logDirectory,
+                      transport,
+                      self,
+                      settings.cluster(),
+                      placementFactory,
+                      identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();
       throw failure;
@@ -122,19 +134,28 @@ final class ClusterNode implements Node {
   }
 
   /**
-   * Checks that an identity from an earlier run still has its log, which holds its votes.
+   * Opens the log. If that is damaged or missing, the node keeps its replicas and copies the log.
    *
-   * @throws CorruptDataException if the log is missing
+   * @param isNew whether the log has yet to be created
+   * @throws CorruptDataException if the node knows no peer to copy from
    */
-  static void checkLogExists(Disk disk, NodeIdentity identity) {
-    String storeName = identity.getStoreDirectoryName();
-    boolean isPresent =
-        disk.exists(storeName)
-            && StoredLog.isPresent(disk.openDirectory(storeName).openDirectory(LOG_DIRECTORY_NAME));
-    if (!isPresent && !identity.isFounding()) {
-      throw new CorruptDataException(
-          "the log of node %d is missing from %s/%s"
-              .formatted(identity.nodeId(), storeName, LOG_DIRECTORY_NAME));
+  private Sequencer openLog(
+      Disk directory, boolean isNew, boolean hasPeers, Function<Disk, Sequencer> sequencerFactory) {
+    try {
+      Disk logDirectory = directory.openDirectory(LOG_DIRECTORY_NAME);
+      if (!isNew && !StoredLog.isPresent(logDirectory)) {
+        throw new CorruptDataException("the log is missing from " + logDirectory);
+      }
+      return sequencerFactory.apply(logDirectory);
+    } catch (CorruptDataException failure) {
+      if (!hasPeers) {
+        throw failure;
+      }
+      LOGGER.error("replacing the log from the other nodes: {}", failure.getMessage());
+      storage.quarantineDirectory(LOG_DIRECTORY_NAME);
+      Disk logDirectory = directory.openDirectory(LOG_DIRECTORY_NAME);
+      StoredLog.createReplacement(logDirectory);
+      return sequencerFactory.apply(logDirectory);
     }
   }
 

@@ -95,24 +95,38 @@ public final class NodeFactory {
 
   private void recoverIdentity() {
     DivergenceMarker.checkAbsent(disk);
-    NodeIdentity identity = null;
+    NodeIdentity identity;
     try {
       identity = NodeIdentity.read(disk);
-
-      if (identity != null) {
-        ClusterNode.checkLogExists(disk, identity);
-
-        openNode(identity);
-        return;
-      }
-      if (hasData) {
+      if (identity == null && hasData) {
         throw new CorruptDataException("the data directory has a store but no identity file");
       }
     } catch (CorruptDataException failure) {
-      replaceIdentity(identity, failure);
+      replaceIdentity(null, failure);
       return;
     }
-    discoverCluster();
+    if (identity == null) {
+      discoverCluster();
+    } else if (identity.isFounding() || disk.exists(identity.getStoreDirectoryName())) {
+      reopenNode(identity);
+    } else {
+      replaceIdentity(
+          identity,
+          new CorruptDataException(
+              "the directory %s is missing".formatted(identity.getStoreDirectoryName())));
+    }
+  }
+
+  private void reopenNode(NodeIdentity identity) {
+    try {
+      openNode(identity);
+    } catch (CorruptDataException failure) {
+      if (!identity.knownPeers().isEmpty()) {
+        // A member repairs its files in place, unless it has the only copy of their data.
+        throw failure;
+      }
+      replaceIdentity(identity, failure);
+    }
   }
 
   /** Treats damaged files as a lost disk, provided that there are other nodes to copy from. */

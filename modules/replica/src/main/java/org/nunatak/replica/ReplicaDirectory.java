@@ -31,7 +31,7 @@ record ReplicaDirectory(Disk disk) {
   }
 
   boolean hasQuarantinedFiles() {
-    return streamQuarantinedNames().anyMatch(disk::exists);
+    return streamQuarantinedNames().findAny().isPresent();
   }
 
   void deleteQuarantinedFiles() {
@@ -44,7 +44,7 @@ record ReplicaDirectory(Disk disk) {
         .allMatch(name -> name.endsWith(".tmp"));
   }
 
-  private static Stream<String> streamQuarantinedNames() {
-    return ALL.stream().map(name -> name + QUARANTINE_SUFFIX);
+  private Stream<String> streamQuarantinedNames() {
+    return disk.listNames().stream().filter(name -> name.endsWith(QUARANTINE_SUFFIX));
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import java.util.List;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -47,6 +48,11 @@ public final class ReplicaStorage implements AutoCloseable {
     return new ReplicaRecovery(
             environment, directory, nodeId, hasPeers, memtableBytes, lexiconBytes)
         .recover();
+  }
+
+  /** Renames another subdirectory, which the replica deletes once it has caught up. */
+  public void quarantineDirectory(String name) {
+    directory.quarantine(List.of(name));
   }
 
   @Override

@@ -160,7 +160,7 @@ final class DiskFaults {
     context.recorder().traceEvent("damaged file, " + damage, member + " " + damagedPath);
     member.setDiskLossNanos(context.getNanoTime());
     member.markCorrupt();
-    if (!damagedPath.contains("/") || damagedPath.contains("/log")) {
+    if (!damagedPath.contains("/")) {
       replaceableNodeIds.add(member.getNodeId());
     }
   }

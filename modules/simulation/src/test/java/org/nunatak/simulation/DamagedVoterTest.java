@@ -8,11 +8,14 @@ import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.StoredLog;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.StoreException;
@@ -62,6 +65,9 @@ final class DamagedVoterTest {
     }
     simulation.runFor(Duration.ofSeconds(20));
     recovery.checkRecovery();
+    assertThat(victim.getStorePath().equals(store)).isEqualTo(!damage.equals("deleted store"));
+    assertThat(victim.hasVerifiedLog()).isTrue();
+    assertThat(disk.getFileSizes().keySet()).noneMatch(path -> path.contains("damaged"));
   }
 
   /** A device snapshot is beyond detection. After 90 s the cluster has removed the holder. */
@@ -92,6 +98,26 @@ final class DamagedVoterTest {
     assertThat(failures.getLast()).hasMessageContaining("'diverged'");
     assertThat(readLogHashes(leader)).startsWith(expectedHashes.toArray(Long[]::new));
     assertThat(simulation.await(cluster.requestStatus())).isPresent();
+  }
+
+  @Test
+  void keepsTheDamagedLogOfASoleNodeAndRefusesToStart() {
+    RunContext sole = RunContext.create(Scenario.createLarge(1, 1), _ -> {});
+    List<Throwable> failures = new ArrayList<>();
+    sole.cluster().setHaltListener((_, cause) -> failures.add(Throwables.getRootCause(cause)));
+    sole.cluster().start();
+    sole.simulation().runFor(Duration.ofSeconds(5));
+    Member member = sole.cluster().listMembers().getFirst();
+    SimulatedDisk soleDisk = member.getMachine().getDisk();
+    member.getMachine().kill();
+
+    soleDisk.deletePath(member.getStorePath() + "/log/state");
+    Set<String> expectedPaths = soleDisk.getFileSizes().keySet();
+    sole.cluster().startMember(member);
+    sole.simulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(failures).singleElement().isInstanceOf(CorruptDataException.class);
+    assertThat(soleDisk.getFileSizes().keySet()).containsAll(expectedPaths);
   }
 
   private Member startCluster() {
