@@ -15,7 +15,7 @@ public interface Node extends AutoCloseable {
 
   StoreMaintenance getStoreMaintenance();
 
-  /** Verifies all statement and lexicon files once per {@code interval}; zero stops that. */
+  /** Verifies all statement and lexicon files once per {@code interval}. */
   void setScrubInterval(Duration interval);
 
   DamageStatistics getDamageStatistics();

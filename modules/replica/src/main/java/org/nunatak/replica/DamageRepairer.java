@@ -55,7 +55,8 @@ final class DamageRepairer {
   private boolean repairShards() {
     ReplicaDamage damage =
         new ReplicaDamage(StoreDamage.NONE, context.storage().lexicon.findDamagedShards());
-    if (damage.isEmpty() || !isReplicated()) {
+    if (damage.isEmpty()
+        || !context.getState().hasOtherReplicas(damage.getSpans(), context.self().nodeId())) {
       return false;
     }
     repairDamage(damage);

@@ -31,7 +31,7 @@ import org.nunatak.storage.StoreMaintenance;
  * its progress and serves reads. Thread-safe.
  */
 public final class Replica {
-  public static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(1);
+  static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(1);
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
@@ -125,7 +125,7 @@ public final class Replica {
     context.storage().store.setPressureSignal(signal);
   }
 
-  /** Verifies all files once per {@code interval} from now on; zero stops that. */
+  /** Verifies all files once per {@code interval} from now on. */
   public void setScrubInterval(Duration interval) {
     scrubber.setInterval(interval);
   }

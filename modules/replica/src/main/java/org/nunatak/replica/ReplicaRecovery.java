@@ -15,6 +15,7 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.IrreplaceableDataException;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.term.TermIds;
@@ -34,7 +35,8 @@ final class ReplicaRecovery {
   private final long memtableBytes;
   private final long lexiconBytes;
   private final List<Runnable> closeActions = new ArrayList<>();
-  private boolean isOnlyCopy;
+  private final boolean hasPeers;
+  private boolean hasSingleReplicas;
   private boolean verifiesAllFiles;
 
   /** The subdirectories that are unusable if the current step finds damage. */
@@ -52,7 +54,7 @@ final class ReplicaRecovery {
     this.nodeId = nodeId;
     this.memtableBytes = memtableBytes;
     this.lexiconBytes = lexiconBytes;
-    isOnlyCopy = !hasPeers;
+    this.hasPeers = hasPeers;
     verifiesAllFiles = DamageMarker.isPresent(environment.getDisk());
   }
 
@@ -67,11 +69,14 @@ final class ReplicaRecovery {
           // A replay also fails at a damaged block of a segment.
           LOGGER.error("verifying all files of the replica: {}", failure.getMessage());
           verifiesAllFiles = true;
-        } else if (isOnlyCopy || quarantinedNames.containsAll(suspectNames)) {
-          throw new CorruptDataException(
+        } else if (!hasPeers || hasSingleReplicas || quarantinedNames.containsAll(suspectNames)) {
+          String message =
               "the files in %s are damaged, and no other node can replace them; put them back or restore a backup: %s"
-                  .formatted(directory.disk(), failure.getMessage()),
-              failure);
+                  .formatted(directory.disk(), failure.getMessage());
+          // A node that knows no peer may still find its cluster through its seeds.
+          throw hasSingleReplicas
+              ? new IrreplaceableDataException(message, failure)
+              : new CorruptDataException(message, failure);
         } else {
           LOGGER.error("replacing {} from the other nodes: {}", suspectNames, failure.getMessage());
           directory.quarantine(suspectNames);
@@ -92,7 +97,7 @@ final class ReplicaRecovery {
     closeActions.add(store::close);
     SavedCheckpoint checkpoint = readCheckpoint(store);
     ClusterState cluster = ClusterState.of(checkpoint.replica().metadata());
-    isOnlyCopy |= cluster.getNodes().size() > 1 && cluster.getReplicationFactor() == 1;
+    hasSingleReplicas = !cluster.getNodes().isEmpty() && cluster.getReplicationFactor() == 1;
 
     // Without term counts, a later start could not tell that the lexicon is incomplete.
     suspectNames =
@@ -116,7 +121,7 @@ final class ReplicaRecovery {
     suspectNames = ReplicaDirectory.ALL;
     ReplicaDamage damage = ReplicaDamage.find(store, lexicon);
     if (!damage.isEmpty()) {
-      checkReplaceable(damage.toString());
+      checkReplaceable(applier.getState(), damage.getSpans(), damage.toString());
       damage.replaceByGaps(applier, store, lexicon);
     }
 
@@ -127,7 +132,9 @@ final class ReplicaRecovery {
             environment.createSyncExecutor("wal-sync"),
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
-    if (isOnlyCopy
+    if (!hasPeers
+        && cluster.getNodes().size() <= 1
+        && checkpoint.replica().gaps().isEmpty()
         && applier.getState().cluster().getNodes().size() == 1
         && !applier.getState().coverage().gaps().isEmpty()) {
       throw new CorruptDataException("the staged files of a published load are missing");
@@ -177,7 +184,10 @@ final class ReplicaRecovery {
         && !directory.isEmpty(ReplicaDirectory.LEXICON)) {
       throw new CorruptDataException("the manifest of the lexicon is missing");
     }
-    checkReplaceable("terms of %d lexicon shards".formatted(shortShards.size()));
+    checkReplaceable(
+        applier.getState(),
+        SpanSet.of(shortShards),
+        "terms of %d lexicon shards".formatted(shortShards.size()));
     applier.reopenGaps(SpanSet.of(shortShards));
   }
 
@@ -200,8 +210,10 @@ final class ReplicaRecovery {
     }
   }
 
-  private void checkReplaceable(String lostData) {
-    if (isOnlyCopy) {
+  /** If the checkpoint names no other replica, the files are quarantined rather than cut. */
+  private void checkReplaceable(AppliedState state, SpanSet lostSpans, String lostData) {
+    if (!hasPeers || hasSingleReplicas || !state.hasOtherReplicas(lostSpans, nodeId)) {
+      suspectNames = ReplicaDirectory.ALL;
       throw new CorruptDataException("missing or damaged: " + lostData);
     }
     LOGGER.error("copying from the other nodes what is missing or damaged: {}", lostData);

@@ -37,7 +37,7 @@ final class Scrubber {
     loop.schedule(SIZE_CHECK_INTERVAL, this::checkFileSizes);
   }
 
-  /** Starts a new pass, and lets each pass take {@code interval}; zero stops the passes. */
+  /** Starts a new pass, and lets each pass take {@code interval}. */
   void setInterval(Duration interval) {
     loop.execute(() -> startPass(interval));
   }
@@ -56,9 +56,7 @@ final class Scrubber {
     Collections.shuffle(tasks, environment.getRandom());
     currentPass =
         new Pass(interval, tasks.stream().mapToLong(VerifiableFiles.Task::byteCount).sum(), tasks);
-    if (interval.isPositive()) {
-      scheduleTask(currentPass);
-    }
+    scheduleTask(currentPass);
   }
 
   private void scheduleTask(Pass pass) {

@@ -1,7 +1,8 @@
 package org.nunatak.runtime;
 
 /** Stored or received bytes fail a checksum or do not follow their format. */
-public sealed class CorruptDataException extends RuntimeException permits DamagedReplicaException {
+public sealed class CorruptDataException extends RuntimeException
+    permits DamagedReplicaException, IrreplaceableDataException {
   private static final long serialVersionUID = 1L;
 
   public CorruptDataException(String message) {

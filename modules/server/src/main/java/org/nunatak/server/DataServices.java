@@ -50,6 +50,7 @@ final class DataServices implements AutoCloseable {
     closer.register(bulkWriters::close);
     bulkWriters.getDocumentEncoder().setNodeContexts(settings.readJsonLdContexts());
     bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
+    node.setScrubInterval(settings.scrubInterval);
     node.setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);
     GraphScanner graphScanner = new GraphScanner(gateway);

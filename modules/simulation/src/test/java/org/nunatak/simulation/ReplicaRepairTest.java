@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.node.Node;
@@ -45,7 +46,7 @@ final class ReplicaRepairTest {
   @ParameterizedTest
   @EnumSource
   void repairsEachKindOfFileAtTheStart(Damage damage) {
-    Member victim = startCluster(3).get(1);
+    Member victim = startCluster(3, 3).get(1);
     long nodeId = victim.getNodeId();
     context
         .cluster()
@@ -72,7 +73,7 @@ final class ReplicaRepairTest {
 
   @Test
   void repairsAColdBlockWhileAnotherNodeIsEmpty() {
-    List<Member> members = startCluster(3);
+    List<Member> members = startCluster(3, 3);
     Member victim = members.get(1);
     Session session = victim.getSession();
     members.get(2).getMachine().crash();
@@ -89,15 +90,18 @@ final class ReplicaRepairTest {
     assertThat(session.getNode().getDamageStatistics().repairCount()).isPositive();
   }
 
-  @Test
-  void aSoleNodeRefusesToStartAndKeepsItsFiles() {
-    Member member = startCluster(1).getFirst();
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 1"})
+  void aNodeWithTheOnlyCopyRefusesToStartAndKeepsItsFiles(int nodeCount, int replicationFactor) {
+    Member member = startCluster(nodeCount, replicationFactor).getFirst();
+    writeData(member);
     List<Throwable> haltCauses = new ArrayList<>();
     context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
     member.getMachine().crash();
     SimulatedDisk disk = member.getMachine().getDisk();
     SimulatedDisk intactDisk = disk.copy();
-    for (String suffix : FILE_SUFFIXES.subList(0, 4)) {
+    // Without its checkpoint, a node with peers does not know the replication factor.
+    for (String suffix : FILE_SUFFIXES.subList(nodeCount == 1 ? 0 : 1, 4)) {
       disk.restoreFrom(intactDisk);
       damageFile(member, suffix, Damage.DELETE, intactDisk);
       Map<String, Long> expectedSizes = disk.getFileSizes();
@@ -112,7 +116,7 @@ final class ReplicaRepairTest {
 
   @Test
   void aSoleNodeKeepsRunningWithColdDamageAndReportsIt() {
-    Member member = startCluster(1).getFirst();
+    Member member = startCluster(1, 3).getFirst();
     String path = findLargestFile(member, ".terms");
     member.getMachine().getDisk().corruptByte(path, 20);
     Node node = member.getSession().getNode();
@@ -124,9 +128,19 @@ final class ReplicaRepairTest {
     assertThat(member.getMachine().getDisk().getFileSizes()).containsKey(path);
   }
 
-  private List<Member> startCluster(int nodeCount) {
-    context =
-        RunContext.create(Scenario.createLarge(1, nodeCount, ClusterSettings.DEFAULTS), _ -> {});
+  private List<Member> startCluster(int nodeCount, int replicationFactor) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            replicationFactor,
+            defaults.retention(),
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true);
+    context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     Checkers checkers = Checkers.start(context);
     workload = new Workload(context, checkers);

@@ -22,6 +22,7 @@ import org.nunatak.verification.client.ClientPool;
 import org.nunatak.verification.client.Stall;
 import org.nunatak.verification.fault.Fault;
 import org.nunatak.verification.fault.FaultInjector;
+import org.nunatak.verification.fault.FileSweep;
 import org.nunatak.verification.fault.InjectedFault;
 import org.nunatak.verification.fault.PrivateNetwork;
 import org.nunatak.verification.fault.ProcessCluster;
@@ -72,10 +73,11 @@ final class Verification {
       @Nullable PrivateNetwork network,
       Duration warmup,
       Iterator<Fault> faults,
+      FileSweep sweep,
       @Nullable BackgroundWorkload workload)
       throws IOException, InterruptedException {
     FaultInjector injector =
-        new FaultInjector(cluster, network, history, new SplittableRandom(seed));
+        new FaultInjector(cluster, network, history, sweep, new SplittableRandom(seed));
     clients.startClients();
     Thread.sleep(warmup);
     try {
@@ -84,13 +86,14 @@ final class Verification {
         injectedFaults.add(injected);
         output.printf(
             Locale.ROOT,
-            "%s %s %s %s for %d ms: others stalled %.0f ms so far%n",
+            "%s %s %s %s for %d ms: others stalled %.0f ms so far%s%n",
             convertTime(injected.startNanos()),
             injected.fault().kind(),
             injected.fault().victims(),
             injected.nodes(),
             injected.fault().duration().toMillis(),
-            injected.findLongestStall(clients.getStalls()));
+            injected.findLongestStall(clients.getStalls()),
+            injected.details().isEmpty() ? "" : "; " + injected.details());
         output.flush();
       }
       cluster.awaitHealth(true, FaultInjector.RECOVERY_TIMEOUT);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.nunatak.bench.http.ConnectionSettings;
 import org.nunatak.verification.fault.Fault;
 import org.nunatak.verification.fault.FaultInjector;
 import org.nunatak.verification.fault.FaultKind;
+import org.nunatak.verification.fault.FileSweep;
 import org.nunatak.verification.fault.PrivateNetwork;
 import org.nunatak.verification.fault.ProcessCluster;
 import picocli.CommandLine.Command;
@@ -78,7 +80,7 @@ public final class VerifyCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Any of kill, pause, partition, one_way, wipe, rollback. Default: all. Partitions need Linux with unshare and ip.")
+          "Any of kill, pause, partition, one_way, wipe, rollback, damage, damage_live, damage_paused. Default: all. Partitions need Linux with unshare and ip.")
   private List<String> faultNames = new ArrayList<>();
 
   @Option(
@@ -87,6 +89,20 @@ public final class VerifyCommand implements Callable<Integer> {
       description =
           "Instead of random faults, N trials of each kind on the leader and N on another node.")
   private int trialCount;
+
+  @Option(
+      names = "--sweep-files",
+      paramLabel = "N",
+      description =
+          "Instead of random faults, deletes, truncates, flips and replaces N files of every kind, with each of the damage faults.")
+  private int sweepCount;
+
+  @Option(
+      names = "--file-filter",
+      paramLabel = "REGEX",
+      description =
+          "Damages only the paths that contain a match, with N for each number, as in wal/N.wal. Default: all.")
+  private Pattern fileFilter = Pattern.compile("");
 
   @Option(
       names = "--warmup",
@@ -157,6 +173,8 @@ public final class VerifyCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     checkArgument(nodeCount >= 3 && nodeCount <= 200, "--nodes=%s is outside [3, 200]", nodeCount);
     List<FaultKind> kinds = parseFaultKinds();
+    checkArgument(
+        !kinds.isEmpty(), "--sweep-files needs a damage fault, but --faults=%s", faultNames);
     String launcher = System.getProperty("nunatak.launcher");
     checkArgument(
         launcher != null, "--data-dir requires starting this command through bin/nunatak");
@@ -181,6 +199,9 @@ public final class VerifyCommand implements Callable<Integer> {
         Integer.toString(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodeCount)));
     // Some faults then last long enough to start repairs.
     addDefaultOption(options, "--repair-delay", "8s");
+    if (kinds.stream().anyMatch(FaultKind::damagesFile)) {
+      addDefaultOption(options, "--scrub-interval", "5s");
+    }
     ConnectionSettings settings = new ConnectionSettings(REQUEST_TIMEOUT, null, null);
     try (ProcessCluster cluster =
         new ProcessCluster(Path.of(launcher), clusterDirectory, nodeCount, port, options)) {
@@ -193,11 +214,17 @@ public final class VerifyCommand implements Callable<Integer> {
                   cluster.getUrls(), settings, tripleCount, intensity, loadRate, seed);
       Verification verification =
           new Verification(cluster.getUrls(), settings, seed, command.commandLine().getOut());
+      FileSweep sweep =
+          new FileSweep(
+              clusterDirectory.resolve("samples"), fileFilter, new SplittableRandom(seed));
+      Iterator<Fault> faults =
+          trialCount > 0 ? Fault.createTrials(kinds, trialCount).iterator() : drawFaults(kinds);
       verification.injectFaults(
           cluster,
           network,
           Duration.ofSeconds(warmupSeconds),
-          trialCount > 0 ? Fault.createTrials(kinds, trialCount).iterator() : drawFaults(kinds),
+          sweepCount > 0 ? createSweepFaults(kinds, sweep, cluster) : faults,
+          sweep,
           workload);
       return verification.printVerdict() ? 0 : 1;
     }
@@ -209,7 +236,24 @@ public final class VerifyCommand implements Callable<Integer> {
     checkArgument(
         knownNames.containsAll(faultNames), "--faults=%s must be among %s", faultNames, knownNames);
     return (faultNames.isEmpty() ? knownNames : faultNames)
-        .stream().map(name -> FaultKind.values()[knownNames.indexOf(name)]).toList();
+        .stream()
+            .map(name -> FaultKind.values()[knownNames.indexOf(name)])
+            .filter(kind -> sweepCount == 0 || kind.damagesFile())
+            .toList();
+  }
+
+  /** Returns faults until every kind of file that node 0 has at that moment is covered. */
+  private Iterator<Fault> createSweepFaults(
+      List<FaultKind> kinds, FileSweep sweep, ProcessCluster cluster) {
+    SplittableRandom random = new SplittableRandom(seed);
+    return Stream.generate(() ->
+            kinds.stream()
+                .filter(kind -> sweep.hasOpenCase(kind, cluster.getDataDirectory(0), sweepCount))
+                .toList())
+        .takeWhile(openKinds -> !openKinds.isEmpty())
+        .map(openKinds ->
+            Fault.createSweepStep(openKinds.get(random.nextInt(openKinds.size())), random))
+        .iterator();
   }
 
   /**

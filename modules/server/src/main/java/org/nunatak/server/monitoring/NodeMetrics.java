@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
 import org.nunatak.node.Node;
+import org.nunatak.replica.DamageStatistics;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Dispatcher;
 import org.nunatak.storage.StoreMaintenance;
@@ -57,6 +58,8 @@ public final class NodeMetrics implements AutoCloseable {
     addStoreGauges(
         Suppliers.memoizeWithExpiration(
             node.getStoreMaintenance()::getStatistics, STATUS_CACHE_DURATION));
+
+    addDamageGauges(node::getDamageStatistics);
 
     Supplier<Optional<ClusterSummary>> summary =
         Suppliers.memoizeWithExpiration(statusService::fetchSummary, STATUS_CACHE_DURATION);
@@ -140,6 +143,25 @@ public final class NodeMetrics implements AutoCloseable {
   @Override
   public void close() {
     collectorMetrics.close();
+  }
+
+  private void addDamageGauges(Supplier<DamageStatistics> damage) {
+    addGauge(
+        "scrub.bytes",
+        "Bytes scrubbed since the node started",
+        () -> damage.get().scrubbedByteCount());
+    addGauge(
+        "scrub.passes",
+        "Complete scrubs since the node started",
+        () -> damage.get().scrubPassCount());
+    addGauge(
+        "damage.repairs",
+        "Repairs of damaged files begun while the node was running",
+        () -> damage.get().repairCount());
+    addGauge(
+        "damage.unrepaired",
+        "1 if the node has damaged files that no reachable node can replace",
+        () -> damage.get().hasUnrepairedDamage() ? 1 : 0);
   }
 
   private void addStoreGauges(Supplier<StoreMaintenance.Statistics> store) {

@@ -300,6 +300,15 @@ public final class SharedSettings {
   public long maximumCopyBytesPerSecond;
 
   @Option(
+      names = "--scrub-interval",
+      paramLabel = "DURATION",
+      defaultValue = "24h",
+      converter = Units.DurationConverter.class,
+      description =
+          "Time in which a node verifies all its statement and lexicon files once, at an even pace.")
+  public Duration scrubInterval = Duration.ZERO;
+
+  @Option(
       names = "--relay-threshold",
       paramLabel = "COUNT",
       defaultValue = "16",

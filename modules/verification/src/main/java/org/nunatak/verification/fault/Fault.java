@@ -38,6 +38,12 @@ public record Fault(
     return new Fault(kind, choices.get(random.nextInt(choices.size())), duration, kind.losesData());
   }
 
+  /** Returns a fault of a fully replicated cluster that outlasts every timeout of an election. */
+  public static Fault createSweepStep(FaultKind kind, RandomGenerator random) {
+    return new Fault(
+        kind, random.nextBoolean() ? Victims.LEADER : Victims.NON_LEADER, TRIAL_DURATION, true);
+  }
+
   /** Returns {@code trialCount} faults of each kind on the leader, and as many on another node. */
   public static List<Fault> createTrials(List<FaultKind> kinds, int trialCount) {
     List<Fault> trials = new ArrayList<>();

@@ -3,6 +3,7 @@ package org.nunatak.verification.fault;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,11 +21,13 @@ public final class FaultInjector {
   public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
   private static final Duration PAUSE_COMPLETION_DELAY = Duration.ofMillis(500);
+  private static final Duration LAG_DURATION = Duration.ofMillis(1500);
 
   private final ProcessCluster cluster;
   private final @Nullable PrivateNetwork network;
   private final History history;
   private final RandomGenerator random;
+  private final FileSweep sweep;
   private boolean lastFaultLostData;
 
   /**
@@ -34,7 +37,9 @@ public final class FaultInjector {
       ProcessCluster cluster,
       @Nullable PrivateNetwork network,
       History history,
+      FileSweep sweep,
       RandomGenerator random) {
+    this.sweep = sweep;
     this.cluster = cluster;
     this.network = network;
     this.history = history;
@@ -54,6 +59,9 @@ public final class FaultInjector {
     lastFaultLostData = fault.kind().losesData();
     Set<Integer> victims = chooseVictims(fault.victims());
     int firstVictim = victims.iterator().next();
+    if (fault.kind().damagesFile()) {
+      return injectDamage(fault, firstVictim);
+    }
     long startNanos = System.nanoTime();
     switch (fault.kind()) {
       case KILL, WIPE -> cluster.killNodes(victims);
@@ -65,12 +73,13 @@ public final class FaultInjector {
         cluster.saveDiskImage(firstVictim);
         cluster.signalNodes("CONT", victims);
       }
+      case DAMAGE, DAMAGE_LIVE, DAMAGE_PAUSED -> {}
     }
     long injectedNanos = System.nanoTime();
     Thread.sleep(fault.duration());
     long endNanos = System.nanoTime();
     switch (fault.kind()) {
-      case KILL -> {}
+      case KILL, DAMAGE, DAMAGE_LIVE, DAMAGE_PAUSED -> {}
       case PAUSE -> cluster.signalNodes("CONT", victims);
       case PARTITION, ONE_WAY -> {
         history.isolations().add(new Isolation(victims, injectedNanos, endNanos));
@@ -83,13 +92,67 @@ public final class FaultInjector {
       }
     }
     cluster.startNodes();
-    return new InjectedFault(fault, victims, startNanos, endNanos);
+    return new InjectedFault(fault, victims, startNanos, endNanos, "");
   }
 
-  private Set<Integer> chooseVictims(Fault.Victims victims) throws IOException {
+  /** Returns once the damage is repaired, because the next fault may hit another node. */
+  private InjectedFault injectDamage(Fault fault, int victim)
+      throws IOException, InterruptedException {
+    Path directory = cluster.getDataDirectory(victim);
+    List<Integer> otherNodes = shuffleNodes();
+    otherNodes.remove(Integer.valueOf(victim));
+    boolean pausesNode = fault.kind() == FaultKind.DAMAGE_PAUSED;
+    List<Integer> laggingNodes = otherNodes.subList(0, pausesNode ? 1 : 0);
+    List<Integer> pausedNodes = otherNodes.subList(1, pausesNode ? 2 : 1);
+    sweep.saveSamples(directory);
+
+    long startNanos = System.nanoTime();
+    cluster.killNodes(laggingNodes);
+    Thread.sleep(LAG_DURATION);
+    String details;
+    if (fault.kind() == FaultKind.DAMAGE_LIVE) {
+      details = sweep.damageFile(fault.kind(), directory);
+      Thread.sleep(fault.duration());
+      details += cluster.isRunning(victim) ? "" : ", exited";
+      cluster.killNodes(List.of(victim));
+    } else {
+      cluster.killNodes(List.of(victim));
+      details = sweep.damageFile(fault.kind(), directory);
+    }
+    try {
+      cluster.permitHalt(victim);
+      if (pausesNode) {
+        cluster.signalNodes("STOP", pausedNodes);
+      }
+      cluster.startNodes();
+      if (pausesNode) {
+        cluster.waitForListening(List.of(victim, laggingNodes.getFirst()), RECOVERY_TIMEOUT);
+        Thread.sleep(fault.duration());
+        cluster.signalNodes("CONT", pausedNodes);
+      }
+      long endNanos = System.nanoTime();
+      cluster.waitForScrub(victim, RECOVERY_TIMEOUT);
+      Set<Integer> nodes = new TreeSet<>(otherNodes.subList(0, pausesNode ? 2 : 0));
+      nodes.add(victim);
+      return new InjectedFault(
+          fault, nodes, startNanos, endNanos, "node %d: %s".formatted(victim, details));
+    } catch (IOException failure) {
+      throw new IOException(
+          "after %s of node %d: %s: %s"
+              .formatted(fault.kind(), victim, details, failure.getMessage()),
+          failure);
+    }
+  }
+
+  private List<Integer> shuffleNodes() {
     List<Integer> nodes =
         new ArrayList<>(IntStream.range(0, cluster.getNodeCount()).boxed().toList());
     Collections.shuffle(nodes, random);
+    return nodes;
+  }
+
+  private Set<Integer> chooseVictims(Fault.Victims victims) throws IOException {
+    List<Integer> nodes = shuffleNodes();
     Integer leader = cluster.findLeader();
     return new TreeSet<>(
         switch (victims) {

@@ -8,7 +8,8 @@ import org.nunatak.verification.client.Stall;
  * A fault that hit {@code nodes} from {@code startNanos} until its repair began at {@code
  * endNanos}.
  */
-public record InjectedFault(Fault fault, Set<Integer> nodes, long startNanos, long endNanos) {
+public record InjectedFault(
+    Fault fault, Set<Integer> nodes, long startNanos, long endNanos, String details) {
   /**
    * Returns the longest operation of a client of another node that overlaps the fault, in
    * milliseconds. Time before the fault does not count, since the previous fault caused it.

@@ -7,7 +7,10 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,8 @@ import org.nunatak.bench.http.HttpResponse;
 public final class ProcessCluster implements AutoCloseable {
   private static final ConnectionSettings PROBE_SETTINGS =
       new ConnectionSettings(Duration.ofSeconds(30), null, null);
+  private static final int HALT_EXIT_STATUS = 70;
+  private static final Pattern SCRUB_PASSES = Pattern.compile("(?m)^nunatak_scrub_passes [1-9]");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Path launcher;
@@ -35,6 +42,9 @@ public final class ProcessCluster implements AutoCloseable {
   private final int port;
   private final List<String> serverOptions;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+
+  /** The nodes that may halt once at damage that they have not found yet. */
+  private final Set<Integer> damagedNodes = ConcurrentHashMap.newKeySet();
 
   /** Creates a cluster with no running node. {@code launcher} is the {@code nunatak} executable. */
   public ProcessCluster(
@@ -150,6 +160,67 @@ public final class ProcessCluster implements AutoCloseable {
     }
   }
 
+  /** Lets {@code node} halt once, and restarts it then, until {@link #waitForScrub} returns. */
+  void permitHalt(int node) {
+    damagedNodes.add(node);
+  }
+
+  /**
+   * Waits until {@code node} has verified all its files since it started, and the cluster is
+   * settled.
+   */
+  void waitForScrub(int node, Duration timeout) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    do {
+      awaitHealth(true, timeout);
+      if (System.nanoTime() > deadline) {
+        throw new IOException(
+            "node %d did not scrub its files within %d s".formatted(node, timeout.toSeconds()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    } while (!hasScrubbed(node));
+    awaitHealth(true, timeout);
+    damagedNodes.remove(node);
+  }
+
+  /** Waits until {@code nodes} accept connections, which they do before they are ready. */
+  void waitForListening(List<Integer> nodes, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (int node : nodes) {
+      while (!isListening(node)) {
+        checkProcesses();
+        if (System.nanoTime() > deadline) {
+          throw new IOException(
+              "node %d did not listen within %d s".formatted(node, timeout.toSeconds()));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private boolean isListening(int node) {
+    try (Socket _ = new Socket(InetAddress.getByName(getHost(node)), port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  boolean isRunning(int node) {
+    return requireNonNull(processes.get(node)).isAlive();
+  }
+
+  private boolean hasScrubbed(int node) {
+    try {
+      return SCRUB_PASSES
+          .matcher(new String(sendGet(node, "/metrics").body(), StandardCharsets.UTF_8))
+          .find();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the node that leads the log, or node 0 during an election. */
   int findLeader() throws IOException {
     String address =
@@ -182,8 +253,14 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   private void checkProcesses() throws IOException {
-    for (Map.Entry<Integer, Process> entry : processes.entrySet()) {
-      if (!entry.getValue().isAlive()) {
+    for (Map.Entry<Integer, Process> entry : Map.copyOf(processes).entrySet()) {
+      if (entry.getValue().isAlive()) {
+        continue;
+      }
+      if (entry.getValue().exitValue() == HALT_EXIT_STATUS && damagedNodes.remove(entry.getKey())) {
+        processes.remove(entry.getKey());
+        startNodes();
+      } else {
         throw new IOException(
             "node %d exited with status %d; see %s"
                 .formatted(
@@ -212,7 +289,7 @@ public final class ProcessCluster implements AutoCloseable {
     return getHost(node) + ":" + port;
   }
 
-  private Path getDataDirectory(int node) {
+  public Path getDataDirectory(int node) {
     return directory.resolve("node-" + node);
   }
 

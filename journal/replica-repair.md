@@ -1,0 +1,59 @@
+# Repairing a replica's files
+
+## Problem
+
+Two faults had one cause: recovery had only two outcomes, "these files are mine" and "I am a new node".
+
+- A missing file was taken for one that was never written. Without its manifest the lexicon opened empty, answered
+  "absent" for every term, and predicted IDs from term counts of zero, which put wrong IDs on all replicas.
+- A file that was known to be damaged cost everything. One bit in a cold segment discarded the node's log and vote,
+  so together with one wiped node it ended a cluster whose third node was intact.
+
+## What must exist
+
+| Option | Verdict |
+|---|---|
+| Write every manifest when the store is created, so that absence is always an error | Not enough: an older lexicon manifest is intact and just as wrong, and existing directories lack one legitimately |
+| A separate inventory file | Not built. It can be deleted or rolled back like any other, and needs its own ordering against the checkpoint |
+| The checkpoint records the term count of each shard | Chosen. It is written after the lexicon is durable and replaced atomically, so one comparison covers a missing or older manifest, a missing segment, and a crash in the middle of a repair |
+
+That leaves the statement manifest as the root. Its absence is legitimate only before the first checkpoint, and exactly
+then the first write-ahead log file exists. That file is now created before any other, and its deletion is synced: in a
+simulated power loss an unsynced deletion can bring it back.
+
+A missing tail of the write-ahead log is not detectable, and need not be. The replica reports a lower position and
+fetches the log again. The one danger was the reset that follows if the log is gone: it drops all data, so the sole
+replica of a range now halts instead.
+
+Segment numbers recur after a restart, so an older manifest could name a different, intact file. A fingerprint in the
+manifest would have changed two formats; in the file name it changes none and also covers staged files. Lexicon segments
+need none, because every run states its shard and first index, and a shard never changes its contents.
+
+A checkpoint of the first release has no term counts. It is converted at the first start, before anything can shorten
+the lexicon. Until then an empty lexicon beside stored statements counts as lost.
+
+## How much to repair
+
+| Option | Verdict |
+|---|---|
+| Halt, and repair at the next start | Kept only for a flush or publication that meets a bad block. With a scrub it would turn harmless cold damage into an outage wherever nothing restarts the node |
+| One block | Not built. The file would stay in use with a hole that zone maps, compaction and the scrub must all avoid |
+| Only the timestamps of the damaged file | Not built. Its versions have already pushed older ones into the history, and either side may have collected retractions |
+| All versions in the key intervals of the file; one shard of the lexicon | Chosen. It is the state of a newly assigned range, which the gap mechanism already handles |
+
+The price: a small flushed segment spans most keys of its order, so its loss copies that order.
+
+Three things were easy to get wrong:
+
+- A running copy closes every gap with its positions. On an idle cluster the new gap has the same ones, so a half-done
+  copy would have closed it. A repair cancels the running copies.
+- Cutting a slice reads its file, so the damaged files leave the index before the interval is dropped.
+- A shard can now be dropped and refilled within one slow read, which a second look at the served keys does not reveal.
+  Readers also compare the lexicon's drop count.
+
+The JVM reports a truncated mapping as an `InternalError` at some later safepoint, possibly outside the code that knows
+the file. Catching it is therefore only a shortcut; a comparison of all file sizes every 5 seconds is what finds it.
+
+## Not covered
+
+Memtables that are spilled for long-running requests have no checksum. The scrub reads through the page cache.
