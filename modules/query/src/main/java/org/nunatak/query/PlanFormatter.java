@@ -104,11 +104,13 @@ final class PlanFormatter {
         text.append(
             String.format(
                 Locale.ROOT,
-                "; from %d nodes in %.3f ms, mean %.3f ms, bytes %d",
+                "; from %d nodes in %.3f ms, mean %.3f ms, bytes %d, calls %d, rounds so far %d",
                 report.nodeCount(),
                 report.elapsedNanos() / 1e6,
                 report.meanTaskNanos() / 1e6,
-                report.byteCount()));
+                report.byteCount(),
+                report.callCount(),
+                report.roundCount()));
       }
       text.append(")\n");
       // A lookup on the owner of its keys never switches to its hash join.

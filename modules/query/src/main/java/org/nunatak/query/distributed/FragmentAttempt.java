@@ -44,6 +44,8 @@ final class FragmentAttempt {
     final Stage stage;
     final Map<Integer, TaskResult> resultsByNode = new TreeMap<>();
     int taskCount = -1;
+    long pageCallCount;
+    int roundCount;
     long startNanos;
     long endNanos;
 
@@ -151,6 +153,7 @@ final class FragmentAttempt {
               : scanKeys.get(node).stream().anyMatch(keys -> !keys.intervals().isEmpty());
       if (stage.isUndivided() ? node == 0 : hasRows) {
         run.taskCount++;
+        run.pageCallCount += inputs.stream().mapToLong(TaskInput::countPages).sum();
         CompletableFuture<TaskResult> result =
             participants.startTask(
                 node,
@@ -166,6 +169,12 @@ final class FragmentAttempt {
         result.whenComplete((_, _) -> replies.add(new Reply(run, nodeIndex, result)));
       }
     }
+    run.roundCount =
+        stage.listInputs().stream()
+                .mapToInt(input -> runs.get(fragment.findProducer(input)).roundCount)
+                .max()
+                .orElse(0)
+            + (run.pageCallCount > 0 ? 2 : 1);
   }
 
   /** Returns, for each node, its keys of each scan. */
@@ -243,6 +252,8 @@ final class FragmentAttempt {
     return new StageReport(
         run.taskCount,
         wordCount * Long.BYTES,
+        run.taskCount + run.pageCallCount,
+        run.roundCount,
         run.endNanos - run.startNanos,
         (long)
             run.resultsByNode.values().stream()

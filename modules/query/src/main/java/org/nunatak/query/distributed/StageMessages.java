@@ -3,6 +3,7 @@ package org.nunatak.query.distributed;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.rpc.Peer;
@@ -44,7 +45,14 @@ final class StageMessages {
   record Source(Peer peer, long rowCount, long wordCount) {}
 
   /** The rows of one exchange for one node, with the request for their first page at any source. */
-  record TaskInput(PageRequest firstRequest, List<Source> sources) {}
+  record TaskInput(PageRequest firstRequest, List<Source> sources) {
+    /** Returns the calls that pull the rows in full pages. */
+    long countPages() {
+      return sources.stream()
+          .mapToLong(source -> Math.ceilDiv(source.wordCount(), BlockBuffer.PAGE_WORD_COUNT))
+          .sum();
+    }
+  }
 
   /**
    * One node's part of a stage.
