@@ -40,6 +40,9 @@ final class PlanRun {
    */
   private static final long OVERRUN_ROW_COUNT = 1_000_000;
 
+  /** The same time on local data. */
+  private static final long LOCAL_OVERRUN_ROW_COUNT = 20_000_000;
+
   private enum State {
     NO_ROW_RETURNED,
     RETURNING_ROWS,
@@ -126,8 +129,9 @@ final class PlanRun {
       running.markLong();
       reports =
           coordinator.runFragments(plan, stages, request.snapshot().getTimestamp(), execution);
-    } else if (isRemote && mayRestart) {
-      execution.setOverrunAction(OVERRUN_ROW_COUNT, this::restartIfUseful);
+    } else if (mayRestart) {
+      execution.setOverrunAction(
+          isRemote ? OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT, this::restartIfUseful);
     }
     // Coordinating is little work but must react at once, so only the pipeline yields to requests.
     if (plan.size().isOversized()) {

@@ -23,6 +23,7 @@ import org.nunatak.query.access.OverlaySource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.distributed.ExchangePacer;
 import org.nunatak.query.distributed.NodeServices;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -79,12 +80,14 @@ public final class QueryEngine implements AutoCloseable {
     this.termsFactory =
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
-    this.coordinator = new StageCoordinator(gateway);
+    ExchangePacer pacer = new ExchangePacer(scheduler::isServingShortQueries, System::nanoTime);
+    this.coordinator = new StageCoordinator(gateway, pacer);
     this.stageServer =
         new StageServer(
             new NodeServices(
                 gateway,
                 scheduler,
+                pacer,
                 this::createMemory,
                 this::openSource,
                 (snapshot, deadline) -> termsFactory.apply(snapshot, deadline)));
@@ -196,10 +199,19 @@ public final class QueryEngine implements AutoCloseable {
 
   private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
     Bindings bindings = bindRequest(query, request);
+    PlannedQuery planned = planQuery(query, bindings, bindings.source().isLocal());
+    if (!coordinator.needsPartitionedPlan(planned.plan())) {
+      return planned;
+    }
+    PlannedQuery partitioned = planQuery(query, bindings, false);
+    return coordinator.planStages(partitioned).fragments().isEmpty() ? planned : partitioned;
+  }
+
+  private PlannedQuery planQuery(PreparedQuery query, Bindings bindings, boolean isLocal) {
     return new PlannedQuery(
         query.getAlgebra(),
         query.getQuery(),
-        query.getPlans().getPlan(bindings, this::createMemory),
+        query.getPlans().getPlan(bindings, isLocal, this::createMemory),
         bindings);
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,11 +10,13 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.cluster.Futures;
 import org.nunatak.query.access.AccessPath;
-import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.Partition;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
@@ -38,10 +41,14 @@ import org.nunatak.storage.KeyInterval;
  * one thread.
  */
 final class FragmentAttempt {
+  /** A result of this size, 64 KiB, is always part of the reply to the last task. */
+  private static final int MIN_GATHERED_INLINE_WORD_COUNT = 8192;
+
   private record Reply(StageRun run, int nodeIndex, CompletableFuture<TaskResult> result) {}
 
   private static final class StageRun {
     final Stage stage;
+    final TaskPlacer placer;
     final Map<Integer, TaskResult> resultsByNode = new TreeMap<>();
     int taskCount = -1;
     long pageCallCount;
@@ -49,8 +56,9 @@ final class FragmentAttempt {
     long startNanos;
     long endNanos;
 
-    StageRun(Stage stage) {
+    StageRun(Stage stage, TaskPlacer placer) {
       this.stage = stage;
+      this.placer = placer;
     }
 
     boolean isFinished() {
@@ -60,8 +68,8 @@ final class FragmentAttempt {
 
   private final Fragment fragment;
   private final Participants participants;
-  private final TaskPlacer placer;
-  private final NodeWeights weights;
+  private final StageHistory history;
+  private final ExchangePacer pacer;
   private final SessionContext context;
   private final Execution execution;
   private final List<StageRun> runs;
@@ -73,17 +81,21 @@ final class FragmentAttempt {
   FragmentAttempt(
       Fragment fragment,
       Participants participants,
-      TaskPlacer placer,
-      NodeWeights weights,
+      Function<Stage, TaskPlacer> placerFactory,
+      StageHistory history,
+      ExchangePacer pacer,
       SessionContext context,
       Execution execution) {
     this.fragment = fragment;
     this.participants = participants;
-    this.placer = placer;
-    this.weights = weights;
+    this.history = history;
+    this.pacer = pacer;
     this.context = context;
     this.execution = execution;
-    this.runs = fragment.stages().stream().map(StageRun::new).toList();
+    this.runs =
+        fragment.stages().stream()
+            .map(stage -> new StageRun(stage, placerFactory.apply(stage)))
+            .toList();
   }
 
   /** Appends the output of the last stage to {@code target}; returns a report for each exchange. */
@@ -98,7 +110,7 @@ final class FragmentAttempt {
       run.resultsByNode.put(reply.nodeIndex(), Futures.await(reply.result()));
       if (run.isFinished()) {
         run.endNanos = System.nanoTime();
-        updateWeights(run);
+        recordTasks(run);
         run.stage.listInputs().forEach(input -> consumedStages.add(fragment.findProducer(input)));
         startReadyStages();
       }
@@ -107,17 +119,15 @@ final class FragmentAttempt {
     return runs.stream().collect(Collectors.toMap(run -> run.stage.output(), this::reportStage));
   }
 
-  /** Only rows that are spread by hash are a fair test of the nodes. */
-  private void updateWeights(StageRun run) {
-    ExchangeStep source = run.stage.source();
-    if (source != null && source.getExchange() instanceof Exchange.ByHash) {
-      weights.recordTasks(
-          run.resultsByNode.entrySet().stream()
-              .collect(
-                  Collectors.toMap(
-                      task -> participants.getPeer(task.getKey()),
-                      task -> task.getValue().elapsedNanos())));
-    }
+  private void recordTasks(StageRun run) {
+    List<NodeWeights.Task> tasks = new ArrayList<>();
+    run.resultsByNode.forEach((node, result) ->
+        tasks.add(
+            new NodeWeights.Task(
+                participants.getPeer(node).nodeId(),
+                result.processedRowCount(),
+                result.elapsedNanos())));
+    history.recordStage(run.stage, tasks);
   }
 
   private void startReadyStages() {
@@ -136,38 +146,40 @@ final class FragmentAttempt {
     Stage stage = run.stage;
     run.startNanos = System.nanoTime();
     run.endNanos = run.startNanos;
-    run.taskCount = 0;
     ExchangeStep source = stage.source();
     Routing inputRouting =
-        placer.getRouting(source == null ? new Exchange.Gather() : source.getExchange());
-    Routing outputRouting = placer.getRouting(stage.output().getExchange());
-    List<List<ScanKeys>> scanKeys = divideScans(stage);
+        run.placer.getRouting(source == null ? new Exchange.Gather() : source.getExchange());
+    int consumerIndex = fragment.findConsumer(stage.output());
+    Routing outputRouting =
+        runs.get(consumerIndex < 0 ? stageIndex : consumerIndex)
+            .placer
+            .getRouting(stage.output().getExchange());
+    List<List<ScanKeys>> scanKeys = divideScans(run);
+    int[] nodes =
+        IntStream.range(0, participants.getNodeCount())
+            .filter(node -> hasTask(stage, node, scanKeys.get(node)))
+            .toArray();
+    run.taskCount = nodes.length;
+    int inlineWordLimit = getInlineWordLimit(stage.output().getExchange(), nodes.length);
     List<Integer> releasedStages = List.copyOf(consumedStages);
-    for (int node = 0; node < participants.getNodeCount(); node++) {
-      int nodeIndex = node;
+    for (int node : nodes) {
       List<TaskInput> inputs =
-          stage.listInputs().stream().map(input -> createInput(input, nodeIndex)).toList();
-      boolean hasRows =
-          source != null
-              ? !inputs.getFirst().sources().isEmpty()
-              : scanKeys.get(node).stream().anyMatch(keys -> !keys.intervals().isEmpty());
-      if (stage.isUndivided() ? node == 0 : hasRows) {
-        run.taskCount++;
-        run.pageCallCount += inputs.stream().mapToLong(TaskInput::countPages).sum();
-        CompletableFuture<TaskResult> result =
-            participants.startTask(
-                node,
-                new TaskRequest(
-                    context,
-                    stageIndex,
-                    scanKeys.get(node),
-                    inputs,
-                    inputRouting,
-                    outputRouting,
-                    releasedStages,
-                    execution.getTerms().getDeadline().getRemaining()));
-        result.whenComplete((_, _) -> replies.add(new Reply(run, nodeIndex, result)));
-      }
+          stage.listInputs().stream().map(input -> createInput(input, node)).toList();
+      run.pageCallCount += inputs.stream().mapToLong(TaskInput::countPages).sum();
+      CompletableFuture<TaskResult> result =
+          participants.startTask(
+              node,
+              new TaskRequest(
+                  context,
+                  stageIndex,
+                  scanKeys.get(node),
+                  inputs,
+                  inputRouting,
+                  outputRouting,
+                  inlineWordLimit,
+                  releasedStages,
+                  execution.getTerms().getDeadline().getRemaining()));
+      result.whenComplete((_, _) -> replies.add(new Reply(run, node, result)));
     }
     run.roundCount =
         stage.listInputs().stream()
@@ -177,11 +189,35 @@ final class FragmentAttempt {
             + (run.pageCallCount > 0 ? 2 : 1);
   }
 
+  private boolean hasTask(Stage stage, int node, List<ScanKeys> scanKeys) {
+    ExchangeStep source = stage.source();
+    if (stage.isUndivided()) {
+      return node == 0;
+    }
+    return source != null
+        ? runs.get(fragment.findProducer(source)).resultsByNode.values().stream()
+            .anyMatch(result -> getRowCount(result, getDestination(source, node)) > 0)
+        : scanKeys.stream().anyMatch(keys -> !keys.intervals().isEmpty());
+  }
+
+  /**
+   * Outputs that are together no larger than a page pass through the coordinator, in the replies
+   * and the next requests. That saves a round and a call for each pair of nodes.
+   */
+  private int getInlineWordLimit(Exchange exchange, int taskCount) {
+    int wordLimit = pacer.getPageWordCount() / Math.max(1, taskCount);
+    return switch (exchange) {
+      case Exchange.Gather _ -> Math.max(MIN_GATHERED_INLINE_WORD_COUNT, wordLimit);
+      case Exchange.Broadcast _ -> wordLimit / participants.getNodeCount();
+      default -> wordLimit;
+    };
+  }
+
   /** Returns, for each node, its keys of each scan. */
-  private List<List<ScanKeys>> divideScans(Stage stage) {
+  private List<List<ScanKeys>> divideScans(StageRun run) {
     List<List<ScanKeys>> keysByNode =
         Stream.<List<ScanKeys>>generate(ArrayList::new).limit(participants.getNodeCount()).toList();
-    for (Stage.Scan scan : stage.scans()) {
+    for (Stage.Scan scan : run.stage.scans()) {
       ScanKeys found =
           scan.step().findScanKeys(execution.getBindings(), execution.createUnitBatch());
       ScanKeys keys =
@@ -190,8 +226,8 @@ final class FragmentAttempt {
               : new ScanKeys(new AccessPath(IndexOrder.SPO, 0), List.of());
       List<List<KeyInterval>> parts =
           found != null && scan.isBySubject()
-              ? placer.divideSubjects()
-              : placer.divideScan(keys, scan.step().getEstimatedRowCount());
+              ? run.placer.divideSubjects()
+              : run.placer.divideScan(keys, scan.step().getEstimatedRowCount());
       for (int node = 0; node < parts.size(); node++) {
         keysByNode.get(node).add(new ScanKeys(keys.path(), parts.get(node)));
       }
@@ -201,24 +237,38 @@ final class FragmentAttempt {
 
   private TaskInput createInput(ExchangeStep exchange, int nodeIndex) {
     int stageIndex = fragment.findProducer(exchange);
-    int destination = exchange.getExchange() instanceof Exchange.Broadcast ? 0 : nodeIndex;
+    int destination = getDestination(exchange, nodeIndex);
     List<Source> sources = new ArrayList<>();
-    runs.get(stageIndex)
-        .resultsByNode
-        .forEach((node, result) -> {
-          if (destination < result.rowCounts().length
-              && result.rowCounts()[destination] > 0
-              && result.page().length == 0) {
-            sources.add(
-                new Source(
-                    participants.getPeer(node),
-                    result.rowCounts()[destination],
-                    result.wordCounts()[destination]));
-          }
-        });
+    List<long[]> inlineBlocks = new ArrayList<>();
+    long rowCount = 0;
+    for (Map.Entry<Integer, TaskResult> task : runs.get(stageIndex).resultsByNode.entrySet()) {
+      TaskResult result = task.getValue();
+      if (getRowCount(result, destination) == 0) {
+        continue;
+      }
+      rowCount += result.rowCounts()[destination];
+      if (result.inlineBlocks().isEmpty()) {
+        sources.add(
+            new Source(participants.getPeer(task.getKey()), result.wordCounts()[destination]));
+      } else {
+        inlineBlocks.add(result.inlineBlocks().get(destination));
+      }
+    }
     // Each receiver starts with another source.
     Collections.rotate(sources, nodeIndex);
-    return new TaskInput(new PageRequest(context.sessionId(), stageIndex, destination, 0), sources);
+    return new TaskInput(
+        new Partition(context.sessionId(), stageIndex, destination),
+        rowCount,
+        Longs.concat(inlineBlocks.toArray(long[][]::new)),
+        sources);
+  }
+
+  private static int getDestination(ExchangeStep exchange, int nodeIndex) {
+    return exchange.getExchange() instanceof Exchange.Broadcast ? 0 : nodeIndex;
+  }
+
+  private static long getRowCount(TaskResult result, int destination) {
+    return destination < result.rowCounts().length ? result.rowCounts()[destination] : 0;
   }
 
   private void gatherRows(BlockBuffer target) {
@@ -227,11 +277,8 @@ final class FragmentAttempt {
             participants.getTransport(),
             execution.getMemory(),
             createInput(runs.getLast().stage.output(), 0),
+            pacer.getPageWordCount(),
             participants::checkActive);
-    runs.getLast()
-        .resultsByNode
-        .values()
-        .forEach(result -> target.appendBlocks(result.page(), result.page().length));
     for (long[] page = pages.get(); page.length > 0; page = pages.get()) {
       target.appendBlocks(page, page.length);
     }

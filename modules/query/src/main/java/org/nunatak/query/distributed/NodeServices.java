@@ -19,6 +19,7 @@ import org.nunatak.replica.LocalRead;
 public record NodeServices(
     Gateway gateway,
     QueryScheduler scheduler,
+    ExchangePacer pacer,
     Supplier<QueryMemory> memoryFactory,
     BiFunction<LocalRead, Deadline, StatementSource> sourceFactory,
     BiFunction<Snapshot, Deadline, QueryTerms> termsFactory) {}

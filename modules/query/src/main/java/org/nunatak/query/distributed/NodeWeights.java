@@ -1,42 +1,80 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.math.Quantiles;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.nunatak.rpc.Peer;
+import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 
 /**
- * The relative shares of work that nodes get. A stage waits for its slowest node, so one that is
- * slower or busier than the others gets fewer rows in later queries. Thread-safe.
+ * The speeds of the nodes, relative to their median. A stage waits for its slowest node, so one
+ * that is slower or busier than the others gets fewer rows in later stages, or none. Thread-safe.
  */
 final class NodeWeights {
-  private static final double MIN_WEIGHT = 0.4;
-  private static final double MAX_WEIGHT = 1.6;
+  private static final double MIN_WEIGHT = 0.25;
+  private static final double MAX_WEIGHT = 1.5;
 
-  /** Small, because a frequent key also makes one node late. */
-  private static final double GAIN = 0.1;
+  /** The share of one task's deviation that is adopted. The time of a task varies by a third. */
+  private static final double GAIN = 0.15;
 
-  /** Shorter tasks mostly wait for messages. */
-  private static final double MIN_MEAN_NANOS = 10e6;
+  /** A weight returns to 1 in about this time, so that a node that gets no rows is tried again. */
+  private static final double DECAY_NANOS = 90e9;
 
-  private final Map<Long, Double> weightsByNode = new ConcurrentHashMap<>();
+  /** A task with fewer rows mostly waits for messages. */
+  private static final long MIN_MEASURED_ROW_COUNT = 100_000;
 
-  double getWeight(Peer node) {
-    return weightsByNode.getOrDefault(node.nodeId(), 1.0);
+  /** The fixed cost of a task, as a share of the median task's rows. */
+  private static final double FIXED_COST_SHARE = 0.25;
+
+  private static final int MIN_COMPARED_TASK_COUNT = 3;
+
+  /** The work that one node has done in a stage. */
+  record Task(long nodeId, long processedRowCount, long elapsedNanos) {}
+
+  private record Estimate(double logWeight, long updateNanos) {}
+
+  private final LongSupplier nanoClock;
+  private final Map<Long, Estimate> estimatesByNode = new ConcurrentHashMap<>();
+
+  NodeWeights(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
   }
 
-  /** Records the times of the tasks of a stage whose rows were spread by these weights. */
-  void recordTasks(Map<Peer, Long> elapsedNanosByNode) {
-    double meanLogNanos =
-        elapsedNanosByNode.values().stream()
-            .mapToDouble(nanos -> Math.log(nanos + 1.0))
-            .average()
-            .orElse(0);
-    if (meanLogNanos >= Math.log(MIN_MEAN_NANOS)) {
-      elapsedNanosByNode.forEach((node, nanos) -> {
-        double factor = Math.exp(GAIN * (meanLogNanos - Math.log(nanos + 1.0)));
-        weightsByNode.put(
-            node.nodeId(), Math.clamp(getWeight(node) * factor, MIN_WEIGHT, MAX_WEIGHT));
-      });
+  double getWeight(long nodeId) {
+    Estimate estimate = estimatesByNode.get(nodeId);
+    return estimate == null
+        ? 1
+        : Math.exp(
+            estimate.logWeight
+                * Math.exp((estimate.updateNanos - nanoClock.getAsLong()) / DECAY_NANOS));
+  }
+
+  /** Compares the rows per second of those tasks of a stage that had a full share of its rows. */
+  void recordTasks(List<Task> tasks) {
+    List<Task> large =
+        tasks.stream().filter(task -> task.processedRowCount >= MIN_MEASURED_ROW_COUNT).toList();
+    if (large.size() < MIN_COMPARED_TASK_COUNT) {
+      return;
     }
+    double medianRowCount = computeMedian(large, Task::processedRowCount);
+    ToDoubleFunction<Task> computeRate =
+        task ->
+            (task.processedRowCount + FIXED_COST_SHARE * medianRowCount)
+                / (task.elapsedNanos + 1.0);
+    double medianRate = computeMedian(large, computeRate);
+    for (Task task : large) {
+      double weight = getWeight(task.nodeId);
+      if (task.processedRowCount >= medianRowCount * Math.min(1, weight) / 2) {
+        double sample = computeRate.applyAsDouble(task) / medianRate;
+        double newWeight =
+            Math.clamp(weight * Math.pow(sample / weight, GAIN), MIN_WEIGHT, MAX_WEIGHT);
+        estimatesByNode.put(task.nodeId, new Estimate(Math.log(newWeight), nanoClock.getAsLong()));
+      }
+    }
+  }
+
+  private static double computeMedian(List<Task> tasks, ToDoubleFunction<Task> function) {
+    return Quantiles.median().compute(tasks.stream().mapToDouble(function).toArray());
   }
 }

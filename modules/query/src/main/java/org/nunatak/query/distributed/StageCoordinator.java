@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
@@ -31,6 +34,7 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.Stage;
 import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
@@ -44,10 +48,13 @@ public final class StageCoordinator {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int MAX_PLAN_COUNT = 1024;
 
+  /** About 40 ms on four cores, which is what the rounds of stages on partitioned data take. */
+  private static final double MIN_PARTITIONED_PLAN_COST = 40e6;
+
   /** A run whose stages processed fewer rows did not need them. */
   private static final long MIN_STAGED_ROW_COUNT = 200_000;
 
-  /** How the last run of a plan on remote data differed from its estimates. */
+  /** How the last run of a plan differed from its estimates. */
   private enum ObservedSize {
     SMALL,
     OVERRUN
@@ -55,7 +62,8 @@ public final class StageCoordinator {
 
   private final Gateway gateway;
   private final NodeHealth health;
-  private final NodeWeights weights = new NodeWeights();
+  private final ExchangePacer pacer;
+  private final StageHistory history = new StageHistory();
   private final ScanSamples samples = new ScanSamples();
   private final Cache<Plan, StagedPlan> stagedPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
@@ -64,7 +72,8 @@ public final class StageCoordinator {
   private final LongAdder failedAttemptCount = new LongAdder();
   private volatile DistributionMode mode = DistributionMode.AUTO;
 
-  public StageCoordinator(Gateway gateway) {
+  public StageCoordinator(Gateway gateway, ExchangePacer pacer) {
+    this.pacer = pacer;
     this.gateway = gateway;
     this.health = new NodeHealth(gateway.getTransport());
   }
@@ -89,6 +98,9 @@ public final class StageCoordinator {
    * whether the plan now has stages. It keeps them until a run proves small.
    */
   public boolean recordOverrun(PlannedQuery planned) {
+    if (isFullyReplicated()) {
+      return false;
+    }
     if (!sizesByPlan.remove(planned.plan(), ObservedSize.SMALL)
         || planStages(planned).fragments().isEmpty()) {
       sizesByPlan.put(planned.plan(), ObservedSize.OVERRUN);
@@ -101,30 +113,55 @@ public final class StageCoordinator {
     sizesByPlan.remove(plan, ObservedSize.SMALL);
   }
 
+  /**
+   * Returns whether {@code plan}, which is for a node that has all statements, is so costly that it
+   * should be planned again for stages on the owners, which each have only a part.
+   */
+  public boolean needsPartitionedPlan(Plan plan) {
+    return plan.inputs().isLocal()
+        && plan.cost() >= MIN_PARTITIONED_PLAN_COST
+        && !isFullyReplicated();
+  }
+
+  /** Returns whether the range map gives all statements to every node. Read copies do not count. */
+  private boolean isFullyReplicated() {
+    ClusterState state = gateway.getClusterState();
+    return Stream.of(Keyspace.SPO, Keyspace.POS)
+        .flatMap(keyspace -> state.getRangeMap().getRanges(keyspace).stream())
+        .allMatch(range -> range.getFilledReplicas().size() >= state.getNodes().size());
+  }
+
+  private boolean isCandidate(Plan plan) {
+    return StagePlanner.isCandidate(plan) && (!plan.inputs().isLocal() || isFullyReplicated());
+  }
+
+  /** Further processes on one machine add no cores. */
+  private static boolean isOnOneMachine(List<NodeInfo> nodes) {
+    return nodes.stream().map(node -> node.peer().host()).distinct().count() == 1;
+  }
+
   /** Returns the fragments of the plan that should run on the cluster, which may be none. */
   public StagedPlan planStages(PlannedQuery planned) {
     Plan plan = planned.plan();
     boolean isForced = mode == DistributionMode.ALWAYS;
-    ObservedSize size = plan.inputs().isLocal() ? null : sizesByPlan.get(plan);
+    ObservedSize size = sizesByPlan.get(plan);
     boolean isOverrun = size == ObservedSize.OVERRUN;
     if (mode == DistributionMode.NEVER
         || plan.size().isOversized()
-        || !(isForced || isOverrun || (size == null && StagePlanner.isCandidate(plan)))
+        || !(isForced || isOverrun || (size == null && isCandidate(plan)))
         || planned.bindings().source() instanceof OverlaySource) {
       return StagedPlan.NONE;
     }
     LogicalQuery query = planned.query();
     List<NodeInfo> nodes = gateway.getClusterState().getNodes();
-    // Further processes on one machine add no cores.
-    if (!isForced
-        && plan.inputs().isLocal()
-        && nodes.stream().map(node -> node.peer().host()).distinct().count() == 1) {
+    if (!isForced && planned.bindings().source().isLocal() && isOnOneMachine(nodes)) {
       return StagedPlan.NONE;
     }
     ClusterShape shape =
         new ClusterShape(
             nodes.size(),
             samples.getStatementCount(planned.bindings().source()),
+            isFullyReplicated(),
             isForced
                 ? ClusterShape.Basis.FORCED
                 : isOverrun ? ClusterShape.Basis.OVERRUN : ClusterShape.Basis.ESTIMATES);
@@ -164,6 +201,7 @@ public final class StageCoordinator {
       }
     }
     if (!reports.isEmpty()
+        && !plan.shape().isFullyReplicated()
         && reports.values().stream().mapToLong(StageReport::processedRowCount).sum()
             < MIN_STAGED_ROW_COUNT) {
       sizesByPlan.put(original, ObservedSize.SMALL);
@@ -187,15 +225,16 @@ public final class StageCoordinator {
       if (nodes.isEmpty() || nodes.getFirst().nodeId() != gateway.getNodeId()) {
         return false;
       }
-      TaskPlacer placer =
-          new TaskPlacer(
-              state.getRangeMap(),
-              nodes,
-              weights,
-              fragment.hashNodeCount(),
-              execution.getBindings(),
-              samples,
-              plan.shape().isForced());
+      Function<Stage, TaskPlacer> placerFactory =
+          stage ->
+              new TaskPlacer(
+                  state.getRangeMap(),
+                  nodes,
+                  history.createSelector(stage, nodes, plan.shape().isForced()),
+                  fragment.hashNodeCount(),
+                  execution.getBindings(),
+                  samples,
+                  plan.shape().isForced());
       SessionContext context = createContext(plan, index, snapshot, execution);
       BlockBuffer rows = new BlockBuffer(execution.getMemory());
       try (Participants participants =
@@ -208,7 +247,8 @@ public final class StageCoordinator {
               startNanos)) {
         try {
           reports.putAll(
-              new FragmentAttempt(fragment, participants, placer, weights, context, execution)
+              new FragmentAttempt(
+                      fragment, participants, placerFactory, history, pacer, context, execution)
                   .runFragment(rows));
           fragment
               .stages()

@@ -42,10 +42,18 @@ final class StageMessages {
       boolean isProfiled) {}
 
   /** The rows that {@code peer} holds for one node. */
-  record Source(Peer peer, long rowCount, long wordCount) {}
+  record Source(Peer peer, long wordCount) {}
 
-  /** The rows of one exchange for one node, with the request for their first page at any source. */
-  record TaskInput(PageRequest firstRequest, List<Source> sources) {
+  /** The rows that the stage {@code stageIndex} has produced for the node {@code nodeIndex}. */
+  record Partition(long sessionId, int stageIndex, int nodeIndex) {}
+
+  /**
+   * The rows of one exchange for one node.
+   *
+   * @param inlineBlocks the rows that their sources have sent to the coordinator
+   * @param sources the nodes from which the other rows are pulled
+   */
+  record TaskInput(Partition partition, long rowCount, long[] inlineBlocks, List<Source> sources) {
     /** Returns the calls that pull the rows in full pages. */
     long countPages() {
       return sources.stream()
@@ -60,6 +68,7 @@ final class StageMessages {
    * @param scanKeys the keys of each scan of the stage
    * @param inputs the rows of each input of the stage
    * @param inputRouting the routing of its source
+   * @param inlineWordLimit the size up to which the output is part of the reply
    * @param releasedStages the stages whose rows no node needs any more
    */
   record TaskRequest(
@@ -69,23 +78,26 @@ final class StageMessages {
       List<TaskInput> inputs,
       Routing inputRouting,
       Routing outputRouting,
+      int inlineWordLimit,
       List<Integer> releasedStages,
       Duration timeout) {}
 
   /**
    * The size of a task's output, by destination.
    *
-   * @param page the whole output if it is small and for the coordinator; otherwise empty
+   * @param inlineBlocks the whole output if it is within the inline limit; otherwise empty
    * @param stepTotals the rows and nanoseconds of each step, if the query is profiled
    */
   record TaskResult(
       long[] rowCounts,
       long[] wordCounts,
-      long[] page,
+      List<long[]> inlineBlocks,
       long[] stepTotals,
       long elapsedNanos,
       long processedRowCount) {}
 
-  /** Asks for the blocks for {@code nodeIndex} from the word {@code offset} on. */
-  record PageRequest(long sessionId, int stageIndex, int nodeIndex, long offset) {}
+  /**
+   * Asks for the blocks from the word {@code offset} on, until they reach {@code pageWordCount}.
+   */
+  record PageRequest(Partition partition, long offset, int pageWordCount) {}
 }

@@ -81,9 +81,16 @@ public final class StageServer implements AutoCloseable {
   }
 
   private CompletableFuture<long[]> readPage(PageRequest request) {
-    StageSession session = sessions.get(request.sessionId());
-    return CompletableFuture.completedFuture(
-        session == null ? Buffers.NO_LONGS : session.readPage(request));
+    StageSession session = sessions.get(request.partition().sessionId());
+    if (session == null) {
+      return CompletableFuture.completedFuture(Buffers.NO_LONGS);
+    }
+    int pageWordCount = Math.min(request.pageWordCount(), services.pacer().getPageWordCount());
+    long[] page = session.readPage(request.partition(), request.offset(), pageWordCount);
+    long delayNanos = services.pacer().reserveSendDelayNanos(page.length);
+    return delayNanos == 0
+        ? CompletableFuture.completedFuture(page)
+        : new CompletableFuture<long[]>().completeOnTimeout(page, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   private CompletableFuture<Empty> renewSession(Long sessionId) {

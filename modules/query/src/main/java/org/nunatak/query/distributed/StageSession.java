@@ -14,13 +14,13 @@ import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.GraphSet;
-import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.Partition;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
-import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.StageInput;
@@ -41,8 +41,6 @@ import org.nunatak.term.TermBatch;
 
 /** One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe. */
 final class StageSession {
-  /** A result of this size, 64 KiB, is part of the reply to the last task. */
-  private static final int MAX_INLINE_WORD_COUNT = 8192;
 
   private final NodeServices services;
   private final Deadline deadline;
@@ -112,21 +110,21 @@ final class StageSession {
           output::createWriter);
       output.flushWriters();
       publishOutput(request.stageIndex(), output);
-      return createResult(stage, request.stageIndex() == stages.size() - 1, output, profile, query);
+      return createResult(stage, request.inlineWordLimit(), output, profile, query);
     } finally {
       removeUser();
     }
   }
 
   /** Returns no blocks if the session no longer has the rows. */
-  long[] readPage(PageRequest request) {
+  long[] readPage(Partition partition, long offset, int pageWordCount) {
     StageOutput output;
     synchronized (this) {
-      output = outputsByStage.get(request.stageIndex());
+      output = outputsByStage.get(partition.stageIndex());
     }
     return output == null
         ? Buffers.NO_LONGS
-        : output.getBuffers().get(request.nodeIndex()).readPage(request.offset());
+        : output.getBuffers().get(partition.nodeIndex()).readPage(offset, pageWordCount);
   }
 
   /** Cancels a running task, and releases everything once it has ended. */
@@ -165,17 +163,25 @@ final class StageSession {
     List<ExchangeStep> exchanges = stage.listInputs();
     for (int i = 0; i < exchanges.size(); i++) {
       TaskInput input = request.inputs().get(i);
+      PageFetcher pages =
+          new PageFetcher(
+              services.gateway().getTransport(),
+              execution.getMemory(),
+              input,
+              services.pacer().getPageWordCount(),
+              deadline::checkActive);
+      // A scan may have no row on this node, and then never reads a broadcast table.
+      if (stage.source() != null
+          || !(exchanges.get(i).getExchange() instanceof Exchange.Broadcast)) {
+        pages.requestPages();
+      }
       exchanges
           .get(i)
           .setInput(
               execution,
               new StageInput(
-                  new PageFetcher(
-                      services.gateway().getTransport(),
-                      execution.getMemory(),
-                      input,
-                      deadline::checkActive),
-                  input.sources().stream().mapToLong(Source::rowCount).sum(),
+                  pages,
+                  input.rowCount(),
                   i == 0 && stage.source() != null
                       ? request.inputRouting()
                       : Routing.fromNodes(0)));
@@ -195,12 +201,13 @@ final class StageSession {
 
   private static TaskResult createResult(
       Stage stage,
-      boolean isLast,
+      int inlineWordLimit,
       StageOutput output,
       @Nullable Profile profile,
       RunningQuery query) {
     List<BlockBuffer> buffers = output.getBuffers();
-    boolean isInline = isLast && buffers.getFirst().getWordCount() <= MAX_INLINE_WORD_COUNT;
+    boolean isInline =
+        buffers.stream().mapToLong(BlockBuffer::getWordCount).sum() <= inlineWordLimit;
     long[] stepTotals =
         profile == null
             ? Buffers.NO_LONGS
@@ -212,7 +219,9 @@ final class StageSession {
     return new TaskResult(
         buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
         buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray(),
-        isInline ? buffers.getFirst().readPage(0) : Buffers.NO_LONGS,
+        isInline
+            ? buffers.stream().map(buffer -> buffer.readPage(0, inlineWordLimit)).toList()
+            : List.of(),
         stepTotals,
         query.getElapsedNanos(),
         query.getProcessedRowCount());

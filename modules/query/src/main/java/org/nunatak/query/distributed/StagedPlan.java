@@ -17,5 +17,9 @@ public record StagedPlan(
     byte[] description) {
   static final StagedPlan NONE =
       new StagedPlan(
-          List.of(), 0, 0, new ClusterShape(0, 0, ClusterShape.Basis.ESTIMATES), new byte[0]);
+          List.of(),
+          0,
+          0,
+          new ClusterShape(0, 0, false, ClusterShape.Basis.ESTIMATES),
+          new byte[0]);
 }

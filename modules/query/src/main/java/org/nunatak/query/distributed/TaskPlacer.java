@@ -1,6 +1,5 @@
 package org.nunatak.query.distributed;
 
-import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,13 +31,12 @@ import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
 
-/** Decides which of the usable nodes gets which keys of a stage. */
+/** Decides which of the usable nodes gets which keys of one stage. */
 final class TaskPlacer {
   /** Runs of this many adjacent IDs go to one replica, so that its lookups stay dense. */
   private static final int CHUNK_BITS = 12;
 
   private static final int FORCED_CHUNK_BITS = 1;
-  private static final int BUCKETS_PER_NODE = 10;
 
   /** A smaller scan is divided only at the boundaries of ranges. */
   private static final int MIN_SAMPLED_ROW_COUNT = 1000;
@@ -49,14 +47,15 @@ final class TaskPlacer {
   private final ScanSamples samples;
   private final boolean isForced;
   private final Routing hashRouting;
-  private final double[] weights;
+  private final NodeSelector selector;
+  private final Map<List<Long>, int[]> selectionsByReplicas = new HashMap<>();
   private @Nullable Routing subjectRouting;
 
   /** {@code nodes} starts with the coordinator, which takes the keys without a usable replica. */
   TaskPlacer(
       RangeMap rangeMap,
       List<Peer> nodes,
-      NodeWeights nodeWeights,
+      NodeSelector selector,
       int hashNodeCount,
       Bindings bindings,
       ScanSamples samples,
@@ -66,19 +65,17 @@ final class TaskPlacer {
     this.samples = samples;
     this.isForced = isForced;
     nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
-    weights = nodes.stream().mapToDouble(nodeWeights::getWeight).toArray();
-    int first = ThreadLocalRandom.current().nextInt(nodes.size());
+    this.selector = selector;
     hashRouting =
         Routing.fromNodes(
-            IntStream.range(first, first + Math.min(nodes.size(), hashNodeCount))
-                .map(i -> i % nodes.size())
-                .flatMap(node ->
-                    IntStream.generate(() -> node)
-                        .limit(Math.round(weights[node] * BUCKETS_PER_NODE)))
-                .toArray());
+            selector.selectHashBuckets(
+                hashNodeCount, ThreadLocalRandom.current().nextInt(nodes.size())));
   }
 
-  /** Equal exchanges get equal routings, so that the two sides of a join meet. */
+  /**
+   * Returns the routing of an input of the stage. Equal exchanges get equal routings, so that the
+   * two sides of a join meet.
+   */
   Routing getRouting(Exchange exchange) {
     return switch (exchange) {
       case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
@@ -114,11 +111,15 @@ final class TaskPlacer {
         .forEach(range -> rangesByStart.put(range.span().getStart().first(), range));
     int[] pieceCounts = new int[indexesByNodeId.size()];
     List<int[]> destinations = new ArrayList<>();
-    for (Range range : rangesByStart.values()) {
-      destinations.add(new int[] {assignPiece(range, pieceCounts)});
-    }
-    return new Routing(
-        Longs.toArray(rangesByStart.keySet()), destinations.toArray(int[][]::new), CHUNK_BITS);
+    LongArrayList starts = new LongArrayList();
+    rangesByStart.forEach((start, range) -> {
+      int node = assignPiece(range, pieceCounts);
+      if (starts.isEmpty() || destinations.getLast()[0] != node) {
+        starts.add(start.longValue());
+        destinations.add(new int[] {node});
+      }
+    });
+    return new Routing(starts.toLongArray(), destinations.toArray(int[][]::new), CHUNK_BITS);
   }
 
   private Routing createOwnerRouting(Exchange.ByOwner exchange) {
@@ -173,18 +174,22 @@ final class TaskPlacer {
             .boxed()
             .min(
                 Comparator.comparingDouble(
-                    replica -> (pieceCounts[replica] + 0.5) / weights[replica]))
+                    replica -> (pieceCounts[replica] + 0.5) / selector.getWeight(replica)))
             .orElseThrow();
     pieceCounts[node]++;
     return node;
   }
 
   private int[] findReplicas(Range range) {
-    int[] replicas =
-        range.getFilledReplicas().stream()
-            .mapToInt(nodeId -> indexesByNodeId.getOrDefault(nodeId, -1))
-            .filter(index -> index >= 0)
-            .toArray();
-    return replicas.length > 0 ? replicas : new int[1];
+    return selectionsByReplicas.computeIfAbsent(
+        range.getFilledReplicas(),
+        nodeIds -> {
+          int[] replicas =
+              nodeIds.stream()
+                  .mapToInt(nodeId -> indexesByNodeId.getOrDefault(nodeId, -1))
+                  .filter(index -> index >= 0)
+                  .toArray();
+          return replicas.length > 0 ? selector.selectReplicas(replicas) : new int[1];
+        });
   }
 }

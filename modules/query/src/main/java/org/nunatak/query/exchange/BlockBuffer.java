@@ -37,10 +37,12 @@ public final class BlockBuffer implements AutoCloseable {
     }
   }
 
-  /** Returns whole blocks from the word {@code offset} on; none at the end. */
-  public synchronized long[] readPage(long offset) {
+  /**
+   * Returns whole blocks from the word {@code offset} on, until they reach {@code pageWordCount}.
+   */
+  public synchronized long[] readPage(long offset, int pageWordCount) {
     int length = 0;
-    while (offset + length < wordCount && length < PAGE_WORD_COUNT) {
+    while (offset + length < wordCount && length < pageWordCount) {
       length += BlockCodec.getWordCount(words.getValue(offset + length));
     }
     long[] page = new long[length];
@@ -54,7 +56,7 @@ public final class BlockBuffer implements AutoCloseable {
   public Supplier<long[]> openPages() {
     long[] offset = {0};
     return () -> {
-      long[] page = readPage(offset[0]);
+      long[] page = readPage(offset[0], PAGE_WORD_COUNT);
       offset[0] += page.length;
       return page;
     };

@@ -89,14 +89,16 @@ public final class PlanCache {
   }
 
   /**
-   * Returns the plan for {@code bindings}. A new one is made in an account from {@code
-   * memoryFactory}.
+   * Returns the plan for {@code bindings}.
+   *
+   * @param isLocal whether the plan is for a node that serves all statements
+   * @param memoryFactory creates the account in which a new plan is made
    */
-  public Plan getPlan(Bindings bindings, Supplier<QueryMemory> memoryFactory) {
+  public Plan getPlan(Bindings bindings, boolean isLocal, Supplier<QueryMemory> memoryFactory) {
     long now = System.nanoTime();
     QuadEstimate[] estimates = estimateQuads(bindings, now);
     LongArrayList key = new LongArrayList(estimates.length + 3);
-    key.add(bindings.source().isLocal() ? 1 : 0);
+    key.add(isLocal ? 1 : 0);
     for (int i = 0; i < estimates.length; i++) {
       long rowCount = estimates[i].rowCount();
       key.add(rowCount == 0 ? -1 : (Long.SIZE - Long.numberOfLeadingZeros(rowCount >> 1) + 1) / 2);
@@ -108,8 +110,7 @@ public final class PlanCache {
     Entry entry = entries.get(key);
     if (entry == null || now - entry.createdNanos > PLAN_LIFETIME_NANOS) {
       PlanInputs inputs =
-          new PlanInputs(
-              List.of(estimates), bindings.source().isLocal(), heapByteLimit, new ArrayList<>());
+          new PlanInputs(List.of(estimates), isLocal, heapByteLimit, new ArrayList<>());
       Measurements measurements =
           Measurements.recordValues(statistics, bindings.source(), inputs.measurements());
       try (QueryMemory memory = memoryFactory.get()) {

@@ -67,6 +67,8 @@ public final class QueryScheduler implements AutoCloseable {
   /** The cores per active long query. */
   private volatile double coreShare;
 
+  private volatile boolean isServingShortQueries;
+
   /** The additional threads per active long query that reads remote data. */
   private volatile double remoteThreadShare = REMOTE_THREAD_COUNT;
 
@@ -135,11 +137,16 @@ public final class QueryScheduler implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether so many short queries arrive that long ones keep only their guaranteed share.
+   */
+  public boolean isServingShortQueries() {
+    rebalanceIfDue(System.nanoTime());
+    return isServingShortQueries;
+  }
+
   int getThreadShare(boolean isRemote) {
-    long now = System.nanoTime();
-    if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
-      rebalanceCores(now);
-    }
+    rebalanceIfDue(System.nanoTime());
     return Math.max(1, (int) Math.round(coreShare + (isRemote ? remoteThreadShare : 0)));
   }
 
@@ -182,9 +189,7 @@ public final class QueryScheduler implements AutoCloseable {
    */
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is not preempted unless it yields.
   long yieldSlice(long runStartNanos, long now) {
-    if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
-      rebalanceCores(now);
-    }
+    rebalanceIfDue(now);
     double share = coreShare;
     long runNanos = now - runStartNanos;
     if (share < 1 && runNanos >= MIN_THROTTLED_RUN_NANOS) {
@@ -197,12 +202,19 @@ public final class QueryScheduler implements AutoCloseable {
     return share < 1 ? runStartNanos : now;
   }
 
+  private void rebalanceIfDue(long now) {
+    if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
+      rebalanceCores(now);
+    }
+  }
+
   private void rebalanceCores(long now) {
     lastRebalanceNanos = now;
     long activeCount =
         longQueries.stream().filter(q -> now - q.getLastActiveNanos() < INACTIVITY_NANOS).count();
     double shortQueryLoad =
         shortQueries.getRatePerSecond(now) / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
+    isServingShortQueries = shortQueryLoad >= 1;
     int nodeCount = colocatedNodeCount.getAsInt();
     int sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
     double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;

@@ -1,7 +1,12 @@
 package org.nunatak.query.stage;
 
-/** What the division of a plan into stages knows about the cluster and the estimates. */
-public record ClusterShape(int nodeCount, long statementCount, Basis basis) {
+/**
+ * What the division of a plan into stages knows about the cluster and the estimates.
+ *
+ * @param isFullyReplicated whether every node is a replica of all statements
+ */
+public record ClusterShape(
+    int nodeCount, long statementCount, boolean isFullyReplicated, Basis basis) {
   /** What the methods of the joins are chosen by. */
   public enum Basis {
     ESTIMATES,

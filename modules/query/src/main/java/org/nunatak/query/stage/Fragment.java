@@ -1,5 +1,6 @@
 package org.nunatak.query.stage;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
 import org.nunatak.query.exchange.ExchangeStep;
@@ -19,5 +20,10 @@ public record Fragment(
   /** Returns the index of the stage that sends its rows to {@code exchange}. */
   public int findProducer(ExchangeStep exchange) {
     return Lists.transform(stages, Stage::output).indexOf(exchange);
+  }
+
+  /** Returns the index of the stage that reads the rows of {@code exchange}, or -1 for the last. */
+  public int findConsumer(ExchangeStep exchange) {
+    return Iterables.indexOf(stages, stage -> stage.listInputs().contains(exchange));
   }
 }

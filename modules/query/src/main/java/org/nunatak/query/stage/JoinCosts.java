@@ -15,6 +15,11 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** Two round trips, during which four cores are idle. */
   static final double STAGE_COST = 15e6;
 
+  /** What one call costs each end, doubled because a round waits for the slowest of its calls. */
+  private static final double CALL_COST = 650e3;
+
+  private static final double MAX_INLINE_VALUE_COUNT = 300_000;
+
   /** What one value costs its sender, and again its receiver. */
   private static final double TRANSFER_COST = 18;
 
@@ -76,18 +81,25 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
         Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
   }
 
-  double estimateExchange(StageBuilder builder, double rowCount, double receiverCount) {
-    return rowCount
-        * builder.getOutputSlots().length
-        * TRANSFER_COST
-        * (1 / countNodes(builder) + 1 / receiverCount);
+  static double estimateExchange(
+      StageBuilder builder, double rowCount, double senderCount, double receiverCount) {
+    double valueCount = rowCount * builder.getOutputSlots().length;
+    return valueCount * TRANSFER_COST * (1 / senderCount + 1 / receiverCount)
+        + estimateCalls(valueCount, senderCount, receiverCount);
   }
 
-  double estimateBroadcast(StageBuilder table, double receiverCount) {
-    return table.getRowCount()
-        * table.getOutputSlots().length
-        * TRANSFER_COST
-        * (receiverCount / countNodes(table) + 1);
+  static double estimateBroadcast(StageBuilder table, double senderCount, double receiverCount) {
+    double valueCount = table.getRowCount() * table.getOutputSlots().length;
+    return valueCount * TRANSFER_COST * (receiverCount / senderCount + 1)
+        + estimateCalls(valueCount * receiverCount, senderCount, receiverCount);
+  }
+
+  /**
+   * Each sender calls each receiver, unless so few values are received that the coordinator passes
+   * them on.
+   */
+  private static double estimateCalls(double valueCount, double senderCount, double receiverCount) {
+    return valueCount <= MAX_INLINE_VALUE_COUNT ? 0 : CALL_COST * (senderCount + receiverCount);
   }
 
   /** The owners read all statements near those of the pattern's predicate, and skip the rest. */
@@ -121,9 +133,12 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
             / nodeCount;
   }
 
+  /**
+   * Each replica group holds one run of adjacent keys, and a run of rows rarely starts with one.
+   */
   private double countReplicas(double rowCount) {
-    double groupCount =
-        Math.max(1, shape.nodeCount() * rowCount / Math.max(1, shape.statementCount()));
-    return Math.min(shape.nodeCount(), MIN_REPLICA_COUNT * groupCount);
+    return Math.min(
+        shape.nodeCount(),
+        MIN_REPLICA_COUNT + shape.nodeCount() * rowCount / Math.max(1, shape.statementCount()));
   }
 }

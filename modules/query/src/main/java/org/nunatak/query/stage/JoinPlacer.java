@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,27 +52,32 @@ final class JoinPlacer {
   private record Method(
       double cost, @Nullable Exchange inputExchange, @Nullable Exchange tableExchange) {}
 
+  /**
+   * A way to send rows to the next stage.
+   *
+   * @param scanPartitioning how their first scan is divided, or null if by its own keys
+   */
+  private record Sending(double cost, @Nullable Exchange scanPartitioning) {}
+
   private final QueryTraits traits;
   private final ClusterShape shape;
-  private final boolean isLocal;
+
   private final JoinCosts costs;
   private final Function<Pipeline, StageBuilder> tablePlanner;
 
   /**
    * Creates a placer.
    *
-   * @param isLocal whether every node has all statements
    * @param tablePlanner divides the pipeline of a hash table into stages
    */
   JoinPlacer(
       QueryTraits traits,
       ClusterShape shape,
-      boolean isLocal,
       int hashNodeCount,
       Function<Pipeline, StageBuilder> tablePlanner) {
     this.traits = traits;
     this.shape = shape;
-    this.isLocal = isLocal;
+
     this.costs = new JoinCosts(shape, hashNodeCount);
     this.tablePlanner = tablePlanner;
   }
@@ -161,6 +167,7 @@ final class JoinPlacer {
                         + Arrays.hashCode(site.step().getLiveSlots()),
                     methods.size()))
             : Collections.min(methods, Comparator.comparingDouble(Method::cost));
+    double receiverCount = costs.countNodes(builder);
     moveRows(builder, method.inputExchange());
     if (method.tableExchange() != null) {
       int[] outputSlots = (filter != null ? filter : join).getLiveSlots();
@@ -172,7 +179,16 @@ final class JoinPlacer {
         tableFilter.setEstimatedRowCount(table.getRowCount());
         table.addStep(tableFilter);
       }
-      moveRows(table, method.tableExchange());
+      if (method.tableExchange() instanceof Exchange.Broadcast) {
+        sendRows(
+            table,
+            method.tableExchange(),
+            estimateSending(
+                table,
+                senderCount -> JoinCosts.estimateBroadcast(table, senderCount, receiverCount)));
+      } else {
+        moveRows(table, method.tableExchange());
+      }
       builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
     } else if (method.inputExchange() instanceof Exchange.ByOwner) {
       builder.addOwnerLookup((LookupStep) site.step());
@@ -182,7 +198,10 @@ final class JoinPlacer {
 
   private boolean buildsPrivately(Site site) {
     double tableWork = Steps.estimateWork(site.step()) - site.step().getEstimatedRowCount();
-    double limit = isLocal ? site.inputRowCount() / costs.hashNodeCount() : MAX_PRIVATE_TABLE_WORK;
+    double limit =
+        shape.isFullyReplicated()
+            ? site.inputRowCount() / costs.hashNodeCount()
+            : MAX_PRIVATE_TABLE_WORK;
     return !shape.isForced()
         && tableWork <= Math.max(limit, MAX_PRIVATE_TABLE_WORK)
         && Steps.isRepeatable(site.step());
@@ -201,7 +220,12 @@ final class JoinPlacer {
     List<Method> methods = new ArrayList<>();
     methods.add(
         new Method(
-            JoinCosts.STAGE_COST / 2 + costs.estimateBroadcast(table, nodeCount) + wholeTableCost,
+            JoinCosts.STAGE_COST / 2
+                + estimateSending(
+                        table,
+                        senderCount -> JoinCosts.estimateBroadcast(table, senderCount, nodeCount))
+                    .cost()
+                + wholeTableCost,
             null,
             new Exchange.Broadcast()));
     if (site.step() instanceof LookupStep lookup) {
@@ -209,7 +233,7 @@ final class JoinPlacer {
       double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
       methods.add(
           new Method(
-              isLocal
+              shape.isFullyReplicated()
                   ? Math.min(wholeTableCost, JoinCosts.estimateLocalLookup(sizes, nodeCount))
                   : JoinCosts.estimateRemoteLookup(sizes, Math.min(nodeCount, ownerCount)),
               null,
@@ -276,24 +300,56 @@ final class JoinPlacer {
     }
     return prefersSubjectScan(side, exchange)
         ? costs.estimateSubjectScan(side.getFirstScan())
-        : estimateExchange(side, exchange);
+        : estimateExchange(side, exchange).cost();
   }
 
   /** The scans of a query run at the same time, so they share their round trips. */
-  private double estimateExchange(StageBuilder side, Exchange exchange) {
+  private Sending estimateExchange(StageBuilder side, Exchange exchange) {
     double rowCount =
         side.isUndivided() || side.findPartitioning() != null
             ? getInputRowCount(side.getRowCount())
             : side.getRowCount();
-    return JoinCosts.STAGE_COST / (side.findPartitioning() == null ? 3 : 1)
-        + costs.estimateExchange(side, rowCount, costs.countNodes(exchange, rowCount));
+    double stageCost = JoinCosts.STAGE_COST / (side.findPartitioning() == null ? 3 : 1);
+    double receiverCount = costs.countNodes(exchange, rowCount);
+    return estimateSending(
+        side,
+        senderCount ->
+            stageCost + JoinCosts.estimateExchange(side, rowCount, senderCount, receiverCount));
+  }
+
+  /**
+   * The statements of one predicate are on a few nodes at any cluster size, and their subjects on
+   * many. So a large scan may be sent sooner if it is read by subject.
+   *
+   * @param estimateCost gives the cost of sending the rows of {@code side} from a number of nodes
+   */
+  private Sending estimateSending(StageBuilder side, DoubleUnaryOperator estimateCost) {
+    double cost = estimateCost.applyAsDouble(costs.countNodes(side));
+    Exchange bySubject = side.findSubjectScanPartitioning();
+    if (bySubject == null) {
+      return new Sending(cost, null);
+    }
+    double subjectCost =
+        costs.estimateSubjectScan(side.getFirstScan())
+            + estimateCost.applyAsDouble(costs.countNodes(bySubject, side.getScannedRowCount()));
+    boolean isBySubject =
+        shape.isForced() ? (long) side.getRowCount() % 3 == 0 : subjectCost < cost;
+    return isBySubject ? new Sending(subjectCost, bySubject) : new Sending(cost, null);
+  }
+
+  private static void sendRows(StageBuilder side, Exchange exchange, Sending sending) {
+    if (sending.scanPartitioning() != null) {
+      side.scanBySubject(sending.scanPartitioning());
+    }
+    side.addExchange(exchange, Long.MAX_VALUE);
   }
 
   private boolean prefersSubjectScan(StageBuilder side, Exchange exchange) {
     return side.canScanBySubject(exchange)
         && (shape.isForced()
             ? (long) side.getRowCount() % 4 != 0
-            : costs.estimateSubjectScan(side.getFirstScan()) < estimateExchange(side, exchange));
+            : costs.estimateSubjectScan(side.getFirstScan())
+                < estimateExchange(side, exchange).cost());
   }
 
   private void moveRows(StageBuilder side, @Nullable Exchange exchange) {
@@ -303,7 +359,7 @@ final class JoinPlacer {
     if (prefersSubjectScan(side, exchange)) {
       side.scanBySubject(exchange);
     } else {
-      side.addExchange(exchange, Long.MAX_VALUE);
+      sendRows(side, exchange, estimateExchange(side, exchange));
     }
   }
 

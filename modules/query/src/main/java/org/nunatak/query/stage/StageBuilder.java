@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
@@ -78,6 +79,18 @@ final class StageBuilder {
         && exchange instanceof Exchange.ByOwner owner
         && owner.isBySubject()
         && startsWithSubject(owner.slot());
+  }
+
+  /**
+   * Returns how the rows would be divided if the first scan were read from the SPO order, or null.
+   */
+  @Nullable Exchange findSubjectScanPartitioning() {
+    return partitioning == null
+            && !steps.isEmpty()
+            && steps.getFirst() instanceof LookupStep scan
+            && Operands.isVariable(scan.getQuad().operands()[Pattern.Quad.SUBJECT])
+        ? Exchange.ByOwner.ofSubject(scan.getQuad().operands()[Pattern.Quad.SUBJECT])
+        : null;
   }
 
   /** Returns whether the current stage starts with a scan whose subject is {@code slot}. */

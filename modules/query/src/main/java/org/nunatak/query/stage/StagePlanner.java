@@ -22,8 +22,8 @@ public final class StagePlanner {
   /** The same for a coordinator that stores all statements. */
   private static final double MIN_LOCAL_WORK = 3_000_000;
 
-  /** The estimated rows that justify one more node in each hash exchange. */
-  private static final double WORK_PER_NODE = 100_000;
+  /** The rows that one node processes in the time that one more call per sender adds to a stage. */
+  private static final double ROWS_PER_CALL = 40_000;
 
   /** Gathering a row costs about as much as this many rows of work. */
   private static final double GATHER_COST = 2;
@@ -33,22 +33,22 @@ public final class StagePlanner {
 
   private final QueryTraits traits;
   private final ClusterShape shape;
-  private final boolean isLocal;
+
   private final double work;
   private final int hashNodeCount;
   private final JoinPlacer joins;
   private final List<Stage> stages = new ArrayList<>();
 
-  private StagePlanner(QueryTraits traits, ClusterShape shape, boolean isLocal, double work) {
+  private StagePlanner(QueryTraits traits, ClusterShape shape, double work) {
     this.traits = traits;
     this.shape = shape;
-    this.isLocal = isLocal;
+
     this.work = work;
     this.hashNodeCount =
         shape.basis() == ClusterShape.Basis.ESTIMATES
-            ? Math.clamp((long) (work / WORK_PER_NODE) + 1, 1, shape.nodeCount())
+            ? Math.min(countHashNodes(work), shape.nodeCount())
             : shape.nodeCount();
-    this.joins = new JoinPlacer(traits, shape, isLocal, hashNodeCount, this::planTable);
+    this.joins = new JoinPlacer(traits, shape, hashNodeCount, this::planTable);
   }
 
   /**
@@ -56,6 +56,14 @@ public final class StagePlanner {
    */
   public static boolean isCandidate(Plan plan) {
     return plan.cost() >= (plan.inputs().isLocal() ? MIN_LOCAL_WORK : MIN_REMOTE_WORK);
+  }
+
+  /**
+   * Returns the best number of receivers for {@code rowCount} rows of work. With n receivers, each
+   * has 1/n of the work and each sender makes n calls; the sum is least where the two are equal.
+   */
+  public static int countHashNodes(double rowCount) {
+    return (int) Math.max(1, Math.ceil(Math.sqrt(rowCount / ROWS_PER_CALL)));
   }
 
   /** Returns the independent parts of {@code plan} that should run on the cluster. */
@@ -66,7 +74,7 @@ public final class StagePlanner {
       collectFragments(
           plan.pipeline(),
           LongMath.saturatedAdd(plan.offset(), plan.limit()),
-          work -> new StagePlanner(traits, shape, plan.inputs().isLocal(), work),
+          work -> new StagePlanner(traits, shape, work),
           fragments);
     }
     return fragments;
@@ -130,7 +138,7 @@ public final class StagePlanner {
     return (gatheredRowCount <= MAX_GATHERED_ROW_COUNT || modifiers.hasPartialGroups())
         && (shape.basis() == ClusterShape.Basis.OVERRUN
             || work - GATHER_COST * gatheredRowCount
-                >= (isLocal ? MIN_LOCAL_WORK : MIN_REMOTE_WORK));
+                >= (shape.isFullyReplicated() ? MIN_LOCAL_WORK : MIN_REMOTE_WORK));
   }
 
   /**
