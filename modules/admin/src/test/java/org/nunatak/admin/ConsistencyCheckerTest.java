@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
+import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
@@ -70,11 +72,12 @@ class ConsistencyCheckerTest {
   private static void publishInOneOrder(BulkCommits commits, Key key) {
     SegmentEncoder encoder = new SegmentEncoder();
     encoder.add(key.first(), key.second(), key.third(), key.fourth(), false);
-    long loadId = Futures.await(commits.begin());
-    Futures.await(commits.prepareRanges(loadId, List.of()));
+    BulkCommit commit = commits.beginLoad(List.of(), Duration.ZERO);
+    long loadId = Futures.await(commit.getLoadId());
     BulkCommits.Receipt receipt =
-        Futures.await(commits.stage(loadId, Span.ofKey(Keyspace.POS, key), encoder.finish()));
-    Futures.await(commits.publish(loadId, List.of(receipt), null, null));
+        Futures.await(
+            commits.stageSegment(loadId, Span.ofKey(Keyspace.POS, key), encoder.finish()));
+    Futures.await(commit.publishLoad(List.of(receipt), null, null));
   }
 
   private static void dropStoredRows(Path nodeDirectory, IndexOrder order) throws IOException {

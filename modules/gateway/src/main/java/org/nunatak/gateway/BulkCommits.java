@@ -1,10 +1,9 @@
 package org.nunatak.gateway;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
-import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Span;
 
@@ -24,34 +23,23 @@ public interface BulkCommits {
    */
   record RetractionCheck(long baseSnapshot, ChangeScope scope) {}
 
-  /** Begins a load and returns its ID. */
-  CompletableFuture<Long> begin();
+  /**
+   * Begins a load, and pre-splits and scatters ranges for the sampled data.
+   *
+   * @param outageTimeout how long to wait for a cluster that refuses to begin it
+   */
+  BulkCommit beginLoad(List<KeySample> samples, Duration outageTimeout);
+
+  /** Drives a load whose ID another {@link BulkCommit}, on any node, has returned. */
+  BulkCommit resumeLoad(long loadId);
+
+  /** Waits until this node knows the ranges of a load that another node has begun. */
+  CompletableFuture<Void> awaitRanges(long loadId);
 
   /**
-   * Must be called every few seconds on some node, or the load is aborted. Fails with {@code
-   * CANCELLED} if the load is not open.
+   * Stores an encoded segment, whose keys are all in {@code span}, on a majority or more of the
+   * replicas of that span. Segments should end at the range boundaries of {@link
+   * Gateway#getClusterState}.
    */
-  CompletableFuture<Void> keepAlive(long loadId);
-
-  /**
-   * Pre-splits and scatters ranges for the sampled data, and then pauses balancing. Each loader
-   * calls it once before it stages.
-   */
-  CompletableFuture<Void> prepareRanges(long loadId, List<KeySample> samples);
-
-  /**
-   * Stores an encoded segment, whose keys are all in {@code span}, on the replicas of that span.
-   * Segments should end at the range boundaries of {@link Gateway#getClusterState}.
-   */
-  CompletableFuture<Receipt> stage(long loadId, Span span, byte[] segment);
-
-  /** Commits exactly the segments of {@code receipts} and returns the commit timestamp. */
-  CompletableFuture<Long> publish(
-      long loadId,
-      List<Receipt> receipts,
-      @Nullable RetractionCheck check,
-      @Nullable IdempotencyKey idempotencyKey);
-
-  /** Aborts the load, unless it is published. */
-  CompletableFuture<Void> abort(long loadId);
+  CompletableFuture<Receipt> stageSegment(long loadId, Span span, byte[] data);
 }

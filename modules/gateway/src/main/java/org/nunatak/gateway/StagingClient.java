@@ -2,83 +2,118 @@ package org.nunatak.gateway;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.StagedSegments;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends staging requests to replicas, and gives up on a node only if it has really failed. */
+/**
+ * Sends staging requests to replicas. It does not wait for a node that the leader suspects, since
+ * {@link LoadSealer} later copies what that node has missed.
+ */
 final class StagingClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingClient.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** A load that skips two replicas of one range cannot be published, so a pause is waited out. */
-  private static final Duration SUSPECTED_NODE_TIMEOUT = Duration.ofSeconds(5);
-
-  private static final Duration FAILING_NODE_TIMEOUT = Duration.ofSeconds(60);
+  /** A node that misses the seal copies its whole ranges afterwards, so a pause is waited out. */
+  private static final Duration SEAL_OUTAGE_TIMEOUT = Duration.ofSeconds(5);
 
   private final GatewayContext context;
-
-  /** Nodes that were given up on. They are skipped for as long as the leader suspects them. */
-  private final Set<Long> abandonedNodeIds = ConcurrentHashMap.newKeySet();
 
   StagingClient(GatewayContext context) {
     this.context = context;
   }
 
-  /** Returns whether the node has stored the segment. */
+  /** Returns whether the node has stored the segment. Fails if the load is not open. */
   CompletableFuture<Boolean> stageSegment(long nodeId, ReplicaMethods.Segment segment) {
-    return call(nodeId, ReplicaMethods.STAGE_SEGMENT, segment, context.loop().getNanoTime())
-        .thenApply(Optional::isPresent);
+    return callNode(nodeId, ReplicaMethods.STAGE_SEGMENT, segment)
+        .thenApply(_ -> true)
+        .exceptionally(error -> {
+          StoreException failure = StoreException.from(error);
+          if (failure.getCode() == StoreException.Code.CANCELLED) {
+            throw failure;
+          }
+          logFailure(nodeId, ReplicaMethods.STAGE_SEGMENT, failure);
+          return false;
+        });
+  }
+
+  CompletableFuture<Optional<StagedSegments>> listSegments(long nodeId, long loadId) {
+    return tryCall(nodeId, ReplicaMethods.LIST_SEGMENTS, loadId);
+  }
+
+  CompletableFuture<Optional<byte[]>> readSegment(long nodeId, ReplicaMethods.SegmentName name) {
+    return tryCall(nodeId, ReplicaMethods.READ_SEGMENT, name);
   }
 
   /** Returns whether the node has sealed the load. */
   CompletableFuture<Boolean> sealLoad(long nodeId, ReplicaMethods.Seal seal) {
-    return call(nodeId, ReplicaMethods.SEAL_LOAD, seal, context.loop().getNanoTime())
+    CompletableFuture<Boolean> poll =
+        LoadRetries.retryStep(
+            context.loop(),
+            SEAL_OUTAGE_TIMEOUT,
+            () -> callNode(nodeId, ReplicaMethods.SEAL_LOAD, seal));
+    return toOptional(nodeId, ReplicaMethods.SEAL_LOAD, poll)
         .thenCompose(isSealed ->
             isSealed.orElse(true)
                 ? CompletableFuture.completedFuture(isSealed.isPresent())
                 : sealLoad(nodeId, seal));
   }
 
-  /** Returns the response, or nothing if the node cannot give one. */
-  private <Q, R> CompletableFuture<Optional<R>> call(
-      long nodeId, RpcMethod<Q, R> method, Q request, long startNanos) {
-    NodeInfo node = context.getState().findNode(nodeId);
-    if (!context.leaderTracker().isSuspected(nodeId)) {
-      abandonedNodeIds.remove(nodeId);
-    }
-    if (node == null || node.state() == NodeInfo.State.LOST || abandonedNodeIds.contains(nodeId)) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return context
-        .transport()
-        .call(node.peer(), method, request, CALL_TIMEOUT)
+  private <Q, R> CompletableFuture<Optional<R>> tryCall(
+      long nodeId, RpcMethod<Q, R> method, Q request) {
+    return toOptional(nodeId, method, callNode(nodeId, method, request));
+  }
+
+  private <R> CompletableFuture<Optional<R>> toOptional(
+      long nodeId, RpcMethod<?, R> method, CompletableFuture<R> response) {
+    return response
         .thenApply(Optional::of)
-        .exceptionallyCompose(error -> {
-          StoreException failure = StoreException.from(error);
-          if (failure.getCode() == StoreException.Code.CANCELLED) {
-            throw failure;
-          }
-          Duration timeout =
-              context.leaderTracker().isSuspected(nodeId)
-                  ? SUSPECTED_NODE_TIMEOUT
-                  : FAILING_NODE_TIMEOUT;
-          if (!RoutedRead.isRetryable(failure)
-              || context.loop().getNanoTime() - startNanos > timeout.toNanos()) {
-            LOGGER.warn("node {} failed {}: {}", nodeId, method.name(), failure.getMessage());
-            abandonedNodeIds.add(nodeId);
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          return Futures.delay(context.loop(), RETRY_DELAY)
-              .thenCompose(_ -> call(nodeId, method, request, startNanos));
+        .exceptionally(error -> {
+          logFailure(nodeId, method, StoreException.from(error));
+          return Optional.empty();
         });
+  }
+
+  private void logFailure(long nodeId, RpcMethod<?, ?> method, StoreException failure) {
+    if (!LoadRetries.isTransient(failure)) {
+      LOGGER.warn("node {} failed {}: {}", nodeId, method.name(), failure.getMessage());
+    }
+  }
+
+  private <Q, R> CompletableFuture<R> callNode(long nodeId, RpcMethod<Q, R> method, Q request) {
+    NodeInfo node = context.getState().findNode(nodeId);
+    if (node == null
+        || node.state() == NodeInfo.State.LOST
+        || context.leaderTracker().isSuspected(nodeId)) {
+      return failAsUnreachable(nodeId);
+    }
+    return awaitUnlessSuspected(
+        nodeId, context.transport().call(node.peer(), method, request, CALL_TIMEOUT));
+  }
+
+  private <R> CompletableFuture<R> awaitUnlessSuspected(
+      long nodeId, CompletableFuture<R> response) {
+    return Futures.waitAtMost(context.loop(), response, POLL_INTERVAL)
+        .thenCompose(_ -> {
+          if (response.isDone()) {
+            return response;
+          }
+          return context.leaderTracker().isSuspected(nodeId)
+              ? failAsUnreachable(nodeId)
+              : awaitUnlessSuspected(nodeId, response);
+        });
+  }
+
+  private static <R> CompletableFuture<R> failAsUnreachable(long nodeId) {
+    return CompletableFuture.failedFuture(
+        new StoreException(
+            StoreException.Code.UNAVAILABLE, "node %d is unreachable".formatted(nodeId)));
   }
 }

@@ -8,6 +8,7 @@ import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.StagedSegments;
 import org.nunatak.storage.StoreView;
 import org.nunatak.term.TermBatch;
 
@@ -16,7 +17,9 @@ public final class ReplicaMethods {
   /** A segment of a load. */
   public record Segment(long loadId, long segmentId, IndexOrder order, byte[] data) {}
 
-  /** The segments of a load that the receiver acknowledged. */
+  public record SegmentName(long loadId, long segmentId) {}
+
+  /** The segments of a load that the receiver has. */
   public record Seal(long loadId, long[] segmentIds) {}
 
   /**
@@ -79,6 +82,14 @@ public final class ReplicaMethods {
 
   public static final RpcMethod<Segment, Empty> STAGE_SEGMENT =
       RpcMethod.ofBulk("replica.stageSegment", Segment.class, Empty.class);
+
+  /** Takes the ID of a load. */
+  public static final RpcMethod<Long, StagedSegments> LIST_SEGMENTS =
+      RpcMethod.of("replica.listSegments", Long.class, StagedSegments.class);
+
+  /** Returns a staged segment of a load that is not sealed. */
+  public static final RpcMethod<SegmentName, byte[]> READ_SEGMENT =
+      RpcMethod.ofBulk("replica.readSegment", SegmentName.class, byte[].class);
 
   /** Returns true once the load is sealed, or false if the caller should ask again. */
   public static final RpcMethod<Seal, Boolean> SEAL_LOAD =

@@ -24,6 +24,15 @@ final class StagingServer {
   void registerHandlers() {
     Transport transport = context.transport();
     transport.register(ReplicaMethods.STAGE_SEGMENT, Runnable::run, this::stageSegment);
+    transport.register(
+        ReplicaMethods.LIST_SEGMENTS,
+        Runnable::run,
+        loadId ->
+            CompletableFuture.completedFuture(context.storage().store.listStagedSegments(loadId)));
+    transport.register(
+        ReplicaMethods.READ_SEGMENT,
+        Runnable::run,
+        name -> context.storage().store.readStagedSegment(name.loadId(), name.segmentId()));
     transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
     transport.register(
         ReplicaMethods.STAGE_TERMS, context.environment().getIoExecutor(), this::prepareTerms);

@@ -181,7 +181,7 @@ final class WriteAdmission {
       for (Range range : context.getState().getRangeMap().findRanges(staged.span())) {
         if (!range.hasMajority(staged.nodeIds()::contains)) {
           throw WriteGuard.createRefusal(
-              "load %d is not staged on a majority of the replicas of a %s range; load it again"
+              "load %d is not staged on a majority of the replicas of a %s range"
                   .formatted(publish.loadId(), range.span().keyspace()));
         }
       }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +22,10 @@ import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
+import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.SegmentEncoder;
@@ -32,7 +36,6 @@ final class Loaders {
 
   private static final Comparator<Row> ROW_ORDER =
       Comparator.comparing(Row::key).thenComparing(Row::isRetraction);
-  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
 
   private final RunContext context;
   private final Writers writers;
@@ -44,73 +47,76 @@ final class Loaders {
     random = context.getRandom();
   }
 
+  /** A load that is ready for its segments, and the node that has begun it. */
+  record Load(Session session, BulkCommit commit, long loadId, Change change) {}
+
   /** Runs a load, which sometimes retracts statements and sometimes is aborted or abandoned. */
   CompletableFuture<Void> runLoad(Session session, int retractionCount, boolean isPublished) {
-    return session
-        .call("begin load", gateway -> gateway.getBulkCommits().begin())
-        .thenCompose(loadId -> {
-          CompletableFuture<Void> load =
-              writers
-                  .createChange(session, 20 + random.nextInt(100), retractionCount)
-                  .thenCompose(change ->
-                      stageChange(session, loadId, change)
-                          .thenCompose(receipts ->
-                              isPublished
-                                  ? publishLoad(session, loadId, change, receipts)
-                                  : endLoad(session, loadId)));
-          keepLoadAlive(session, loadId, load);
-          return load;
+    return writers
+        .createChange(session, 20 + random.nextInt(100), retractionCount)
+        .thenCompose(change -> beginLoad(session, change))
+        .thenCompose(load ->
+            stageChange(pickSession(session), load.loadId, load.change)
+                .thenCompose(receipts -> isPublished ? publishLoad(load, receipts) : endLoad(load))
+                .whenComplete(
+                    (_, _) -> load.session.call("release load", _ -> releaseLoad(load.commit))));
+  }
+
+  private static CompletableFuture<Void> releaseLoad(BulkCommit commit) {
+    commit.setKeptAlive(false);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  CompletableFuture<Load> beginLoad(Session session, Change change) {
+    List<KeySample> samples = new ArrayList<>();
+    sortRows(change)
+        .forEach((order, rows) ->
+            rows.stream()
+                .filter(_ -> random.nextInt(10) == 0)
+                .forEach(row -> samples.add(new KeySample(Keyspace.of(order), row.key(), 500))));
+    Duration outageTimeout = Choices.drawDuration(random, 5000);
+    return session.call(
+        "begin load",
+        gateway -> {
+          BulkCommit commit = gateway.getBulkCommits().beginLoad(samples, outageTimeout);
+          return commit.getLoadId().thenApply(loadId -> new Load(session, commit, loadId, change));
         });
   }
 
-  private void keepLoadAlive(Session session, long loadId, CompletableFuture<?> load) {
-    context
-        .delay(KEEP_ALIVE_INTERVAL)
-        .thenRun(() -> {
-          if (!load.isDone()) {
-            pickSession(session)
-                .call("keep load alive", gateway -> gateway.getBulkCommits().keepAlive(loadId));
-            keepLoadAlive(session, loadId, load);
-          }
-        });
+  private static Map<IndexOrder, NavigableSet<Row>> sortRows(Change change) {
+    Map<IndexOrder, NavigableSet<Row>> rowsByOrder = new EnumMap<>(IndexOrder.class);
+    Stream.concat(
+            change.adds().stream().map(key -> new Row(key, false)),
+            change.retractions().stream().map(key -> new Row(key, true)))
+        .forEach(quad ->
+            Quads.getKeysByOrder(quad.key())
+                .forEach((order, key) ->
+                    rowsByOrder
+                        .computeIfAbsent(order, _ -> new TreeSet<>(ROW_ORDER))
+                        .add(new Row(key, quad.isRetraction()))));
+    return rowsByOrder;
   }
 
   CompletableFuture<List<BulkCommits.Receipt>> stageChange(
       Session session, long loadId, Change change) {
-    Map<IndexOrder, TreeSet<Row>> rowsByOrder = new EnumMap<>(IndexOrder.class);
-    List<KeySample> samples = new ArrayList<>();
-    for (Row quad :
-        Stream.concat(
-                change.adds().stream().map(key -> new Row(key, false)),
-                change.retractions().stream().map(key -> new Row(key, true)))
-            .toList()) {
-      Quads.getKeysByOrder(quad.key())
-          .forEach((order, key) -> {
-            rowsByOrder
-                .computeIfAbsent(order, _ -> new TreeSet<>(ROW_ORDER))
-                .add(new Row(key, quad.isRetraction()));
-            if (random.nextInt(10) == 0) {
-              samples.add(new KeySample(Keyspace.of(order), key, 500));
-            }
-          });
-    }
     return session
-        .call("prepare load", gateway -> gateway.getBulkCommits().prepareRanges(loadId, samples))
+        .call("await ranges", gateway -> gateway.getBulkCommits().awaitRanges(loadId))
         .thenCompose(_ -> {
           List<CompletableFuture<BulkCommits.Receipt>> receipts = new ArrayList<>();
           RangeMap rangeMap = session.getNode().getGateway().getClusterState().getRangeMap();
-          rowsByOrder.forEach((order, rows) -> {
-            for (Range range : rangeMap.getRanges(Keyspace.of(order))) {
-              Set<Row> rangeRows =
-                  rows.subSet(
-                      new Row(range.span().getStart(), false),
-                      new Row(range.span().getEnd(), false));
-              for (List<Row> part :
-                  Lists.partition(List.copyOf(rangeRows), 5 + random.nextInt(50))) {
-                receipts.add(stageSegment(session, loadId, range.span(), part));
-              }
-            }
-          });
+          sortRows(change)
+              .forEach((order, rows) -> {
+                for (Range range : rangeMap.getRanges(Keyspace.of(order))) {
+                  Set<Row> rangeRows =
+                      rows.subSet(
+                          new Row(range.span().getStart(), false),
+                          new Row(range.span().getEnd(), false));
+                  for (List<Row> part :
+                      Lists.partition(List.copyOf(rangeRows), 5 + random.nextInt(50))) {
+                    receipts.add(stageSegment(session, loadId, range.span(), part));
+                  }
+                }
+              });
           return Futures.collect(receipts);
         });
   }
@@ -127,12 +133,12 @@ final class Loaders {
         .delay(Choices.drawDuration(random, 500))
         .thenCompose(_ ->
             session.call(
-                "stage", gateway -> gateway.getBulkCommits().stage(loadId, span, segment)));
+                "stage", gateway -> gateway.getBulkCommits().stageSegment(loadId, span, segment)));
   }
 
-  CompletableFuture<Void> publishLoad(
-      Session session, long loadId, Change change, List<BulkCommits.Receipt> receipts) {
-    context.history().registerLoad(loadId, change);
+  CompletableFuture<Void> publishLoad(Load load, List<BulkCommits.Receipt> receipts) {
+    Change change = load.change;
+    context.history().registerLoad(load.loadId, change);
     ChangeScope scope = ChangeScope.createEmpty();
     change.retractions().forEach(quad -> scope.addQuad(Quads.flatten(List.of(quad)), 0));
     BulkCommits.RetractionCheck check =
@@ -142,17 +148,32 @@ final class Loaders {
     IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
     return writers
         .submitChange(
-            pickSession(session),
+            pickSession(load.session),
             change,
             true,
-            gateway -> gateway.getBulkCommits().publish(loadId, receipts, check, key))
+            gateway -> findCommit(load, gateway).publishLoad(receipts, check, key))
         .thenAccept(_ -> {});
   }
 
-  private CompletableFuture<Void> endLoad(Session session, long loadId) {
-    return random.nextBoolean()
-        ? session.call("abort load", gateway -> gateway.getBulkCommits().abort(loadId))
-        : CompletableFuture.completedFuture(null);
+  /** Another node, or another run of the same one, takes the load over. */
+  private static BulkCommit findCommit(Load load, Gateway gateway) {
+    return load.session.isAlive() && gateway.equals(load.session.getNode().getGateway())
+        ? load.commit
+        : gateway.getBulkCommits().resumeLoad(load.loadId);
+  }
+
+  private CompletableFuture<Void> endLoad(Load load) {
+    if (random.nextBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    StoreException cause = new StoreException(StoreException.Code.CANCELLED, "the loader stopped");
+    return pickSession(load.session)
+        .call("abort load", gateway -> findCommit(load, gateway).abortLoad(cause))
+        .thenAccept(timestamp -> {
+          throw new IllegalStateException(
+              "load %d was never published, but has the timestamp %d"
+                  .formatted(load.loadId, timestamp));
+        });
   }
 
   private Session pickSession(Session fallback) {

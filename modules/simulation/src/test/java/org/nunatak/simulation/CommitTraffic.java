@@ -216,7 +216,7 @@ final class CommitTraffic {
       }
     }
     BulkCommits commits = pickSession().getNode().getGateway().getBulkCommits();
-    simulation.await(commits.begin().thenCompose(loadId -> commits.prepareRanges(loadId, samples)));
+    simulation.await(commits.beginLoad(samples, Duration.ZERO).getLoadId());
     waitUntilSettled();
   }
 

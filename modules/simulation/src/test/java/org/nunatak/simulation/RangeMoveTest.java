@@ -2,13 +2,16 @@ package org.nunatak.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.gateway.BulkCommits;
 import org.nunatak.simulator.Simulation;
+import org.nunatak.storage.Key;
 
 /** Copies and moves ranges in simulated time. */
 final class RangeMoveTest {
@@ -54,17 +57,42 @@ final class RangeMoveTest {
             .findFirst()
             .orElseThrow();
     Loaders loaders = workload.getLoaders();
-    long loadId = simulation.await(session.getNode().getGateway().getBulkCommits().begin());
+
     Change change = simulation.await(workload.getWriters().createChange(session, 200, 0));
+    Loaders.Load load = simulation.await(loaders.beginLoad(session, change));
     List<BulkCommits.Receipt> receipts =
-        simulation.await(loaders.stageChange(session, loadId, change));
+        simulation.await(loaders.stageChange(session, load.loadId(), change));
 
     leavingIds.forEach(nodeId -> simulation.await(session.getNode().decommission(nodeId)));
     simulation.runFor(Duration.ofSeconds(10));
-    simulation.await(loaders.publishLoad(session, loadId, change, receipts));
+    simulation.await(loaders.publishLoad(load, receipts));
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(recovery.awaitSettled().nodes()).hasSize(3);
+    recovery.checkRecovery();
+  }
+
+  @Test
+  void publishesALoadOfWhichEachReplicaMissedAPart() {
+    startFilledCluster(3, 0);
+    Loaders loaders = workload.getLoaders();
+    Session first = context.cluster().listSessions().getFirst();
+    Change change = simulation.await(workload.getWriters().createChange(first, 300, 0));
+    Loaders.Load load = simulation.await(loaders.beginLoad(first, change));
+    List<List<Key>> parts = Lists.partition(change.adds(), Math.ceilDiv(change.adds().size(), 3));
+    List<Member> members = context.cluster().listMembers();
+    List<BulkCommits.Receipt> receipts = new ArrayList<>();
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).getMachine().crash();
+      Session session = members.get((index + 1) % members.size()).getSession();
+      Change part = new Change(0, parts.get(index), List.of());
+      receipts.addAll(simulation.await(loaders.stageChange(session, load.loadId(), part)));
+      context.cluster().startMember(members.get(index));
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(receipts).allMatch(receipt -> receipt.nodeIds().size() == 2);
+
+    simulation.await(loaders.publishLoad(load, receipts));
     recovery.checkRecovery();
   }
 

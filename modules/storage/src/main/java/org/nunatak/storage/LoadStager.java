@@ -3,6 +3,8 @@ package org.nunatak.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,6 +19,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.StoreException;
 
 /** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
@@ -121,6 +124,42 @@ final class LoadStager {
       directory.getDisk().syncDirectory();
       addSegment(loadId, load, segmentId, new StagedSegment(order, file));
     });
+  }
+
+  synchronized StagedSegments listSegments(long loadId) {
+    Load load = loads.getOrDefault(loadId, new Load());
+    return load.sealResult != null
+        ? new StagedSegments(load.sealedSegmentIds, true)
+        : new StagedSegments(Longs.toArray(load.stagedSegments.keySet()), false);
+  }
+
+  synchronized CompletableFuture<byte[]> readSegment(long loadId, long segmentId) {
+    StagedSegment segment = loads.getOrDefault(loadId, new Load()).stagedSegments.get(segmentId);
+    if (segment == null) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.WRONG_NODE,
+              "segment %d of load %d is not staged".formatted(segmentId, loadId)));
+    }
+    SegmentFile file = segment.file();
+    file.retain();
+    CompletableFuture<byte[]> data = new CompletableFuture<>();
+    return directory
+        .runTask(() -> {
+          byte[] bytes = readFile(file.getName());
+          Segment.verifyReceivedBytes(bytes);
+          data.complete(bytes);
+        })
+        .whenComplete((_, _) -> file.release())
+        .thenCompose(_ -> data);
+  }
+
+  private byte[] readFile(String name) {
+    try (DiskFile file = directory.getDisk().openFile(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+      file.read(0, bytes);
+      return bytes.array();
+    }
   }
 
   synchronized CompletableFuture<Void> sealLoad(long loadId, long[] listedSegmentIds) {

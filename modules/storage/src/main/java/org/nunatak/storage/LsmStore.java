@@ -221,6 +221,16 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public StagedSegments listStagedSegments(long loadId) {
+    return loads.listSegments(loadId);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readStagedSegment(long loadId, long segmentId) {
+    return loads.readSegment(loadId, segmentId);
+  }
+
+  @Override
   public CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds) {
     return loads.sealLoad(loadId, segmentIds);
   }

@@ -76,6 +76,11 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   /** Stores a segment of a load, invisible to readers. Idempotent and thread-safe. */
   CompletableFuture<Void> stageSegment(long loadId, long segmentId, IndexOrder order, byte[] data);
 
+  StagedSegments listStagedSegments(long loadId);
+
+  /** Returns the verified bytes of a staged segment. Fails once the load's seal has begun. */
+  CompletableFuture<byte[]> readStagedSegment(long loadId, long segmentId);
+
   /**
    * Merges and warms exactly the listed segments of a load, discards its others and makes the
    * result durable regardless of checkpoints. Fails if one is missing. Idempotent and thread-safe.

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -64,7 +65,8 @@ public final class BulkLoad implements AutoCloseable {
   private final SendTotals totals;
   private final SessionPool sessions;
   private final GroupMember group;
-  private @Nullable RemoteSession retractingSession;
+  private volatile @Nullable RemoteSession retractingSession;
+  private final AtomicLong earlyLoadId = new AtomicLong();
   private int replacedGraphCount;
   private long retractedCount;
   private volatile Phase phase = Phase.PARSING;
@@ -100,7 +102,8 @@ public final class BulkLoad implements AutoCloseable {
         Math.clamp(
             Runtime.getRuntime().maxMemory() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
-        new SessionPool(preferredNodes, partLimit, options.getLoaderCount(), warningListener);
+        new SessionPool(
+            preferredNodes, partLimit, options.getLoaderCount(), this::stageEarly, warningListener);
     totals = new SendTotals(options.invalidLineOutput(), warningListener);
     senders =
         documents.stream()
@@ -171,6 +174,21 @@ public final class BulkLoad implements AutoCloseable {
       if (isComplete()) {
         return collectStagedData();
       }
+    }
+  }
+
+  /** Makes the parts of {@code session} outlast its node. The first call begins the load. */
+  private void stageEarly(RemoteSession session) {
+    if (earlyLoadId.get() == 0) {
+      KeySampler sampler = new KeySampler();
+      addSamples(session, sampler);
+      earlyLoadId.set(
+          group.awaitLoadId(null, new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT))));
+    }
+    session.stage(earlyLoadId.get());
+    // The retracting session holds the snapshot that the publication is validated against.
+    if (!session.equals(retractingSession)) {
+      session.close();
     }
   }
 
@@ -250,8 +268,9 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private boolean needsRetraction() {
+    RemoteSession session = retractingSession;
     return (options.replacesGraph() || options.replacesNamedGraphs())
-        && (retractingSession == null || retractingSession.isLost());
+        && (session == null || session.isLost());
   }
 
   private void sendMissingParts(InputGraphs graphs) throws InterruptedException {

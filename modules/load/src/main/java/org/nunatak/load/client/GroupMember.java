@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,8 +32,13 @@ final class GroupMember implements AutoCloseable {
   private final Consumer<StoreException> failureListener;
   private final CompletableFuture<Long> loadId = new CompletableFuture<>();
   private final CompletableFuture<Long> timestamp = new CompletableFuture<>();
-  private MemberState state;
-  private volatile @Nullable InputSummary input;
+  private final Membership membership;
+  private final long processId = ThreadLocalRandom.current().nextLong();
+  private int sequenceNumber;
+  private @Nullable InputSummary input;
+  private @Nullable Samples samples;
+  private @Nullable StagedData stagedData;
+  private @Nullable String abortReason;
   private @Nullable Thread reporter;
   private volatile GroupState groupState = new GroupState(0, 0, 0, 0, null);
 
@@ -40,35 +46,44 @@ final class GroupMember implements AutoCloseable {
       List<LoadConnection> nodes, Membership membership, Consumer<StoreException> failureListener) {
     this.nodes = nodes;
     this.failureListener = failureListener;
-    state =
-        new MemberState(
-            membership, ThreadLocalRandom.current().nextLong(), 0, null, null, 0, null, null);
-    report(null, 0, null, null);
+    this.membership = membership;
+    reportState();
   }
 
   GroupState getGroupState() {
     return groupState;
   }
 
-  /** Waits until all members have sorted their input, and returns the ID of the load. */
-  long awaitLoadId(InputSummary summary, Samples samples) {
-    input = summary;
-    report(samples, 0, null, null);
-    long id = Futures.await(loadId);
-    report(null, id, null, null);
-    return id;
+  /**
+   * Returns the ID of the load. With the {@code summary} of the whole input, it waits until all
+   * members have sorted theirs; without, the load begins at once.
+   */
+  long awaitLoadId(@Nullable InputSummary summary, Samples newSamples) {
+    synchronized (this) {
+      input = summary != null ? summary : input;
+      samples = newSamples;
+      reportState();
+    }
+    return Futures.await(loadId);
   }
 
   /** Waits until all members have staged their input, and returns the commit timestamp. */
-  long awaitCommit(StagedData stagedData) {
-    report(null, Futures.await(loadId), stagedData, null);
+  long awaitCommit(StagedData newStagedData) {
+    synchronized (this) {
+      stagedData = newStagedData;
+      reportState();
+    }
     return Futures.await(timestamp);
   }
 
   /** Makes the group abort the load, unless it is committed, and waits briefly for that. */
   void abort(String reason) {
     if (!timestamp.isDone()) {
-      report(null, loadId.getNow(0L), null, reason);
+      synchronized (this) {
+        stagedData = null;
+        abortReason = reason;
+        reportState();
+      }
       timestamp
           .handle((_, _) -> 0)
           .completeOnTimeout(0, REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -77,22 +92,18 @@ final class GroupMember implements AutoCloseable {
   }
 
   /** Starts a new reporter, since the previous one may be waiting for a response. */
-  private synchronized void report(
-      @Nullable Samples samples,
-      long knownLoadId,
-      @Nullable StagedData stagedData,
-      @Nullable String failure) {
+  private synchronized void reportState() {
+    long knownLoadId = loadId.state() == Future.State.SUCCESS ? loadId.resultNow() : 0;
     MemberState newState =
         new MemberState(
-            state.membership(),
-            state.processId(),
-            state.sequenceNumber() + 1,
+            membership,
+            processId,
+            ++sequenceNumber,
             input,
-            samples,
+            knownLoadId == 0 ? samples : null,
             knownLoadId,
             stagedData,
-            failure);
-    state = newState;
+            abortReason);
     reporter =
         Thread.ofPlatform().name("load-group").daemon().start(() -> reportUntilReplaced(newState));
   }
@@ -133,8 +144,8 @@ final class GroupMember implements AutoCloseable {
     if (newState.failure() != null) {
       fail(new StoreException(newState.failure().code(), newState.failure().message()));
     }
-    if (newState.loadId() != 0) {
-      loadId.complete(newState.loadId());
+    if (newState.loadId() != 0 && loadId.complete(newState.loadId())) {
+      reportState();
     }
     if (newState.timestamp() != 0) {
       timestamp.complete(newState.timestamp());

@@ -35,6 +35,7 @@ final class RemoteSession {
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
   private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
+  private volatile boolean isFull;
   private volatile @Nullable StagedData stagedData;
 
   /**
@@ -86,7 +87,16 @@ final class RemoteSession {
   }
 
   boolean acceptsParts() {
-    return !isLost.get() && stagedData == null;
+    return !isLost.get() && !isFull && stagedData == null;
+  }
+
+  /** Makes the session take no more parts, so that it can be staged. */
+  void markFull() {
+    isFull = true;
+  }
+
+  boolean isFull() {
+    return isFull;
   }
 
   @Nullable StagedData getStagedData() {

@@ -21,15 +21,22 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * Spreads parts over sessions. It opens a session on a further node only while all others are busy,
- * so that a slow source or a small load uses few nodes. Thread-safe.
+ * so that a slow source or a small load uses few nodes. While failures destroy most of the work, it
+ * has each session staged after a few parts, as {@link SessionLosses} decides. Thread-safe.
  */
 final class SessionPool implements AutoCloseable {
   /** Every session stages a segment for every range, so more of them make segments smaller. */
   private static final int MAX_SESSION_COUNT = 16;
 
   private static final int BUSY_PART_COUNT = 2;
-  private static final int MAX_LOST_SESSION_COUNT = 24;
-  private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * After this time, a node that does not answer no longer delays the opening of other sessions.
+   */
+  private static final Duration OPENING_DELAY = Duration.ofSeconds(1);
+
   private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(60);
 
   private final List<LoadConnection> nodes;
@@ -38,17 +45,24 @@ final class SessionPool implements AutoCloseable {
   private final Consumer<String> warningListener;
   private final Map<RemoteSession, Integer> partCounts = new LinkedHashMap<>();
   private final Map<LoadConnection, Long> failureNanos = new HashMap<>();
-  private boolean isOpeningSession;
-  private int lostSessionCount;
+  private final Map<LoadConnection, Long> openingNanos = new HashMap<>();
+  private final SessionLosses<RemoteSession> losses = new SessionLosses<>();
+  private final Consumer<RemoteSession> sessionStager;
+  private int stagingSessionCount;
   private String lastFailure = "";
   private @Nullable StoreException cancellation;
 
-  /** Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. */
+  /**
+   * Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. {@code
+   * sessionStager} stages a full session, on a thread of its own.
+   */
   SessionPool(
       List<LoadConnection> nodes,
       int partLimit,
       int loaderCount,
+      Consumer<RemoteSession> sessionStager,
       Consumer<String> warningListener) {
+    this.sessionStager = sessionStager;
     this.nodes = nodes;
     this.partLimit = partLimit;
     this.loaderCount = loaderCount;
@@ -72,7 +86,12 @@ final class SessionPool implements AutoCloseable {
       }
       if (idlest != null) {
         lastAvailableNanos = System.nanoTime();
-        if (getPartCount(idlest) < idlest.getWorkerCount() && getTotalPartCount() < partLimit) {
+        if (getPartCount(idlest) < idlest.getWorkerCount()
+            && getTotalPartCount() < partLimit
+            && stagingSessionCount < MAX_SESSION_COUNT) {
+          if (weight > 0 && losses.addPart(idlest)) {
+            idlest.markFull();
+          }
           partCounts.merge(idlest, weight, Integer::sum);
           return idlest;
         }
@@ -85,12 +104,31 @@ final class SessionPool implements AutoCloseable {
   }
 
   synchronized void releaseSession(RemoteSession session, int weight) {
-    partCounts.merge(session, -weight, Integer::sum);
+    if (partCounts.merge(session, -weight, Integer::sum) == 0 && session.isFull()) {
+      stagingSessionCount++;
+      Thread.startVirtualThread(() -> stageSession(session));
+    }
     notifyAll();
   }
 
+  private void stageSession(RemoteSession session) {
+    try {
+      sessionStager.accept(session);
+    } catch (RuntimeException | Error failure) {
+      cancel(StoreException.from(failure));
+    } finally {
+      synchronized (this) {
+        stagingSessionCount--;
+        if (session.getStagedData() != null) {
+          losses.recordStaged(session);
+        }
+        notifyAll();
+      }
+    }
+  }
+
   synchronized void awaitParts() throws InterruptedException {
-    while (getTotalPartCount() > 0) {
+    while (getTotalPartCount() > 0 || stagingSessionCount > 0) {
       wait();
     }
   }
@@ -104,11 +142,11 @@ final class SessionPool implements AutoCloseable {
     if (cancellation != null) {
       throw cancellation;
     }
-    if (lostSessionCount > MAX_LOST_SESSION_COUNT) {
+    if (losses.hasStalled()) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "giving up after %d node failures; the last: %s"
-              .formatted(lostSessionCount, lastFailure));
+          "giving up after %d node failures without progress; the last: %s"
+              .formatted(SessionLosses.MAX_CONSECUTIVE_LOSS_COUNT, lastFailure));
     }
   }
 
@@ -120,9 +158,13 @@ final class SessionPool implements AutoCloseable {
     return partCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
-  /** A node that has failed is tried again only if there is no session at all. */
+  /**
+   * A node that has failed is tried again only if there is no session, or sessions are staged
+   * early.
+   */
   private void startOpening(List<RemoteSession> sessions) {
-    if (isOpeningSession
+    long now = System.nanoTime();
+    if (openingNanos.values().stream().anyMatch(start -> now - start < OPENING_DELAY.toNanos())
         || !needsSession(
             sessions.stream().map(RemoteSession::getProgress).toList(),
             nodes.size(),
@@ -131,17 +173,17 @@ final class SessionPool implements AutoCloseable {
     }
     Set<LoadConnection> usedNodes =
         sessions.stream().map(RemoteSession::getConnection).collect(Collectors.toSet());
-    long now = System.nanoTime();
     ToLongFunction<LoadConnection> getNanosSinceFailure =
         node -> failureNanos.containsKey(node) ? now - failureNanos.get(node) : Long.MAX_VALUE;
     nodes.stream()
         .filter(node ->
             !usedNodes.contains(node)
-                && (sessions.isEmpty() || !failureNanos.containsKey(node))
+                && !openingNanos.containsKey(node)
+                && (sessions.isEmpty() || losses.stagesEarly() || !failureNanos.containsKey(node))
                 && getNanosSinceFailure.applyAsLong(node) > NODE_RETRY_DELAY.toNanos())
         .min(Comparator.comparingLong(getNanosSinceFailure).reversed())
         .ifPresent(node -> {
-          isOpeningSession = true;
+          openingNanos.put(node, now);
           Thread.ofPlatform().name("load-open").daemon().start(() -> openSession(node));
         });
   }
@@ -163,7 +205,7 @@ final class SessionPool implements AutoCloseable {
       RemoteSession session =
           new RemoteSession(
               node,
-              () -> loaderCount * listSessions().size(),
+              () -> loaderCount * countUnstagedSessions(),
               this::hasConnectedNode,
               this::recordLoss);
       if (!addSession(session)) {
@@ -173,10 +215,14 @@ final class SessionPool implements AutoCloseable {
       recordFailure(node, failure);
     } finally {
       synchronized (this) {
-        isOpeningSession = false;
+        openingNanos.remove(node);
         notifyAll();
       }
     }
+  }
+
+  private int countUnstagedSessions() {
+    return (int) listSessions().stream().filter(session -> session.getStagedData() == null).count();
   }
 
   /** While the whole cluster is unavailable, the sessions keep their parts and wait. */
@@ -207,7 +253,7 @@ final class SessionPool implements AutoCloseable {
   private synchronized void recordLoss(RemoteSession session, StoreException cause) {
     recordFailure(session.getConnection(), cause);
     if (session.isLost() && cancellation == null) {
-      lostSessionCount++;
+      losses.recordLoss(session);
       warningListener.accept("sending the parts of a failed node again; " + lastFailure);
     }
     notifyAll();

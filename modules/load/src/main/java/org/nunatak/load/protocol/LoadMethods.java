@@ -128,7 +128,8 @@ public final class LoadMethods {
    * @param processId a random ID that distinguishes two processes with one membership
    * @param sequenceNumber orders the states of one process, whose requests may overtake each other
    * @param input present once all input is sorted
-   * @param samples present once all input is sorted, until the loader has a {@code loadId}
+   * @param samples present once the loader needs a {@code loadId}, until it has one; without {@code
+   *     input}, they ask the group not to wait for the other loaders
    * @param loadId 0 until the group has begun the load
    * @param stagedData present once all input is staged
    * @param failure present if the loader has failed, which aborts the load

@@ -1,5 +1,7 @@
 package org.nunatak.load.service;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -11,10 +13,11 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ChangeScope;
-import org.nunatak.cluster.KeySample;
+import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits;
 import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.gateway.BulkCommits.RetractionCheck;
+import org.nunatak.gateway.LoadRetries;
 import org.nunatak.load.protocol.LoadMethods.Failure;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
@@ -23,18 +26,17 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.KeySampler;
-import org.nunatak.load.write.Retries;
 import org.nunatak.runtime.StoreException;
 
 /**
- * The loaders of one load. It begins the load once all have sorted their input, and publishes it
- * once all have staged theirs. It holds nothing that the members do not repeat, so it may be lost
- * at any time. Thread-safe.
+ * The loaders of one load. It begins the load once all have sorted their input, or one asks for it,
+ * and publishes it once all have staged theirs. It holds nothing that the members do not repeat, so
+ * it may be lost at any time. Thread-safe.
  */
 final class LoadGroup {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
-  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CONTACT_TIMEOUT = POLL_TIMEOUT.multipliedBy(2);
 
   private record Member(MemberState state, long lastContactNanos) {}
 
@@ -44,14 +46,14 @@ final class LoadGroup {
   private final long startNanos = System.nanoTime();
   private final Map<Integer, Member> members = new TreeMap<>();
   private final KeySampler sampler = new KeySampler();
-  private final Set<Integer> sortedMembers = new HashSet<>();
+  private final Set<Integer> sampledMembers = new HashSet<>();
   private long lastContactNanos = startNanos;
-  private long lastKeepAliveNanos = startNanos;
-  private long loadId;
-  private boolean isPreparing;
-  private boolean isPrepared;
+  private @Nullable BulkCommit commit;
 
-  /** Whether the publication or the abort has started. */
+  /** 0 until segments can be staged. */
+  private long loadId;
+
+  /** Whether the publication or the abort has been requested. */
   private boolean isEnding;
 
   private long timestamp;
@@ -68,11 +70,10 @@ final class LoadGroup {
     if (!isEnding) {
       advance(state);
     }
-    if (timestamp == 0 && failure == null && (!isPrepared || state.loadId() != 0)) {
+    if (timestamp == 0 && failure == null && (loadId == 0 || state.loadId() != 0)) {
       TimeUnit.NANOSECONDS.timedWait(this, POLL_TIMEOUT.toNanos());
     }
-    return new GroupState(
-        sortedMembers.size(), getStagedData().size(), isPrepared ? loadId : 0, timestamp, failure);
+    return new GroupState(getInputs().size(), getStagedData().size(), loadId, timestamp, failure);
   }
 
   synchronized boolean isIdleFor(Duration timeout) {
@@ -114,43 +115,65 @@ final class LoadGroup {
         membership.index(),
         new Member(
             previous != null && isOutdated ? previous.state : retainedState, lastContactNanos));
-    if ((state.samples() != null || state.loadId() != 0)
-        && sortedMembers.add(membership.index())
-        && state.samples() != null) {
+    if (state.samples() != null && sampledMembers.add(membership.index())) {
       sampler.addSamples(state.samples().samples());
     }
   }
 
   private void advance(MemberState state) {
-    if (loadId == 0 && !isPreparing && state.loadId() != 0) {
+    if (commit == null && state.loadId() != 0) {
       loadId = state.loadId();
-      isPrepared = true;
-      notifyAll();
+      observeCommit(commits.resumeLoad(loadId));
     }
     String problem = findProblem(state);
-    String refusal = findRefusal();
+    List<InputSummary> inputs = getInputs();
+    String refusal = inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
     if (problem != null) {
       startAbort(new StoreException(StoreException.Code.CANCELLED, problem));
     } else if (refusal != null) {
       startAbort(new StoreException(StoreException.Code.INVALID_INPUT, refusal));
-    } else if (!isPrepared && !isPreparing && sortedMembers.size() == memberCount) {
-      isPreparing = true;
-      startStep(this::prepareLoad);
-    } else if (getStagedData().size() == memberCount) {
+    } else if (commit == null) {
+      boolean asksEarly = state.samples() != null && state.input() == null;
+      if (asksEarly || sampledMembers.size() == memberCount) {
+        observeCommit(
+            commits.beginLoad(sampler.getSamples(BulkWriter.SAMPLE_COUNT), LoadRetries.TIMEOUT));
+      }
+    } else if (loadId != 0 && getStagedData().size() == memberCount) {
       isEnding = true;
-      List<StagedData> stagedData = getStagedData();
-      long publishedLoadId = loadId;
-      startStep(() -> publishLoad(publishedLoadId, stagedData));
+      publishLoad(commit, getStagedData());
     }
   }
 
-  private @Nullable String findRefusal() {
-    List<InputSummary> inputs =
-        members.values().stream()
-            .map(member -> member.state.input())
-            .filter(Objects::nonNull)
-            .toList();
-    return inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
+  private void observeCommit(BulkCommit newCommit) {
+    commit = newCommit;
+    newCommit.getLoadId().thenAccept(this::setLoadId);
+    newCommit.getOutcome().whenComplete(this::setOutcome);
+  }
+
+  private synchronized void setLoadId(long preparedLoadId) {
+    loadId = preparedLoadId;
+    notifyAll();
+  }
+
+  private synchronized void setOutcome(@Nullable Long commitTimestamp, @Nullable Throwable error) {
+    isEnding = true;
+    if (error == null) {
+      timestamp = requireNonNull(commitTimestamp);
+    } else {
+      StoreException cause = StoreException.from(error);
+      boolean isUnknown = cause.getCode() == StoreException.Code.TIMEOUT;
+      failure =
+          new Failure(
+              cause.getCode(), cause.getMessage() + (isUnknown ? "" : "; nothing was loaded"));
+    }
+    notifyAll();
+  }
+
+  private List<InputSummary> getInputs() {
+    return members.values().stream()
+        .map(member -> member.state.input())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private @Nullable String findProblem(MemberState state) {
@@ -175,22 +198,15 @@ final class LoadGroup {
 
   /** Keeps the load open while its members are in contact. */
   synchronized void keepAlive() {
-    if (loadId != 0
-        && timestamp == 0
-        && failure == null
-        && lastContactNanos - lastKeepAliveNanos > KEEP_ALIVE_INTERVAL.toNanos()) {
-      lastKeepAliveNanos = lastContactNanos;
-      commits
-          .keepAlive(loadId)
-          .whenCompleteAsync((_, error) -> handleKeepAlive(error), Thread::startVirtualThread);
+    if (commit != null) {
+      commit.setKeptAlive(!isIdleFor(CONTACT_TIMEOUT));
     }
   }
 
-  private synchronized void handleKeepAlive(@Nullable Throwable error) {
-    if (error != null
-        && !isEnding
-        && StoreException.from(error).getCode() == StoreException.Code.CANCELLED) {
-      startAbort(StoreException.from(error));
+  /** Leaves the load to another node, or to the leader's timeout. */
+  synchronized void releaseLoad() {
+    if (commit != null) {
+      commit.setKeptAlive(false);
     }
   }
 
@@ -201,41 +217,12 @@ final class LoadGroup {
         .toList();
   }
 
-  private void startStep(Runnable step) {
-    Thread.startVirtualThread(() -> {
-      try {
-        step.run();
-      } catch (RuntimeException error) {
-        startAbort(StoreException.from(error));
-      }
-    });
-  }
-
-  private void prepareLoad() {
-    long newLoadId = Retries.awaitWithRetries(commits::begin);
-    synchronized (this) {
-      if (isEnding) {
-        commits.abort(newLoadId);
-        return;
-      }
-      loadId = newLoadId;
-    }
-    List<KeySample> samples = sampler.getSamples(BulkWriter.SAMPLE_COUNT);
-    Retries.awaitWithRetries(() -> commits.prepareRanges(newLoadId, samples));
-    synchronized (this) {
-      isPrepared = true;
-      notifyAll();
-    }
-  }
-
-  private void publishLoad(long publishedLoadId, List<StagedData> stagedData) {
+  private static void publishLoad(BulkCommit commit, List<StagedData> stagedData) {
     List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedData::check).filter(Objects::nonNull).toList();
     RetractionCheck check = checks.stream().reduce(LoadGroup::combineChecks).orElse(null);
-    finish(
-        Retries.awaitWithRetries(() -> commits.publish(publishedLoadId, receipts, check, null)),
-        null);
+    commit.publishLoad(receipts, check, null);
   }
 
   private static RetractionCheck combineChecks(RetractionCheck first, RetractionCheck second) {
@@ -245,42 +232,12 @@ final class LoadGroup {
         Math.min(first.baseSnapshot(), second.baseSnapshot()), new ChangeScope(slotBits));
   }
 
-  private synchronized void startAbort(StoreException cause) {
+  private void startAbort(StoreException cause) {
     isEnding = true;
-    long abortedLoadId = loadId;
-    Thread.startVirtualThread(() -> abortLoad(abortedLoadId, cause));
-  }
-
-  /** The load may be published already, by an attempt that timed out or on another node. */
-  private void abortLoad(long abortedLoadId, StoreException cause) {
-    boolean isClosed = abortedLoadId == 0;
-    try {
-      if (!isClosed) {
-        Retries.awaitWithRetries(() -> commits.abort(abortedLoadId));
-        isClosed = true;
-        // Publishing a closed load changes nothing, and returns its timestamp if it has one.
-        finish(
-            Retries.awaitWithRetries(() -> commits.publish(abortedLoadId, List.of(), null, null)),
-            null);
-      }
-    } catch (StoreException error) {
-      if (!isClosed || Retries.isTransient(error)) {
-        finish(
-            0,
-            new Failure(
-                StoreException.Code.TIMEOUT,
-                "the outcome of load %d is unknown: %s"
-                    .formatted(abortedLoadId, cause.getMessage())));
-      }
-    }
-    finish(0, new Failure(cause.getCode(), cause.getMessage() + "; nothing was loaded"));
-  }
-
-  private synchronized void finish(long commitTimestamp, @Nullable Failure newFailure) {
-    if (timestamp == 0 && failure == null) {
-      timestamp = commitTimestamp;
-      failure = newFailure;
-      notifyAll();
+    if (commit == null) {
+      setOutcome(null, cause);
+    } else {
+      commit.abortLoad(cause);
     }
   }
 }

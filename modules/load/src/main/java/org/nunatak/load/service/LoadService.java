@@ -214,7 +214,11 @@ public final class LoadService implements AutoCloseable {
 
   /** A group ends before its members time out, since they may all have moved to another node. */
   private void dropIdleGroups() {
-    groups.values().removeIf(group -> group.isIdleFor(timeout.dividedBy(2)));
+    groups.forEach((name, group) -> {
+      if (group.isIdleFor(timeout.dividedBy(2)) && groups.remove(name, group)) {
+        group.releaseLoad();
+      }
+    });
   }
 
   private void maintainState() {
@@ -233,6 +237,7 @@ public final class LoadService implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    groups.values().forEach(LoadGroup::releaseLoad);
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }
 }

@@ -6,9 +6,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.parse.InvalidLineHandler;
@@ -135,8 +135,7 @@ final class LoadSession implements AutoCloseable {
   StagedData stage(long stagedLoadId) {
     loadId = stagedLoadId;
     phase = "staging";
-    // The group has prepared the ranges; this waits until the local range map shows them.
-    Retries.awaitWithRetries(() -> gateway.getBulkCommits().prepareRanges(stagedLoadId, List.of()));
+    Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
     StagedData stagedData =
         new StagedData(writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()));
     phase = "staged";

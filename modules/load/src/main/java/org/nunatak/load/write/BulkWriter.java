@@ -1,12 +1,12 @@
 package org.nunatak.load.write;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -16,7 +16,7 @@ import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
-import org.nunatak.gateway.BulkCommits;
+import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.gateway.BulkCommits.RetractionCheck;
 import org.nunatak.runtime.StoreException;
@@ -35,7 +35,6 @@ public final class BulkWriter implements AutoCloseable {
 
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int ROWS_PER_SAMPLE = 1024;
-  private static final long KEEP_ALIVE_SECONDS = 2;
 
   private final BulkWriters node;
   private final RunFile file;
@@ -97,32 +96,17 @@ public final class BulkWriter implements AutoCloseable {
    * @throws StoreException {@code CONFLICT} if a retracted quad changed after {@code baseSnapshot}
    */
   public long commit(long baseSnapshot, @Nullable IdempotencyKey idempotencyKey) {
-    List<KeySample> samples = finishSorting();
-    BulkCommits commits = node.getGateway().getBulkCommits();
-    long loadId = Futures.await(commits.begin());
-    AtomicBoolean isDone = new AtomicBoolean();
-    keepAlive(commits, loadId, isDone);
+    BulkCommit commit =
+        node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
+    List<Receipt> receipts;
     try {
-      Retries.awaitWithRetries(() -> commits.prepareRanges(loadId, samples));
-      List<Receipt> receipts = stage(loadId);
-      return Futures.await(
-          commits.publish(loadId, receipts, getRetractionCheck(baseSnapshot), idempotencyKey));
-    } catch (RuntimeException failure) {
-      commits.abort(loadId);
+      receipts = stage(Futures.await(commit.getLoadId()));
+    } catch (RuntimeException | Error failure) {
+      commit.abortLoad(StoreException.from(failure));
       throw failure;
-    } finally {
-      isDone.set(true);
     }
-  }
-
-  private static void keepAlive(BulkCommits commits, long loadId, AtomicBoolean isDone) {
-    CompletableFuture.delayedExecutor(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS, Runnable::run)
-        .execute(() -> {
-          if (!isDone.get()) {
-            commits.keepAlive(loadId);
-            keepAlive(commits, loadId, isDone);
-          }
-        });
+    return Futures.await(
+        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey));
   }
 
   /** Sorts all quads so far to disk and returns their key samples. A step of {@link #commit}. */

@@ -120,7 +120,7 @@ final class RunMerger {
   private List<Receipt> stageSlice(long loadId, Keyspace keyspace, SegmentReader reader) {
     BulkCommits commits = node.getGateway().getBulkCommits();
     List<Receipt> receipts = new ArrayList<>();
-    Deque<Supplier<Receipt>> pendingReceipts = new ArrayDeque<>();
+    Deque<CompletableFuture<Receipt>> pendingReceipts = new ArrayDeque<>();
     SegmentCutter.cutSegments(
         reader,
         key ->
@@ -133,19 +133,13 @@ final class RunMerger {
         (segment, rowCount, firstKey, lastKey) -> {
           awaitThrottle(rowCount);
           if (!pendingReceipts.isEmpty()) {
-            receipts.add(pendingReceipts.remove().get());
+            receipts.add(Futures.await(pendingReceipts.remove()));
           }
           Span span = Span.of(keyspace, firstKey, Span.ofKey(keyspace, lastKey).getEnd());
-          Deque<CompletableFuture<Receipt>> firstAttempt =
-              new ArrayDeque<>(List.of(commits.stage(loadId, span, segment)));
-          pendingReceipts.add(() ->
-              Retries.awaitWithRetries(() ->
-                  firstAttempt.isEmpty()
-                      ? commits.stage(loadId, span, segment)
-                      : firstAttempt.remove()));
+          pendingReceipts.add(commits.stageSegment(loadId, span, segment));
           progressListener.accept(rowCount);
         });
-    pendingReceipts.forEach(pending -> receipts.add(pending.get()));
+    pendingReceipts.forEach(pending -> receipts.add(Futures.await(pending)));
     return receipts;
   }
 

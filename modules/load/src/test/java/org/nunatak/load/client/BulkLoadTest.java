@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.Futures;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.runtime.StoreException;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BulkLoadTest {
@@ -297,6 +299,22 @@ class BulkLoadTest {
         .isEqualTo(10_000);
     assertGraphEquals(1, createStatements(0, 10_000));
     assertThat(warnings).isNotEmpty();
+  }
+
+  @Test
+  void finishesAlthoughNoSessionOutlastsTheInput() {
+    loadText(createOptions(false, null, null), toDocument(createStatements(50_000, 50_010)));
+    AtomicIntegerArray partCounts = new AtomicIntegerArray(3);
+    cluster.setRequestListener((nodeIndex, methodName) -> {
+      if (methodName.equals("part") && partCounts.incrementAndGet(nodeIndex) % 12 == 0) {
+        throw new StoreException(StoreException.Code.UNAVAILABLE, "the node has restarted");
+      }
+    });
+    // 60 parts, of which three sessions can hold only 33.
+    BulkLoad.Result result =
+        loadText(createOptions(true, null, null), toDocument(createStatements(0, 30_000)));
+    assertThat(result.statementCount()).isEqualTo(30_000);
+    assertGraphEquals(1, createStatements(0, 30_000));
   }
 
   @Test
