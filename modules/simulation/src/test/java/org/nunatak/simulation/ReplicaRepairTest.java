@@ -57,8 +57,7 @@ final class ReplicaRepairTest {
           simulation.schedule(Duration.ofSeconds(1), () -> context.cluster().startMember(member));
         });
     for (String suffix : FILE_SUFFIXES) {
-      runTransactions(victim.getSession());
-      simulation.runFor(Duration.ofMillis(200));
+      writeUntilAllFilesExist(victim);
       SimulatedDisk olderDisk = victim.getMachine().getDisk().copy();
       writeData(victim);
       victim.getMachine().crash();
@@ -163,8 +162,18 @@ final class ReplicaRepairTest {
     simulation.runFor(Duration.ofSeconds(1));
     simulation.await(session.getNode().prepareShutdown());
     simulation.runFor(Duration.ofSeconds(20));
-    runTransactions(session);
-    simulation.runFor(Duration.ofMillis(200));
+    writeUntilAllFilesExist(member);
+  }
+
+  /** A checkpoint at any moment may delete the last file of the write-ahead log. */
+  private void writeUntilAllFilesExist(Member member) {
+    SimulatedDisk disk = member.getMachine().getDisk();
+    do {
+      runTransactions(member.getSession());
+      simulation.runFor(Duration.ofMillis(200));
+    } while (!FILE_SUFFIXES.stream()
+        .allMatch(suffix ->
+            disk.getFileSizes().keySet().stream().anyMatch(path -> path.endsWith(suffix))));
   }
 
   private void runTransactions(Session session) {
