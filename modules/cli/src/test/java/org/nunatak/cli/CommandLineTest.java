@@ -61,6 +61,33 @@ class CommandLineTest {
   }
 
   @Test
+  void recoversFromOneNodeOfThree() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
+        bin/nunatak update 'INSERT DATA { <urn:s> <urn:p> "kept" }'
+        """);
+    assertThat(program.runFailing("bin/nunatak recover my-cluster/node-0 --apply"))
+        .contains("in use");
+
+    String output =
+        program.runSuccessfully(
+            """
+            bin/nunatak cluster stop --data-dir my-cluster
+            rm -r my-cluster/node-1 my-cluster/node-2
+            bin/nunatak recover my-cluster/node-0 --write-report node-0.report
+            bin/nunatak recover my-cluster/node-0 --reports node-0.report
+            bin/nunatak recover my-cluster/node-0 --reports node-0.report --apply
+            bin/nunatak cluster start --data-dir my-cluster
+            bin/nunatak update 'INSERT DATA { <urn:s> <urn:p> "added" }'
+            bin/nunatak query --endpoint localhost:$((PORT + 2)) 'SELECT ?o { ?s ?p ?o } ORDER BY ?o'
+            bin/nunatak check
+            """);
+
+    assertThat(output).contains("Nothing was changed", "Recovered", "\"added\"\n\"kept\"");
+  }
+
+  @Test
   void securesANodeAndKeepsSecretsOutOfItsLog() throws Exception {
     String log =
         program.runSuccessfully(

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** The roles of one node, wired together. Constructed on the control loop. */
 final class ClusterNode implements Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);
-  private static final String LOG_DIRECTORY_NAME = "log";
+  static final String LOG_DIRECTORY_NAME = "log";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 

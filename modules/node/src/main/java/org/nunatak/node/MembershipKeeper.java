@@ -3,6 +3,7 @@ package org.nunatak.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.JoinRequest;
@@ -40,6 +41,7 @@ final class MembershipKeeper {
   private final List<Peer> seeds;
   private final JoinRequest joinRequest;
   private final CompletableFuture<Void> decommissionFuture = new CompletableFuture<>();
+  private final AtomicBoolean hasReportedOtherCluster = new AtomicBoolean();
   private volatile NodeIdentity identity;
   private long stableTickCount;
   private boolean areOldStoresDeleted;
@@ -116,8 +118,19 @@ final class MembershipKeeper {
               return join(leader);
             }
           }
+          answers.forEach(this::checkAnswer);
           return CompletableFuture.completedFuture(null);
         });
+  }
+
+  private void checkAnswer(Discovery.Announcement answer) {
+    if (answer.leader() != null && !hasReportedOtherCluster.getAndSet(true)) {
+      LOGGER.warn(
+          "{} is in cluster {}, and this node in cluster {}, for which it finds no leader; to join the other cluster, empty the data directory",
+          answer.self(),
+          Long.toHexString(answer.clusterId()),
+          Long.toHexString(identity.clusterId()));
+    }
   }
 
   private CompletableFuture<Void> join(Peer leader) {
@@ -133,14 +146,14 @@ final class MembershipKeeper {
   }
 
   /**
-   * Halts a single node whose address is that of a member of another cluster: it was emptied, and
-   * created its cluster while the first one was down or cut off.
+   * Halts a node that has always been alone, and whose address is that of a member of another
+   * cluster: it was emptied, and created its cluster while the first one was down or cut off.
    */
   private void checkSender(Discovery.Request request) {
     Discovery.Announcement sender = request.announcement();
     if (request.isToMember()
         && sender.clusterId() != identity.clusterId()
-        && gateway.getClusterState().getNodes().size() == 1) {
+        && gateway.getClusterState().getMetadata().nodes().size() == 1) {
       environment.halt(
           new IllegalStateException(
               ("this node is the only member of cluster %x, but %s has its address on record as a"

@@ -25,8 +25,10 @@ record NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> 
   private static final Codec<NodeIdentity> CODEC = Codecs.of(NodeIdentity.class);
 
   /** IDs stay below 2^53, so that JSON clients read them exactly. */
+  static final long ID_LIMIT = 1L << 53;
+
   static long createId(RandomGenerator random) {
-    return random.nextLong(1, 1L << 53);
+    return random.nextLong(1, ID_LIMIT);
   }
 
   static @Nullable NodeIdentity read(Disk disk) {

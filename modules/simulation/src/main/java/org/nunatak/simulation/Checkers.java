@@ -8,7 +8,8 @@ record Checkers(
     TruthfulOutcomes truthfulOutcomes,
     RetractionConflicts retractionConflicts,
     MinorityRefusal minorityRefusal,
-    NoInternalErrors noInternalErrors) {
+    NoInternalErrors noInternalErrors,
+    SafeReconfiguration safeReconfiguration) {
   static Checkers create(RunContext context) {
     return new Checkers(
         new SnapshotContents(context),
@@ -17,15 +18,16 @@ record Checkers(
         new TruthfulOutcomes(context),
         new RetractionConflicts(context),
         new MinorityRefusal(context),
-        new NoInternalErrors(context));
+        new NoInternalErrors(context),
+        new SafeReconfiguration(context.recorder()));
   }
 
   /** Creates these checkers, and starts those that watch the cluster by themselves. */
   static Checkers start(RunContext context) {
     new SingleLog(context).startPolling();
     context.cluster().addSubmissionListener(new DurableAcknowledgements(context));
-    context.history().addStateListener(new SafeReconfiguration(context.recorder()));
     Checkers checkers = create(context);
+    context.history().addStateListener(checkers.safeReconfiguration);
     context
         .history()
         .addTermListener(

@@ -1,5 +1,8 @@
 package org.nunatak.simulation;
 
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Keyspace;
@@ -12,9 +15,15 @@ import org.nunatak.storage.Key;
  */
 final class SafeReconfiguration implements BiConsumer<ClusterState, ClusterState> {
   private final Recorder recorder;
+  private final Set<Long> lostNodeIds = new HashSet<>();
 
   SafeReconfiguration(Recorder recorder) {
     this.recorder = recorder;
+  }
+
+  /** Lets these nodes stop voting at once, as a forced recovery makes them. */
+  void addLostNodes(Collection<Long> nodeIds) {
+    lostNodeIds.addAll(nodeIds);
   }
 
   @Override
@@ -58,7 +67,8 @@ final class SafeReconfiguration implements BiConsumer<ClusterState, ClusterState
         old);
     recorder.check(
         this,
-        range.getFilledReplicas().containsAll(old.voters()),
+        old.voters().stream()
+            .allMatch(id -> range.getFilledReplicas().contains(id) || lostNodeIds.contains(id)),
         "%s drops a voter of %s at once",
         range,
         old);
