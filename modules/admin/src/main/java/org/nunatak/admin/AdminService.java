@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Gateway;
@@ -106,11 +107,18 @@ public final class AdminService implements AutoCloseable {
     }
   }
 
-  /** Writes the commits after {@code after} and up to {@code through} as RDF Patch. */
-  public void writeChanges(Snapshot after, Snapshot through, OutputStream output) {
+  /**
+   * Writes the commits after {@code after} and up to {@code through} as RDF Patch.
+   *
+   * @param memoryReserver receives the bytes by which the buffer of changes is about to grow
+   */
+  public void writeChanges(
+      Snapshot after, Snapshot through, OutputStream output, LongConsumer memoryReserver) {
     PatchWriter writer = new PatchWriter(reads.getGateway().getDictionary(), output);
     changeFeed.readChanges(
-        new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp()), writer::addChange);
+        new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp()),
+        writer::addChange,
+        memoryReserver);
     writer.finish();
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
@@ -22,6 +23,8 @@ import org.nunatak.storage.StoreView;
  */
 final class ChangeFeed {
   private static final int READ_BYTE_LIMIT = 1 << 20;
+  private static final int BYTES_PER_CHANGE = 80;
+  private static final int RESERVATION_STEP = 4096;
 
   /** One version of a statement. */
   record Change(long timestamp, Key quad, boolean isRetraction) {}
@@ -44,9 +47,11 @@ final class ChangeFeed {
   }
 
   /** Passes the changes of {@code window}, whose start must be pinned, to {@code consumer}. */
-  void readChanges(Window window, Consumer<Change> consumer) {
+  void readChanges(Window window, Consumer<Change> consumer, LongConsumer memoryReserver) {
+    WindowBuffer buffer = new WindowBuffer(window, memoryReserver);
     for (long after = window.after(); after < window.through(); ) {
-      WindowBuffer buffer = new WindowBuffer(new Window(after, window.through()));
+      buffer.changes.clear();
+      buffer.window = new Window(after, window.through());
       scanChanges(buffer::getWindow, buffer::addChange);
       if (buffer.window.through() > after) {
         buffer.changes.sort(Comparator.comparingLong(Change::timestamp));
@@ -106,9 +111,12 @@ final class ChangeFeed {
 
   private final class WindowBuffer {
     final List<Change> changes = new ArrayList<>();
+    final LongConsumer memoryReserver;
     Window window;
+    int reservedCount;
 
-    WindowBuffer(Window window) {
+    WindowBuffer(Window window, LongConsumer memoryReserver) {
+      this.memoryReserver = memoryReserver;
       this.window = window;
     }
 
@@ -118,6 +126,10 @@ final class ChangeFeed {
 
     void addChange(Change change) {
       if (change.timestamp() <= window.through()) {
+        if (changes.size() == reservedCount) {
+          memoryReserver.accept((long) RESERVATION_STEP * BYTES_PER_CHANGE);
+          reservedCount += RESERVATION_STEP;
+        }
         changes.add(change);
       }
       if (changes.size() > bufferLimit) {

@@ -3,7 +3,9 @@ package org.nunatak.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.server.settings.Units;
 import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a node; a picocli mixin. */
@@ -32,9 +34,19 @@ final class EndpointOptions {
           "PEM certificates to trust for HTTPS (default: NUNATAK_CA_FILE, or those of the JDK).")
   private @Nullable Path caFile;
 
+  @Option(
+      names = "--stall-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "${env:NUNATAK_STALL_TIMEOUT}",
+      converter = Units.DurationConverter.class,
+      description =
+          "Fails once the node has neither sent anything nor confirmed the request for this long (default: NUNATAK_STALL_TIMEOUT, or 30s).")
+  private @Nullable Duration stallTimeout;
+
   NodeClient createClient() throws IOException {
     String token =
         tokenFile == null ? System.getenv("NUNATAK_TOKEN") : Files.readString(tokenFile).strip();
-    return NodeClient.create(endpoint, token, caFile);
+    NodeClient client = NodeClient.create(endpoint, token, caFile);
+    return stallTimeout == null ? client : client.withStallTimeout(stallTimeout);
   }
 }

@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.Json;
 import org.nunatak.server.security.TrustedCertificates;
 
@@ -30,6 +32,7 @@ import org.nunatak.server.security.TrustedCertificates;
  */
 final class NodeClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Writes a request body. If it throws, the server sees a truncated request. */
   @FunctionalInterface
@@ -40,9 +43,14 @@ final class NodeClient {
   private final URI endpoint;
   private final @Nullable String token;
   private final @Nullable SSLSocketFactory socketFactory;
+  private final Duration stallTimeout;
 
   private NodeClient(
-      URI endpoint, @Nullable String token, @Nullable SSLSocketFactory socketFactory) {
+      URI endpoint,
+      @Nullable String token,
+      @Nullable SSLSocketFactory socketFactory,
+      Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     this.endpoint = endpoint;
     this.token = token;
     this.socketFactory = socketFactory;
@@ -69,7 +77,8 @@ final class NodeClient {
     return new NodeClient(
         uri,
         token,
-        caFile == null ? null : TrustedCertificates.createSslContext(caFile).getSocketFactory());
+        caFile == null ? null : TrustedCertificates.createSslContext(caFile).getSocketFactory(),
+        DEFAULT_STALL_TIMEOUT);
   }
 
   URI getEndpoint() {
@@ -79,7 +88,31 @@ final class NodeClient {
   /** Returns a client for another node of the same cluster. */
   NodeClient withAddress(String hostAndPort) {
     return new NodeClient(
-        URI.create(endpoint.getScheme() + "://" + hostAndPort), token, socketFactory);
+        URI.create(endpoint.getScheme() + "://" + hostAndPort), token, socketFactory, stallTimeout);
+  }
+
+  /** Returns a client whose requests fail once their node has been gone for {@code timeout}. */
+  NodeClient withStallTimeout(Duration timeout) {
+    return new NodeClient(endpoint, token, socketFactory, timeout);
+  }
+
+  /** An overloaded node refuses the question, which shows that it is alive. */
+  private boolean isRunning(String requestId) {
+    Request probe = createRequest("GET", "/running").addParameter("id", requestId);
+    try {
+      HttpURLConnection connection =
+          probe
+              .setReadTimeout(stallTimeout.dividedBy(StallDetector.PROBES_PER_TIMEOUT))
+              .openConnection();
+      try {
+        int status = connection.getResponseCode();
+        return status == 204 || (status == 503 && connection.getHeaderField("Retry-After") != null);
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException | CommandException _) {
+      return false;
+    }
   }
 
   Request createRequest(String method, String path) {
@@ -125,7 +158,7 @@ final class NodeClient {
       return this;
     }
 
-    /** Limits each wait for response bytes; by default there is no limit. */
+    /** Limits each wait for response bytes, even if the node is working on the request. */
     Request setReadTimeout(Duration timeout) {
       readTimeout = timeout;
       return this;
@@ -145,18 +178,26 @@ final class NodeClient {
     }
 
     Response send() throws IOException {
+      String requestId = Long.toHexString(ThreadLocalRandom.current().nextLong());
+      headers.put(Exchange.REQUEST_ID_HEADER, requestId);
+      StallDetector detector =
+          new StallDetector(endpoint.toString(), stallTimeout, () -> isRunning(requestId));
+      return detector.runCall(() -> exchangeMessages(detector));
+    }
+
+    private Response exchangeMessages(StallDetector detector) throws IOException {
       HttpURLConnection connection = openConnection();
       try {
         if (bodyWriter != null) {
           OutputStream output = connection.getOutputStream();
-          bodyWriter.writeBody(output);
+          bodyWriter.writeBody(detector.observeOutput(output));
           output.close();
         }
         int status = connection.getResponseCode();
         if (status / 100 != 2) {
           throw new CommandException(readErrorMessage(connection, status), status);
         }
-        return new Response(connection, connection.getInputStream());
+        return new Response(connection, detector.guardInput(connection.getInputStream()));
       } catch (IOException | RuntimeException e) {
         connection.disconnect();
         if (e instanceof HttpRetryException retry && retry.responseCode() == 401) {

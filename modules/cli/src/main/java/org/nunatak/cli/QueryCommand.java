@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,6 +82,8 @@ final class QueryCommand implements Callable<Integer> {
   private static int readResult(InputStream result, byte[] buffer) {
     try {
       return result.read(buffer);
+    } catch (SocketTimeoutException e) {
+      throw new CommandException("the result is incomplete: " + e.getMessage());
     } catch (IOException e) {
       throw new CommandException(
           "the result is incomplete: the query failed or timed out, and the node's log says why ("

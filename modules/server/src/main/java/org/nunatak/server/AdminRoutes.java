@@ -1,5 +1,6 @@
 package org.nunatak.server;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -9,31 +10,99 @@ import org.nunatak.admin.AdminService;
 import org.nunatak.admin.BackupManifest;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.RestoreReport;
+import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RunningRequests;
 
 /** The consistency check, export, backup, restore and the change feed. */
-record AdminRoutes(AdminService service, GraphExporter graphExporter) {
+record AdminRoutes(
+    AdminService service,
+    GraphExporter graphExporter,
+    RunningRequests runningRequests,
+    int bodyByteLimit) {
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
-  void addTo(Routes routes) {
-    routes.add("POST", "/check", Role.ADMIN, this::checkSnapshot, "snapshot", "replica-timeout");
-    routes.add("GET", "/export", Role.READ, this::exportStatements, "snapshot", "graph", "default");
-    routes.add("POST", "/backup", Role.ADMIN, this::sendBackup, "snapshot");
-    routes.add("GET", "/restore", Role.ADMIN, this::checkRestorable);
-    routes.add("POST", "/restore", Role.ADMIN, this::restoreBackup);
-    routes.add("GET", "/changes", Role.READ, this::sendChanges, "after", "snapshot");
+  /** The segments of one read, one of them decoded, and the terms of a batch. */
+  private static final int SCAN_BYTES = 6 << 20;
+
+  /** Several scans at once, or the frames and sorted runs of a backup. */
+  private static final int BULK_OPERATION_BYTES = 24 << 20;
+
+  /** One read of versions and the terms of a batch; buffered changes are reserved as they come. */
+  private static final int CHANGE_READ_BYTES = 2 << 20;
+
+  @FunctionalInterface
+  private interface Operation {
+    void run(Exchange exchange, Deadline deadline) throws IOException;
   }
 
-  private void checkSnapshot(Exchange exchange) throws IOException {
+  void addTo(Routes routes) {
+    routes.add(
+        "POST",
+        "/check",
+        Role.ADMIN,
+        createHandler("check", BULK_OPERATION_BYTES, this::checkSnapshot),
+        "snapshot",
+        "replica-timeout");
+    routes.add(
+        "GET",
+        "/export",
+        Role.READ,
+        createHandler("export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange)),
+        "snapshot",
+        "graph",
+        "default");
+    routes.add(
+        "POST",
+        "/backup",
+        Role.ADMIN,
+        createHandler("backup", BULK_OPERATION_BYTES, (exchange, _) -> sendBackup(exchange)),
+        "snapshot");
+    routes.add(
+        "GET",
+        "/restore",
+        Role.ADMIN,
+        createHandler("restore", SCAN_BYTES, (exchange, _) -> checkRestorable(exchange)));
+    routes.add(
+        "POST",
+        "/restore",
+        Role.ADMIN,
+        createHandler("restore", BULK_OPERATION_BYTES, (exchange, _) -> restoreBackup(exchange)));
+    routes.add(
+        "GET",
+        "/changes",
+        Role.READ,
+        createHandler("changes", CHANGE_READ_BYTES, (exchange, _) -> sendChanges(exchange)),
+        "after",
+        "snapshot");
+  }
+
+  /** Returns a handler that runs {@code operation} with its memory and a deadline. */
+  private Routes.Handler createHandler(String name, long heldBytes, Operation operation) {
+    return exchange -> {
+      exchange.describe(name, exchange.getMethod() + " " + exchange.getPath());
+      try (var registration =
+          runningRequests.registerRequest(exchange, RunningRequests.TRANSFER_TIMEOUT)) {
+        exchange.reserveMemory(heldBytes);
+        operation.run(exchange, registration.getDeadline());
+      }
+    };
+  }
+
+  private void checkSnapshot(Exchange exchange, Deadline deadline) throws IOException {
     exchange.requireEmptyBody();
     Duration replicaTimeout =
         exchange.getParameters().getSeconds("replica-timeout").orElse(DEFAULT_REPLICA_TIMEOUT);
     try (Snapshot snapshot = openSnapshot(exchange)) {
-      exchange.sendJson(service.checkSnapshot(snapshot, replicaTimeout, exchange::isDisconnected));
+      exchange.sendJson(
+          service.checkSnapshot(
+              snapshot,
+              replicaTimeout,
+              () -> deadline.isCancelled() || deadline.getRemaining().isZero()));
     }
   }
 
@@ -51,7 +120,8 @@ record AdminRoutes(AdminService service, GraphExporter graphExporter) {
   }
 
   private void sendBackup(Exchange exchange) throws IOException {
-    BackupManifest base = service.readBase(exchange.openRequestBody());
+    BackupManifest base =
+        service.readBase(new ByteArrayInputStream(exchange.readBytes(bodyByteLimit)));
     try (Snapshot snapshot = openSnapshot(exchange)) {
       service.writeBackup(snapshot, base, exchange.openResponseBody("application/octet-stream"));
     }
@@ -77,7 +147,11 @@ record AdminRoutes(AdminService service, GraphExporter graphExporter) {
             400,
             "snapshot=%d is before after=%d".formatted(through.getTimestamp(), afterTimestamp));
       }
-      service.writeChanges(after, through, exchange.openResponseBody("application/rdf-patch"));
+      service.writeChanges(
+          after,
+          through,
+          exchange.openResponseBody("application/rdf-patch"),
+          exchange::reserveMemory);
     }
   }
 

@@ -29,6 +29,9 @@ import org.nunatak.sparql.SparqlSettings;
 
 /** The query, update, load and administration services of one node, and their routes. */
 final class DataServices implements AutoCloseable {
+  /** A body that is read whole must fit in the heap several times, beside everything else. */
+  private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
+
   private final Closer closer = Closer.create();
   private final LoadService loadService;
 
@@ -84,14 +87,27 @@ final class DataServices implements AutoCloseable {
                 settings.getRemoteHostPolicy()::isAllowed,
                 dataDirectory.createScratchDirectory("download")));
     sparqlService.setTraceListener(new TrafficMetrics(registry)::recordQuery);
+    int bodyByteLimit =
+        (int)
+            Math.min(
+                settings.maximumRequestBytes, budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
     new SparqlRoutes(
-            sparqlService, runningRequests, settings, bulkWriters.getThrottle()::recordQueryLatency)
+            sparqlService,
+            runningRequests,
+            settings,
+            bodyByteLimit,
+            bulkWriters.getThrottle()::recordQueryLatency)
         .addTo(routes);
-    new GraphStoreRoutes(sparqlService.getGraphStore(), runningRequests, settings).addTo(routes);
+    new GraphStoreRoutes(sparqlService.getGraphStore(), runningRequests, settings, bodyByteLimit)
+        .addTo(routes);
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);
-    new AdminRoutes(adminService, new GraphExporter(gateway.getDictionary(), graphScanner))
+    new AdminRoutes(
+            adminService,
+            new GraphExporter(gateway.getDictionary(), graphScanner),
+            runningRequests,
+            bodyByteLimit)
         .addTo(routes);
   }
 

@@ -1,7 +1,8 @@
 package org.nunatak.server;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.PushbackInputStream;
+import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.Role;
@@ -11,6 +12,8 @@ import org.nunatak.server.http.Routes;
 public final class LoadRoutes {
   public static final String PATH_PREFIX = "/load/";
   public static final String MEDIA_TYPE = "application/octet-stream";
+
+  private static final long HELD_BYTES_PER_REQUEST_BYTE = 4;
 
   private final LoadService service;
 
@@ -30,7 +33,10 @@ public final class LoadRoutes {
 
   private void handleRequest(Exchange exchange, String methodName) throws IOException {
     byte[] response;
-    try (InputStream body = exchange.openRequestBody()) {
+    try (PushbackInputStream body =
+        new PushbackInputStream(exchange.openRequestBody(), Integer.BYTES)) {
+      // A document follows its request, and is parsed in the memory of loads.
+      exchange.reserveMemory(HELD_BYTES_PER_REQUEST_BYTE * RequestFrames.peekRequestLength(body));
       response = service.handleRequest(methodName, body);
     }
     exchange.openResponseBody(MEDIA_TYPE).write(response);

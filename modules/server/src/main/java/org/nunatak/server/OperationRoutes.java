@@ -14,10 +14,14 @@ import org.nunatak.server.monitoring.StatusService;
 record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRegistry registry) {
   private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
+  /** The leader's reports of a range's replicas, and the entry that is made of them. */
+  private static final long REPORT_BYTES_PER_RANGE = 1 << 10;
+
   void addTo(Routes routes) {
     routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
     routes.add("GET", "/status", Role.READ, this::sendStatus);
     routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
+    routes.add("GET", "/running", Role.READ, this::checkRunning, "id");
     routes.add("POST", "/cancel", Role.READ, this::cancelRequest, "id");
     routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode, "id");
   }
@@ -34,11 +38,21 @@ record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRe
 
   private void sendStatus(Exchange exchange) throws IOException {
     exchange.setHeader("Cache-Control", "no-store");
+    exchange.reserveMemory(
+        REPORT_BYTES_PER_RANGE * node.getGateway().getClusterState().getMetadata().ranges().size());
     exchange.sendJson(statusService.createReport(exchange.getPrincipal()));
   }
 
   private void sendMetrics(Exchange exchange) throws IOException {
     registry.scrape(exchange.openResponseBody(METRICS_MEDIA_TYPE));
+  }
+
+  private void checkRunning(Exchange exchange) {
+    exchange.setHeader("Cache-Control", "no-store");
+    if (!statusService.hasRequest(exchange.getParameters().getRequired("id"))) {
+      throw new HttpException(404, "no running request has this " + Exchange.REQUEST_ID_HEADER);
+    }
+    exchange.setStatus(204);
   }
 
   private void cancelRequest(Exchange exchange) {

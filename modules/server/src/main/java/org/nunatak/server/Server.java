@@ -31,8 +31,10 @@ import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.AccessPolicy;
+import org.nunatak.server.http.ConnectionTimeouts;
 import org.nunatak.server.http.Dispatcher;
 import org.nunatak.server.http.HttpListener;
+import org.nunatak.server.http.RequestPool;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.NodeMetrics;
@@ -56,11 +58,8 @@ public final class Server implements AutoCloseable {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
   private static final int USER_RELOAD_INTERVAL_SECONDS = 2;
 
-  /** A request's text is held as bytes, as a string and in parsed form. */
-  private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
-
-  /** The size that the buffer of one response can reach. */
-  private static final int HEAP_BYTES_PER_REQUEST = 256 << 10;
+  /** The memory of connections and requests, which is part of no share of the budget. */
+  private static final double REQUEST_HEAP_FRACTION = 0.15;
 
   private static final int CORES_PER_EVENT_LOOP = 6;
 
@@ -108,10 +107,8 @@ public final class Server implements AutoCloseable {
     Dispatcher dispatcher =
         new Dispatcher(
             createAccessPolicy(credentials),
-            (int)
-                Math.min(
-                    shared.maximumRequestCount, budget.getHeapBytes() / HEAP_BYTES_PER_REQUEST),
-            budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE,
+            shared.maximumRequestCount,
+            new RequestPool((long) (budget.getHeapBytes() * REQUEST_HEAP_FRACTION)),
             requestMetrics::recordRequest);
     listener =
         new HttpListener(
@@ -119,6 +116,7 @@ public final class Server implements AutoCloseable {
             settings.port,
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
             readHttpsKeyManagers(credentials),
+            new ConnectionTimeouts(shared.idleTimeout, shared.stallTimeout),
             dispatcher);
 
     SystemEnvironment environment =
@@ -191,14 +189,19 @@ public final class Server implements AutoCloseable {
     }
     node = startedNode;
     Routes routes = new Routes();
-    RunningRequests runningRequests = new RunningRequests();
+    RunningRequests runningRequests = new RunningRequests(settings.shared.maximumRequestTimeout);
     DataServices services =
         new DataServices(
             startedNode, settings.shared, budget, dataDirectory, runningRequests, registry, routes);
     closer.register(services::close);
     StatusService statusService =
         new StatusService(
-            startedNode, getUrl(), runningRequests, requestMetrics, services::listLoads);
+            startedNode,
+            getUrl(),
+            runningRequests,
+            dispatcher::hasRequest,
+            requestMetrics,
+            services::listLoads);
     closer.register(
         new NodeMetrics(registry, startedNode, statusService, budget, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, registry).addTo(routes);

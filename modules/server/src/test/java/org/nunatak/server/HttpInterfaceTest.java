@@ -212,8 +212,21 @@ class HttpInterfaceTest {
 
     Future<HttpResponse<String>> disconnected = startEndlessQuery();
     awaitRunningQueries(1);
+    assertThat(second.sendRequest("GET", "/running?id=endless").statusCode()).isEqualTo(204);
+    assertThat(second.sendRequest("GET", "/running?id=other").statusCode()).isEqualTo(404);
     disconnected.cancel(true);
     awaitRunningQueries(0);
+  }
+
+  @Test
+  void capsTheTimeoutOfAClient(@TempDir Path directory) throws Exception {
+    try (EmbeddedCluster other =
+        EmbeddedCluster.start(directory, 1, Map.of("max-request-timeout", "300ms"))) {
+      TestClient client = new TestClient(other.getUrl(0));
+
+      assertThat(client.sendQuery(ENDLESS_QUERY, "timeout=9999").statusCode()).isEqualTo(504);
+      assertThat(client.sendQuery(ENDLESS_QUERY).statusCode()).isEqualTo(504);
+    }
   }
 
   @Test
@@ -259,6 +272,7 @@ class HttpInterfaceTest {
             first
                 .createRequest("/sparql")
                 .header("Content-Type", "application/sparql-query")
+                .header("Nunatak-Request-Id", "endless")
                 .POST(HttpRequest.BodyPublishers.ofString(ENDLESS_QUERY))
                 .build(),
             HttpResponse.BodyHandlers.ofString());

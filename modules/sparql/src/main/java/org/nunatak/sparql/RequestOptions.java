@@ -2,6 +2,7 @@ package org.nunatak.sparql;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 
@@ -13,6 +14,8 @@ import org.nunatak.expression.Deadline;
  * @param namedGraphs the protocol's named-graph-uri or using-named-graph-uri values
  * @param unionGraph whether the default graph is the merge of all graphs, if no dataset is given
  * @param baseIri the absolute IRI against which relative IRIs are resolved
+ * @param memoryReserver receives the bytes that the request is about to hold; it throws if the node
+ *     lacks them
  */
 public record RequestOptions(
     Deadline deadline,
@@ -21,7 +24,39 @@ public record RequestOptions(
     List<String> defaultGraphs,
     List<String> namedGraphs,
     boolean unionGraph,
-    String baseIri) {
+    String baseIri,
+    LongConsumer memoryReserver) {
+  /** A text up to this length is parsed at once, so few of their syntax trees exist at a time. */
+  private static final int SHORT_TEXT_LENGTH = 2 << 10;
+
+  private static final long SYNTAX_BYTES_PER_CHARACTER = 100;
+
+  /** Creates the options of a request whose memory is not accounted. */
+  public RequestOptions(
+      Deadline deadline,
+      OptionalLong snapshot,
+      @Nullable String idempotencyKey,
+      List<String> defaultGraphs,
+      List<String> namedGraphs,
+      boolean unionGraph,
+      String baseIri) {
+    this(
+        deadline,
+        snapshot,
+        idempotencyKey,
+        defaultGraphs,
+        namedGraphs,
+        unionGraph,
+        baseIri,
+        _ -> {});
+  }
+
+  /** Reserves the memory that the full parser needs for {@code text}. */
+  public void reserveSyntaxMemory(String text) {
+    if (text.length() > SHORT_TEXT_LENGTH) {
+      memoryReserver.accept(SYNTAX_BYTES_PER_CHARACTER * (text.length() - SHORT_TEXT_LENGTH));
+    }
+  }
 
   public boolean hasDataset() {
     return !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();

@@ -46,6 +46,7 @@ public final class SparqlService {
 
   /** Parses a query. An error names its line and column. */
   public ParsedQuery parseQuery(String text, RequestOptions options) {
+    options.reserveSyntaxMemory(text);
     ShapeCache.Match<QueryShape> match =
         Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri()));
     return new ParsedQuery(match.shape(), match.parameters());

@@ -3,6 +3,7 @@ package org.nunatak.load.protocol;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PushbackInputStream;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.RpcMethod;
@@ -21,9 +22,20 @@ public final class RequestFrames {
         ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).array());
   }
 
-  public static <Q> Q readRequest(InputStream input, RpcMethod<Q, ?> method) throws IOException {
+  /** Returns the length of the encoded request without consuming it, or 0 if it is invalid. */
+  public static int peekRequestLength(PushbackInputStream input) throws IOException {
     byte[] prefix = input.readNBytes(Integer.BYTES);
-    int length = prefix.length == Integer.BYTES ? ByteBuffer.wrap(prefix).getInt() : -1;
+    input.unread(prefix);
+    int length = decodeLength(prefix);
+    return length < 0 || length > MAX_REQUEST_BYTES ? 0 : length;
+  }
+
+  private static int decodeLength(byte[] prefix) {
+    return prefix.length == Integer.BYTES ? ByteBuffer.wrap(prefix).getInt() : -1;
+  }
+
+  public static <Q> Q readRequest(InputStream input, RpcMethod<Q, ?> method) throws IOException {
+    int length = decodeLength(input.readNBytes(Integer.BYTES));
     if (length < 0 || length > MAX_REQUEST_BYTES) {
       throw createError(
           method, "its length is %d, expected 0 to %d".formatted(length, MAX_REQUEST_BYTES));

@@ -2,6 +2,8 @@ package org.nunatak.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
@@ -15,8 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.server.http.RequestPool.Tier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,32 +31,40 @@ public final class Dispatcher {
 
   private static final CharSequence CONTENT_TYPE_OPTIONS =
       HttpHeaders.createOptimized("x-content-type-options");
+  private static final CharSequence REQUEST_ID =
+      HttpHeaders.createOptimized(Exchange.REQUEST_ID_HEADER);
   private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
   private static final CharSequence VARYING_HEADERS =
       HttpHeaders.createOptimized("Accept, Accept-Encoding, Origin");
 
+  /** The thread of a handler, the objects of its request, and a short response. */
+  private static final int REQUEST_BYTES = 32 << 10;
+
+  /** A URL is held as text, as bytes and as parameters. */
+  private static final int HELD_BYTES_PER_URL_BYTE = 4;
+
   private final AccessPolicy accessPolicy;
   private final int requestCountLimit;
-  private final MemoryPool bodyPool;
+  private final RequestPool pool;
   private final ObjIntConsumer<Exchange> completionListener;
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
   private final AtomicInteger activeRequestCount = new AtomicInteger();
+  private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
   private volatile @Nullable Routes routes;
 
   /**
    * Creates a dispatcher without routes.
    *
-   * @param bodyByteLimit bounds the sum of the large request bodies that handlers read into memory
    * @param completionListener receives every authorized exchange with its response status
    */
   public Dispatcher(
       AccessPolicy accessPolicy,
       int requestCountLimit,
-      long bodyByteLimit,
+      RequestPool pool,
       ObjIntConsumer<Exchange> completionListener) {
     this.accessPolicy = accessPolicy;
     this.requestCountLimit = requestCountLimit;
-    this.bodyPool = new MemoryPool("request bodies", bodyByteLimit);
+    this.pool = pool;
     this.completionListener = completionListener;
   }
 
@@ -65,6 +75,15 @@ public final class Dispatcher {
 
   public int getActiveRequestCount() {
     return activeRequestCount.get();
+  }
+
+  /** Returns whether a request with this {@link Exchange#REQUEST_ID_HEADER} is in progress. */
+  public boolean hasRequest(String requestId) {
+    return activeRequestIds.contains(requestId);
+  }
+
+  public RequestPool getPool() {
+    return pool;
   }
 
   void dispatchRequest(HttpServerRequest request) {
@@ -131,37 +150,65 @@ public final class Dispatcher {
   }
 
   private void receiveRequest(HttpServerRequest request, Routes.Route route, Principal principal) {
-    Context context = requireNonNull(Vertx.currentContext());
-    RequestBody body = new RequestBody(request, context);
-    Exchange exchange = new Exchange(request, body, principal, bodyPool);
     long contentLength = RequestFraming.getContentLength(request);
-    boolean prefetched = contentLength >= 0 && contentLength <= Exchange.SMALL_BODY_BYTES;
-    request.response().closeHandler(_ -> exchange.markDisconnected());
-    request.exceptionHandler(_ -> exchange.markDisconnected());
+    RequestBody body = new RequestBody(HttpListener.getChannel(request), contentLength);
+    Reservation reservation = new Reservation(pool);
+    Exchange exchange = new Exchange(request, body, principal, reservation);
+    long bodyBytes = body.isStreamed() ? RequestBody.STREAMED_BODY_BYTES : contentLength;
+    if (bodyBytes > ConnectionGuard.INCLUDED_INPUT_BYTES
+        && !reservation.tryGrow(bodyBytes, Tier.MEDIUM)) {
+      refuseRequest(request, exchange, Reservation.REFUSAL_MESSAGE);
+      return;
+    }
+    Runnable disconnectHandler =
+        () -> {
+          exchange.markDisconnected();
+          if (!body.isStreamed() && !body.hasEnded()) {
+            // No handler has started that would release them.
+            exchange.releaseResources();
+          }
+        };
+    request.response().closeHandler(_ -> disconnectHandler.run());
+    request.exceptionHandler(_ -> disconnectHandler.run());
     request.handler(body::addChunk);
     request.endHandler(_ -> {
       body.markEnded();
-      if (prefetched) {
-        startHandler(request, route, exchange);
+      if (!body.isStreamed()) {
+        startHandler(request, route, exchange, reservation);
       }
     });
-    if (!prefetched) {
-      startHandler(request, route, exchange);
+    if (body.isStreamed()) {
+      startHandler(request, route, exchange, reservation);
     }
   }
 
-  private void startHandler(HttpServerRequest request, Routes.Route route, Exchange exchange) {
+  private void startHandler(
+      HttpServerRequest request, Routes.Route route, Exchange exchange, Reservation reservation) {
+    long byteCount = REQUEST_BYTES + (long) HELD_BYTES_PER_URL_BYTE * request.uri().length();
+    if (!reservation.tryGrow(byteCount, Tier.forSize(byteCount))) {
+      refuseRequest(request, exchange, Reservation.REFUSAL_MESSAGE);
+      return;
+    }
     if (activeRequestCount.incrementAndGet() > requestCountLimit) {
       activeRequestCount.decrementAndGet();
-      exchange.releaseRequestBody();
-      sendError(
-          request.response(),
-          new HttpException(503, "the node is at its limit of " + requestCountLimit + " requests"));
-      completionListener.accept(exchange, 503);
+      refuseRequest(
+          request,
+          exchange,
+          "the node is at its limit of " + requestCountLimit + " requests (max-requests)");
       return;
+    }
+    String requestId = request.getHeader(REQUEST_ID);
+    if (requestId != null) {
+      activeRequestIds.add(requestId);
     }
     Context context = requireNonNull(Vertx.currentContext());
     threadFactory.newThread(() -> runHandler(request, route, exchange, context)).start();
+  }
+
+  private void refuseRequest(HttpServerRequest request, Exchange exchange, String reason) {
+    exchange.releaseResources();
+    sendError(request.response(), new HttpException(503, reason));
+    completionListener.accept(exchange, 503);
   }
 
   private void runHandler(
@@ -175,27 +222,32 @@ public final class Dispatcher {
       }
       route.handler().handle(exchange);
     } catch (Throwable failure) {
-      finishRequest(exchange, () -> sendFailure(request, route, exchange, failure));
+      finishRequest(request, exchange, () -> sendFailure(request, route, exchange, failure));
       return;
     }
     Exchange.Continuation continuation = exchange.getContinuation();
     if (continuation == null) {
-      finishRequest(exchange, () -> sendResponse(request, route, exchange, _ -> {}));
+      finishRequest(request, exchange, () -> sendResponse(request, route, exchange, _ -> {}));
       return;
     }
     IntSupplier responder = () -> sendResponse(request, route, exchange, continuation.handler());
     continuation
         .prerequisite()
-        .whenComplete((_, _) -> context.runOnContext(_ -> finishRequest(exchange, responder)));
+        .whenComplete(
+            (_, _) -> context.runOnContext(_ -> finishRequest(request, exchange, responder)));
   }
 
   /** {@code responder} returns the status of the outcome. */
-  private void finishRequest(Exchange exchange, IntSupplier responder) {
+  private void finishRequest(HttpServerRequest request, Exchange exchange, IntSupplier responder) {
     try {
       completionListener.accept(exchange, responder.getAsInt());
     } finally {
-      exchange.releaseRequestBody();
+      exchange.releaseResources();
       activeRequestCount.decrementAndGet();
+      String requestId = request.getHeader(REQUEST_ID);
+      if (requestId != null) {
+        activeRequestIds.remove(requestId);
+      }
     }
   }
 

@@ -1,10 +1,8 @@
 package org.nunatak.server.http;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.net.MediaType;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,16 +11,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
 import org.nunatak.load.parse.Decompression;
-import org.nunatak.runtime.MemoryPool;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
 public final class Exchange {
   /** The response header with the snapshot that was read, or the commit timestamp. */
   public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
 
-  /** A body up to this size is received before its handler starts, and needs no reservation. */
-  static final int SMALL_BODY_BYTES = 64 << 10;
+  /** The request header by which a client names its request, to ask later whether it still runs. */
+  public static final String REQUEST_ID_HEADER = "Nunatak-Request-Id";
+
+  /** A body that is read whole is held as blocks, as one array, as text and as its terms. */
+  private static final int HELD_BYTES_PER_BODY_BYTE = 6;
+
+  /** The buffers and the window of a gzip decoder. */
+  private static final int DECOMPRESSOR_BYTES = 192 << 10;
 
   private static final int IDEMPOTENCY_KEY_LENGTH_LIMIT = 256;
   private static final List<String> CONTENT_CODINGS = List.of("gzip");
@@ -34,12 +38,11 @@ public final class Exchange {
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
   private final Principal principal;
-  private final MemoryPool bodyPool;
+  private final Reservation reservation;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
   private @Nullable Parameters parameters;
   private @Nullable Continuation continuation;
-  private long reservedBodyBytes;
   private String operation = "other";
   private String description = "";
 
@@ -47,15 +50,16 @@ public final class Exchange {
       HttpServerRequest request,
       RequestBody requestBody,
       Principal principal,
-      MemoryPool bodyPool) {
+      Reservation reservation) {
     this.request = request;
-    this.bodyPool = bodyPool;
+    this.reservation = reservation;
     this.requestBody = requestBody;
     this.principal = principal;
     String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
     responseBody =
         new ResponseBody(
             request,
+            reservation,
             acceptEncoding != null
                 && Negotiation.selectOffer(acceptEncoding, CONTENT_CODINGS) != null);
   }
@@ -144,6 +148,9 @@ public final class Exchange {
   /** Opens the body, decompressed. A truncated body throws rather than ending early. */
   public InputStream openRequestBody() throws IOException {
     RequestFraming.requireBodyLength(request);
+    if (requestBody.isStreamed() && reservation.tryGrowOptionally(RequestBody.LARGE_QUEUE_BYTES)) {
+      requestBody.enlargeQueue();
+    }
     String coding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
     if (coding == null || coding.equalsIgnoreCase("identity")) {
       return requestBody;
@@ -151,46 +158,42 @@ public final class Exchange {
     if (!coding.equalsIgnoreCase("gzip")) {
       throw new HttpException(415, "Content-Encoding is '" + coding + "', expected gzip");
     }
+    reservation.grow(DECOMPRESSOR_BYTES);
     return Decompression.decompressGzip(requestBody, "the request body");
   }
 
   /**
+   * Opens the body for a parser, and reserves {@code bytesPerInputByte} for each byte that it
+   * reads, up to {@code maxHeldBytes}.
+   */
+  public InputStream openRequestBody(int bytesPerInputByte, long maxHeldBytes) throws IOException {
+    return new AccountedInput(openRequestBody(), reservation, bytesPerInputByte, maxHeldBytes);
+  }
+
+  /**
    * Reads the whole body. Refuses the request with 413 if it exceeds {@code byteLimit}, and with
-   * 503 if the bodies of other requests leave no memory for it.
+   * 503 if other requests leave no memory for it.
    */
   public byte[] readBytes(int byteLimit) throws IOException {
-    long effectiveLimit = Math.min(byteLimit, bodyPool.getLimitBytes());
     long contentLength = RequestFraming.getContentLength(request);
-    try (InputStream body = openRequestBody()) {
-      if (contentLength >= 0 && body instanceof RequestBody) {
-        reserveBodyBytes(contentLength, effectiveLimit);
-        byte[] bytes = new byte[(int) contentLength];
-        ByteStreams.readFully(body, bytes);
-        return bytes;
-      }
-      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-      for (byte[] block = body.readNBytes(SMALL_BODY_BYTES);
-          block.length > 0;
-          block = body.readNBytes(SMALL_BODY_BYTES)) {
-        reserveBodyBytes(bytes.size() + block.length, effectiveLimit);
-        bytes.write(block);
-      }
-      return bytes.toByteArray();
+    boolean isLengthKnown =
+        contentLength >= 0 && !request.headers().contains(HttpHeaders.CONTENT_ENCODING);
+    if (isLengthKnown) {
+      checkBodySize(contentLength, byteLimit);
+    }
+    try (InputStream body = openRequestBody(HELD_BYTES_PER_BODY_BYTE, Long.MAX_VALUE)) {
+      byte[] bytes = body.readNBytes(isLengthKnown ? (int) contentLength : byteLimit + 1);
+      checkBodySize(bytes.length, byteLimit);
+      return bytes;
     }
   }
 
-  private void reserveBodyBytes(long totalBytes, long byteLimit) {
-    if (totalBytes > byteLimit) {
+  private static void checkBodySize(long byteCount, int byteLimit) {
+    if (byteCount > byteLimit) {
       throw new HttpException(
           413,
           "the request body exceeds the limit of %d bytes (max-request-size, and a sixteenth of the heap)"
               .formatted(byteLimit));
-    }
-    if (totalBytes > SMALL_BODY_BYTES) {
-      if (!bodyPool.tryReserve(totalBytes - reservedBodyBytes)) {
-        throw new HttpException(503, "the node has no memory for another large request body");
-      }
-      reservedBodyBytes = totalBytes;
     }
   }
 
@@ -198,6 +201,20 @@ public final class Exchange {
   public String readText(int byteLimit) throws IOException {
     byte[] bytes = readBytes(byteLimit);
     return Parameters.decodeUtf8(bytes, 0, bytes.length);
+  }
+
+  /**
+   * Reserves memory that the handler holds until it returns. Refuses the request with 503 if the
+   * memory is not free within a second.
+   */
+  public void reserveMemory(long byteCount) {
+    reservation.grow(byteCount);
+  }
+
+  /** Makes {@code deadline} bound the reads of the request and the writes of the response. */
+  public void setDeadline(Deadline deadline) {
+    requestBody.setDeadline(deadline);
+    responseBody.setDeadline(deadline);
   }
 
   /** Runs {@code action}, which must not block, if the client disconnects before the response. */
@@ -286,11 +303,10 @@ public final class Exchange {
     return responseBody;
   }
 
-  void releaseRequestBody() {
+  /** Releases the request's memory; that of the response's end, once the socket has taken it. */
+  void releaseResources() {
     requestBody.discardRemainder();
-    if (reservedBodyBytes > 0) {
-      bodyPool.release(reservedBodyBytes);
-    }
+    responseBody.releaseAfterLastWrite();
   }
 
   void markDisconnected() {

@@ -1,11 +1,13 @@
 package org.nunatak.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -14,12 +16,14 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +36,13 @@ public final class HttpListener {
   private static final int HEADER_BYTES_LIMIT = 32 << 10;
   private static final int ACCEPT_BACKLOG = 4096;
 
+  /** Half of the process's file descriptors stay for the store, which halts without them. */
+  private static final long CONNECTION_COUNT_LIMIT =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+          ? system.getMaxFileDescriptorCount() / 2
+          : Long.MAX_VALUE;
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private final Vertx vertx;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
@@ -45,6 +56,7 @@ public final class HttpListener {
       int port,
       int eventLoopCount,
       @Nullable KeyManagerFactory keyManagers,
+      ConnectionTimeouts timeouts,
       Dispatcher dispatcher)
       throws IOException {
     vertx =
@@ -76,6 +88,8 @@ public final class HttpListener {
                     HttpServer server =
                         vertx
                             .createHttpServer(options)
+                            .connectionHandler(connection ->
+                                guardConnection(connection, dispatcher.getPool(), timeouts))
                             .requestHandler(dispatcher::dispatchRequest)
                             .exceptionHandler(e -> LOGGER.debug("connection failed", e));
                     servers.add(server);
@@ -103,6 +117,18 @@ public final class HttpListener {
     vertx.close().await();
   }
 
+  private void guardConnection(
+      HttpConnection connection, RequestPool pool, ConnectionTimeouts timeouts) {
+    Channel channel = ((ConnectionBase) connection).channel();
+    boolean hasFileDescriptors = connectionCount.incrementAndGet() <= CONNECTION_COUNT_LIMIT;
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    ConnectionGuard.install(channel, pool, timeouts, hasFileDescriptors);
+  }
+
+  static Channel getChannel(HttpServerRequest request) {
+    return ((ConnectionBase) request.connection()).channel();
+  }
+
   /** Closes the connection once the response to {@code request} is written. */
   static void closeAfterResponse(HttpServerRequest request) {
     request
@@ -113,9 +139,16 @@ public final class HttpListener {
 
   /** Ends a response so that the client sees an error. */
   static void abortConnection(HttpServerRequest request) {
-    Channel channel = ((ConnectionBase) request.connection()).channel();
-    if (request.version() == HttpVersion.HTTP_1_0) {
-      // Without chunked encoding, an orderly close would mark the body as complete.
+    // Without chunked encoding, an orderly close would mark the body as complete.
+    abortConnection(getChannel(request), request.version() == HttpVersion.HTTP_1_0);
+  }
+
+  /** Closes a connection at once; with {@code resets}, the kernel drops its unsent bytes too. */
+  static void abortConnection(Channel channel, boolean resets) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (resets) {
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
     }
     // Closing at the head of the pipeline does not wait for a stalled client to read.

@@ -28,6 +28,11 @@ final class ParallelGzip {
     output.writeBytes(HEADER);
   }
 
+  /** Returns the most memory that the pending chunks and their outputs take. */
+  static long getHeldBytes(int chunkBytes) {
+    return (MAX_PENDING_CHUNK_COUNT + 1L) * chunkBytes;
+  }
+
   /**
    * Takes {@code chunk} and returns the next output, which is all the rest after the last chunk.
    */

@@ -1,23 +1,37 @@
 package org.nunatak.server.http;
 
-import io.vertx.core.Context;
+import io.netty.channel.Channel;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
 import org.nunatak.runtime.StoreException;
 
-/** Passes a request body from the event loop to a blocking reader, with backpressure. */
+/**
+ * Passes a request body from the event loop to a blocking reader. A full queue stops the reads of
+ * the socket; pausing the request instead would let Vert.x queue another two megabytes.
+ */
 final class RequestBody extends InputStream {
-  private static final int QUEUED_BYTES_LIMIT = 1 << 20;
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+  /** A body up to this size is received before its handler starts. */
+  static final int SMALL_BODY_BYTES = 64 << 10;
 
-  private final HttpServerRequest request;
-  private final Context context;
+  /** The queue of a larger body at its initial limit, and the one read that exceeds it. */
+  static final int STREAMED_BODY_BYTES = 2 * SMALL_BODY_BYTES;
+
+  static final int LARGE_QUEUE_BYTES = 1 << 20;
+
+  /** Shorter chunks are merged, because each costs more than a hundred bytes. */
+  private static final int MIN_CHUNK_BYTES = 1 << 10;
+
+  private final Channel channel;
+  private final boolean streamed;
   private final ArrayDeque<Buffer> chunks = new ArrayDeque<>(2);
+  private @Nullable Deadline deadline;
+  private int queuedBytesLimit = SMALL_BODY_BYTES;
   private int chunkOffset;
   private int queuedByteCount;
   private boolean paused;
@@ -25,9 +39,15 @@ final class RequestBody extends InputStream {
   private boolean disconnected;
   private boolean discarding;
 
-  RequestBody(HttpServerRequest request, Context context) {
-    this.request = request;
-    this.context = context;
+  /** {@code contentLength} is -1 for a chunked body. */
+  RequestBody(Channel channel, long contentLength) {
+    this.channel = channel;
+    this.streamed = contentLength < 0 || contentLength > SMALL_BODY_BYTES;
+  }
+
+  /** Returns whether the handler starts before the body has ended. */
+  boolean isStreamed() {
+    return streamed;
   }
 
   /** Called on the event loop. */
@@ -35,18 +55,43 @@ final class RequestBody extends InputStream {
     if (discarding || chunk.length() == 0) {
       return;
     }
-    chunks.add(chunk);
+    Buffer lastChunk = chunks.peekLast();
+    if (lastChunk != null && lastChunk.length() < MIN_CHUNK_BYTES) {
+      chunks.removeLast();
+      chunks.add(
+          Buffer.buffer(lastChunk.length() + chunk.length())
+              .appendBuffer(lastChunk)
+              .appendBuffer(chunk));
+    } else {
+      chunks.add(chunk);
+    }
     queuedByteCount += chunk.length();
-    if (queuedByteCount > QUEUED_BYTES_LIMIT) {
+    if (queuedByteCount > queuedBytesLimit) {
       paused = true;
-      request.pause();
+      channel.config().setAutoRead(false);
     }
     notifyAll();
   }
 
+  /** Lets the queue grow to {@link #LARGE_QUEUE_BYTES}, which the caller has reserved. */
+  synchronized void enlargeQueue() {
+    queuedBytesLimit = LARGE_QUEUE_BYTES;
+  }
+
+  /** Bounds the waits of later reads. */
+  void setDeadline(Deadline deadline) {
+    this.deadline = deadline;
+  }
+
   synchronized void markEnded() {
     ended = true;
+    // Only a connection that is being read reports a disconnect.
+    resumeReads();
     notifyAll();
+  }
+
+  synchronized boolean hasEnded() {
+    return ended;
   }
 
   synchronized void markDisconnected() {
@@ -58,7 +103,7 @@ final class RequestBody extends InputStream {
   synchronized void discardRemainder() {
     discarding = true;
     chunks.clear();
-    resumeRequest();
+    resumeReads();
   }
 
   @Override
@@ -85,22 +130,28 @@ final class RequestBody extends InputStream {
       chunkOffset = 0;
     }
     queuedByteCount -= byteCount;
-    if (queuedByteCount < QUEUED_BYTES_LIMIT / 2) {
-      resumeRequest();
+    if (queuedByteCount < queuedBytesLimit / 2) {
+      resumeReads();
     }
     return byteCount;
   }
 
   private void awaitChunk() throws IOException {
-    long deadlineNanos = System.nanoTime() + IDLE_TIMEOUT_NANOS;
+    if (deadline != null) {
+      deadline.checkActive();
+    }
     while (chunks.isEmpty() && !ended) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (disconnected || remainingNanos <= 0) {
+      if (disconnected) {
         throw new StoreException(
             StoreException.Code.CANCELLED, "the client stopped sending the request body");
       }
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        if (deadline == null) {
+          wait();
+        } else {
+          deadline.checkActive();
+          TimeUnit.NANOSECONDS.timedWait(this, deadline.getRemaining().toNanos());
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while reading the request body");
@@ -108,10 +159,10 @@ final class RequestBody extends InputStream {
     }
   }
 
-  private void resumeRequest() {
+  private void resumeReads() {
     if (paused) {
       paused = false;
-      context.runOnContext(_ -> request.resume());
+      channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.server.http;
 
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -22,16 +24,29 @@ import org.nunatak.runtime.StoreException;
 final class ResponseBody extends OutputStream {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int GZIP_THRESHOLD_BYTES = 1 << 10;
-  private static final int WRITE_TIMEOUT_MINUTES = 10;
+
+  /** The response that the base reservation of a request includes. */
+  private static final int INCLUDED_BYTES = 8 << 10;
+
+  /** Buffered bytes are copied when the buffer grows, and when the socket takes them. */
+  private static final int HELD_BYTES_PER_BUFFERED_BYTE = 2;
+
+  /** One chunk is being written, with its copy, while the next one is filled. */
+  private static final int STREAMING_BYTES = 2 * CHUNK_BYTES;
 
   private final HttpServerResponse response;
+  private final Reservation reservation;
   private final boolean gzipAccepted;
   private final boolean headersOnly;
   private Buffer buffer = Buffer.buffer(0);
   private @Nullable ParallelGzip compressor;
   private @Nullable CompletableFuture<Void> previousWrite;
+  private @Nullable Future<Void> lastWrite;
+  private @Nullable Deadline deadline;
+  private int reservedLength = INCLUDED_BYTES;
 
-  ResponseBody(HttpServerRequest request, boolean gzipAccepted) {
+  ResponseBody(HttpServerRequest request, Reservation reservation, boolean gzipAccepted) {
+    this.reservation = reservation;
     this.response = request.response();
     this.headersOnly = request.method().equals(HttpMethod.HEAD);
     this.gzipAccepted = gzipAccepted;
@@ -39,6 +54,7 @@ final class ResponseBody extends OutputStream {
 
   @Override
   public void write(int value) throws IOException {
+    reserveBuffer(buffer.length() + 1);
     buffer.appendByte((byte) value);
     if (buffer.length() >= CHUNK_BYTES) {
       sendChunk();
@@ -49,6 +65,7 @@ final class ResponseBody extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     for (int end = offset + length; offset < end; ) {
       int byteCount = Math.min(end - offset, CHUNK_BYTES - buffer.length());
+      reserveBuffer(buffer.length() + byteCount);
       buffer.appendBytes(bytes, offset, byteCount);
       offset += byteCount;
       if (buffer.length() >= CHUNK_BYTES) {
@@ -57,13 +74,31 @@ final class ResponseBody extends OutputStream {
     }
   }
 
+  /** Bounds the waits of later writes. */
+  void setDeadline(Deadline deadline) {
+    this.deadline = deadline;
+  }
+
+  private void reserveBuffer(int length) {
+    if (length > reservedLength) {
+      int newLength = Math.min(CHUNK_BYTES, Math.max(length, 2 * reservedLength));
+      reservation.grow((long) HELD_BYTES_PER_BUFFERED_BYTE * (newLength - reservedLength));
+      reservedLength = newLength;
+    }
+  }
+
   /** Whether the status line has been sent. */
   boolean isCommitted() {
     return previousWrite != null;
   }
 
-  void sendChunk() throws IOException {
+  private void sendChunk() throws IOException {
+    if (deadline != null) {
+      deadline.checkActive();
+    }
     if (previousWrite == null) {
+      reservation.grow(
+          STREAMING_BYTES + (gzipAccepted ? ParallelGzip.getHeldBytes(CHUNK_BYTES) : 0));
       response.setChunked(true);
       startCompression();
     }
@@ -80,7 +115,19 @@ final class ResponseBody extends OutputStream {
     if (previousWrite == null && buffer.length() >= GZIP_THRESHOLD_BYTES) {
       startCompression();
     }
-    response.end(takeBuffer(true));
+    lastWrite = response.end(takeBuffer(true));
+  }
+
+  /** Releases the reservation of a request whose handler has returned. */
+  void releaseAfterLastWrite() {
+    if (lastWrite == null) {
+      reservation.shrinkTo(0);
+      return;
+    }
+    if (isCommitted()) {
+      reservation.shrinkTo(2L * HELD_BYTES_PER_BUFFERED_BYTE * CHUNK_BYTES);
+    }
+    lastWrite.onComplete((_, _) -> reservation.shrinkTo(0));
   }
 
   private void startCompression() throws IOException {
@@ -105,8 +152,13 @@ final class ResponseBody extends OutputStream {
       return;
     }
     try {
-      previousWrite.get(WRITE_TIMEOUT_MINUTES, TimeUnit.MINUTES);
-    } catch (ExecutionException | TimeoutException e) {
+      previousWrite.get(
+          deadline == null ? Long.MAX_VALUE : deadline.getRemaining().toNanos(),
+          TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new StoreException(
+          StoreException.Code.TIMEOUT, "the client did not read the response within the timeout");
+    } catch (ExecutionException e) {
       throw new StoreException(
           StoreException.Code.CANCELLED, "the client stopped reading the response");
     } catch (InterruptedException e) {

@@ -48,6 +48,10 @@ public final class NodeMetrics implements AutoCloseable {
         .forEach(binder -> binder.bindTo(registry));
     addGauge("ready", "1 if this node serves requests", () -> node.isReady() ? 1 : 0);
     addGauge("requests.active", "Requests in progress", dispatcher::getActiveRequestCount);
+    addGauge(
+        "requests.reserved.bytes",
+        "Memory that connections and requests have reserved",
+        dispatcher.getPool()::getUsedBytes);
     for (MemoryBudget.Share share : MemoryBudget.Share.values()) {
       Gauge.builder("nunatak.memory.limit.bytes", budget.getPool(share)::getLimitBytes)
           .description("The part of the memory setting for each use")

@@ -1,19 +1,24 @@
 package org.nunatak.server.monitoring;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.monitoring.StatusReport.RequestReport;
 
-/** The queries and updates that this node is serving. Thread-safe. */
+/** The queries, updates and transfers that this node is serving. Thread-safe. */
 public final class RunningRequests {
+  /** The default timeout of a transfer, which takes as long as its size demands. */
+  public static final Duration TRANSFER_TIMEOUT = Duration.ofDays(7);
+
   private static final int TEXT_LENGTH_LIMIT = 1000;
   private static final int LISTED_REQUEST_LIMIT = 50;
 
@@ -41,15 +46,32 @@ public final class RunningRequests {
 
   private final Map<Long, Registration> registrations = new ConcurrentHashMap<>();
 
+  private final @Nullable Duration maximumTimeout;
+
+  /** {@code maximumTimeout} caps the timeout parameter, unless it is null. */
+  public RunningRequests(@Nullable Duration maximumTimeout) {
+    this.maximumTimeout = maximumTimeout;
+  }
+
   /** Registers a request, and starts a deadline that a disconnect cancels. */
   public Registration registerRequest(Exchange exchange, Duration defaultTimeout) {
     Deadline deadline =
-        new Deadline(exchange.getParameters().getSeconds("timeout").orElse(defaultTimeout));
+        new Deadline(
+            exchange
+                .getParameters()
+                .getSeconds("timeout")
+                .map(this::capTimeout)
+                .orElse(defaultTimeout));
+    exchange.setDeadline(deadline);
     exchange.onDisconnect(deadline::cancel);
     Registration registration =
         new Registration(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), exchange, deadline);
     registrations.put(registration.requestId, registration);
     return registration;
+  }
+
+  private Duration capTimeout(Duration timeout) {
+    return maximumTimeout == null ? timeout : Comparators.min(timeout, maximumTimeout);
   }
 
   /** Returns the longest-running requests. */

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.nunatak.cluster.ClusterMetadata;
 import org.nunatak.cluster.ClusterStatus;
@@ -49,7 +50,11 @@ public final class StatusService {
   private static final RpcMethod<Cancellation, Boolean> CANCEL_REQUEST =
       RpcMethod.of("server.cancelRequest", Cancellation.class, Boolean.class);
 
+  private static final RpcMethod<String, Boolean> HAS_REQUEST =
+      RpcMethod.of("server.hasRequest", String.class, Boolean.class);
+
   private final Node node;
+  private final Predicate<String> requestIdLookup;
 
   /** Anybody may ask whether the cluster has settled, so the leader is asked at a bounded rate. */
   private final Supplier<Boolean> settledSupplier =
@@ -61,9 +66,11 @@ public final class StatusService {
       Node node,
       String url,
       RunningRequests requests,
+      Predicate<String> requestIdLookup,
       RequestMetrics metrics,
       Supplier<List<LoadReport>> loads) {
     this.node = node;
+    this.requestIdLookup = requestIdLookup;
     Transport transport = node.getGateway().getTransport();
     transport.register(
         GET_ACTIVITY,
@@ -74,6 +81,10 @@ public final class StatusService {
                     requests.listRequests(StatusReports.getAddress(url)),
                     loads.get(),
                     metrics.getLatencies())));
+    transport.register(
+        HAS_REQUEST,
+        Thread::startVirtualThread,
+        requestId -> CompletableFuture.completedFuture(requestIdLookup.test(requestId)));
     transport.register(
         CANCEL_REQUEST,
         Thread::startVirtualThread,
@@ -134,6 +145,12 @@ public final class StatusService {
             CANCEL_REQUEST,
             new Cancellation(requestId, principal))
         .containsValue(true);
+  }
+
+  /** Returns whether any node serves the request: a load balancer may have sent it to another. */
+  public boolean hasRequest(String requestId) {
+    return requestIdLookup.test(requestId)
+        || callNodes(getLocalMetadata().nodes(), HAS_REQUEST, requestId).containsValue(true);
   }
 
   private ClusterMetadata getLocalMetadata() {

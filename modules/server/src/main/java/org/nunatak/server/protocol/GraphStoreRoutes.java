@@ -3,6 +3,7 @@ package org.nunatak.server.protocol;
 import com.google.common.net.MediaType;
 import com.google.common.primitives.Booleans;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.nunatak.sparql.RequestOptions;
 
 /** The SPARQL 1.1 Graph Store HTTP Protocol, with indirect and direct graph identification. */
 public record GraphStoreRoutes(
-    GraphStore store, RunningRequests runningRequests, SharedSettings settings) {
+    GraphStore store, RunningRequests runningRequests, SharedSettings settings, int bodyByteLimit) {
   private static final String PATH = "/data";
   private static final String OPERATION = "graph-store";
   private static final String[] WRITE_PARAMETERS = {"graph", "default", "snapshot"};
@@ -35,8 +36,18 @@ public record GraphStoreRoutes(
       Stream.concat(Stream.of(WRITE_PARAMETERS), ResultResponse.FORMAT_PARAMETERS.stream())
           .toArray(String[]::new);
 
-  /** An upload takes as long as its size demands, unless it has a timeout parameter. */
-  private static final Duration UPLOAD_TIMEOUT = Duration.ofDays(7);
+  /** The buffers of a splitter, a parser and an encoder. */
+  private static final int PARSER_BYTES = 512 << 10;
+
+  /** A parser holds a few pieces of a document, and the terms and quads of each. */
+  private static final int HELD_BYTES_PER_DOCUMENT_BYTE = 4;
+
+  private static final int MAX_HELD_DOCUMENT_BYTES = 8 << 20;
+
+  /** JSON-LD is processed whole. Beyond this much, its parser admits one document at a time. */
+  private static final int MAX_HELD_JSON_LD_BYTES = 20 << 20;
+
+  private static final int HELD_BYTES_PER_JSON_LD_BYTE = 80;
 
   @FunctionalInterface
   private interface GraphHandler {
@@ -63,13 +74,13 @@ public record GraphStoreRoutes(
           "PUT",
           path,
           Role.WRITE,
-          exchange -> serve(exchange, UPLOAD_TIMEOUT, this::replaceGraph),
+          exchange -> serve(exchange, RunningRequests.TRANSFER_TIMEOUT, this::replaceGraph),
           WRITE_PARAMETERS);
       routes.add(
           "POST",
           path,
           Role.WRITE,
-          exchange -> serve(exchange, UPLOAD_TIMEOUT, this::appendGraph),
+          exchange -> serve(exchange, RunningRequests.TRANSFER_TIMEOUT, this::appendGraph),
           WRITE_PARAMETERS);
     }
   }
@@ -164,15 +175,18 @@ public record GraphStoreRoutes(
   }
 
   private List<RdfDocument> openDocuments(Exchange exchange) throws IOException {
+    exchange.reserveMemory(PARSER_BYTES);
     MediaType contentType = exchange.getContentType();
     String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
     if (contentType == null || !mediaType.equals("multipart/form-data")) {
       RdfFormat format = requireFormat(RdfFormat.findByMediaType(mediaType), mediaType);
-      return List.of(new RdfDocument(exchange.openRequestBody(), format.getMediaType()));
+      InputStream body =
+          format == RdfFormat.JSON_LD
+              ? exchange.openRequestBody(HELD_BYTES_PER_JSON_LD_BYTE, MAX_HELD_JSON_LD_BYTES)
+              : exchange.openRequestBody(HELD_BYTES_PER_DOCUMENT_BYTE, MAX_HELD_DOCUMENT_BYTES);
+      return List.of(new RdfDocument(body, format.getMediaType()));
     }
-    return MultipartBody.parseParts(
-            contentType, exchange.readBytes((int) settings.maximumRequestBytes))
-        .stream()
+    return MultipartBody.parseParts(contentType, exchange.readBytes(bodyByteLimit)).stream()
         .map(GraphStoreRoutes::openPart)
         .toList();
   }

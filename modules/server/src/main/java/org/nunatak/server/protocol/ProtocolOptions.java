@@ -33,6 +33,7 @@ final class ProtocolOptions {
         defaultGraphs,
         namedGraphs,
         unionGraph,
-        baseIri);
+        baseIri,
+        exchange::reserveMemory);
   }
 }

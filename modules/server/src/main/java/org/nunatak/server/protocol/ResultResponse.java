@@ -48,9 +48,20 @@ final class ResultResponse implements ResponseSink {
   private static final Map<QueryForm, ImmutableMap<String, ResultFormat>> OFFERS =
       Maps.toMap(List.of(QueryForm.values()), ResultResponse::listOffers);
 
+  /** The buffer of a result writer. */
+  private static final int WRITER_BYTES = 64 << 10;
+
+  /** From this size on, a result's writer holds parts that other threads have serialized. */
+  private static final int LARGE_RESULT_BYTES = 256 << 10;
+
+  /** One part for each of the query's threads, and the batches of its operators. */
+  private static final long LARGE_RESULT_HELD_BYTES =
+      (4L + Runtime.getRuntime().availableProcessors()) * (256 << 10);
+
   private final Exchange exchange;
   private final ResultFormat format;
   private final OutputStream body;
+  private long writtenBytes;
 
   ResultResponse(Exchange exchange, QueryForm form) {
     ImmutableMap<String, ResultFormat> offers = requireNonNull(OFFERS.get(form));
@@ -60,6 +71,7 @@ final class ResultResponse implements ResponseSink {
         namedFormat != null
             ? namedFormat
             : requireNonNull(offers.get(exchange.negotiateMediaType(offers.keySet().asList())));
+    exchange.reserveMemory(WRITER_BYTES);
     this.body = exchange.openResponseBody(format.getMediaType());
   }
 
@@ -74,6 +86,10 @@ final class ResultResponse implements ResponseSink {
 
   @Override
   public void write(byte[] data, int length, boolean last) {
+    if (writtenBytes < LARGE_RESULT_BYTES && writtenBytes + length >= LARGE_RESULT_BYTES && !last) {
+      exchange.reserveMemory(LARGE_RESULT_HELD_BYTES);
+    }
+    writtenBytes += length;
     try {
       body.write(data, 0, length);
     } catch (IOException e) {

@@ -28,6 +28,7 @@ public record SparqlRoutes(
     SparqlService service,
     RunningRequests runningRequests,
     SharedSettings settings,
+    int bodyByteLimit,
     LongConsumer latencyListener) {
   private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
@@ -82,13 +83,12 @@ public record SparqlRoutes(
 
   private void handlePost(Exchange exchange, boolean acceptsQueries) throws IOException {
     Parameters parameters = exchange.getParameters();
-    int byteLimit = (int) settings.maximumRequestBytes;
     String mediaType = readMediaType(exchange);
     if (mediaType.equals(FORM_TYPE)) {
-      parameters.addEncoded(exchange.readBytes(byteLimit));
+      parameters.addEncoded(exchange.readBytes(bodyByteLimit));
     } else if (mediaType.equals(QUERY_TYPE) || mediaType.equals(UPDATE_TYPE)) {
       parameters.addValue(
-          mediaType.equals(QUERY_TYPE) ? "query" : "update", exchange.readText(byteLimit));
+          mediaType.equals(QUERY_TYPE) ? "query" : "update", exchange.readText(bodyByteLimit));
     } else {
       throw new HttpException(
           415,
@@ -115,7 +115,8 @@ public record SparqlRoutes(
     exchange.getParameters().removeIfEmpty("should-sponge");
     exchange.getParameters().checkNames(QUERY_PARAMETERS);
     exchange.describe(RequestMetrics.QUERY, text);
-    try (var registration = runningRequests.registerRequest(exchange, settings.requestTimeout)) {
+    try (var registration =
+        runningRequests.registerRequest(exchange, settings.getDefaultTimeout())) {
       RequestOptions options =
           createOptions(exchange, registration, "default-graph-uri", "named-graph-uri");
       ParsedQuery query = service.parseQuery(text, options);
@@ -139,7 +140,7 @@ public record SparqlRoutes(
     exchange.getParameters().removeIfEmpty("default-graph-uri");
     exchange.getParameters().checkNames(UPDATE_PARAMETERS);
     exchange.describe(RequestMetrics.UPDATE, text);
-    var registration = runningRequests.registerRequest(exchange, settings.requestTimeout);
+    var registration = runningRequests.registerRequest(exchange, settings.getDefaultTimeout());
     CompletableFuture<Long> commit;
     try {
       commit =

@@ -2,6 +2,7 @@ package org.nunatak.server.settings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -141,6 +142,30 @@ public final class SharedSettings {
       converter = Units.DurationConverter.class,
       description = "Deadline of a query or update that has no timeout parameter.")
   public Duration requestTimeout = Duration.ZERO;
+
+  @Option(
+      names = "--max-request-timeout",
+      paramLabel = "DURATION",
+      converter = Units.DurationConverter.class,
+      description =
+          "Longest timeout that a client may ask for; a longer one is shortened to it. Default: no limit.")
+  public @Nullable Duration maximumRequestTimeout;
+
+  @Option(
+      names = "--idle-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "2m",
+      converter = Units.DurationConverter.class,
+      description = "How long a connection stays open without a complete request.")
+  public Duration idleTimeout = Duration.ZERO;
+
+  @Option(
+      names = "--stall-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      converter = Units.DurationConverter.class,
+      description = "How long a client may pause while it sends a large body or reads a response.")
+  public Duration stallTimeout = Duration.ZERO;
 
   @Option(
       names = "--max-request-size",
@@ -350,6 +375,13 @@ public final class SharedSettings {
       }
     }
     return contexts;
+  }
+
+  /** Returns the deadline of a query or update that has no timeout parameter. */
+  public Duration getDefaultTimeout() {
+    return maximumRequestTimeout == null
+        ? requestTimeout
+        : Comparators.min(requestTimeout, maximumRequestTimeout);
   }
 
   public RemoteHostPolicy getRemoteHostPolicy() {

@@ -20,8 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -51,9 +49,17 @@ class DispatcherTest {
     port = Ports.findFreeBasePort(1);
     AccessPolicy policy =
         new AccessPolicy(null, Role.ADMIN, Set.of("https://app.example"), Set.of("localhost"));
-    Dispatcher dispatcher = new Dispatcher(policy, REQUEST_LIMIT, 3 * MEBIBYTE, (_, _) -> {});
+    Dispatcher dispatcher =
+        new Dispatcher(policy, REQUEST_LIMIT, new RequestPool(64 * MEBIBYTE), (_, _) -> {});
     dispatcher.setRoutes(routes);
-    listener = new HttpListener("127.0.0.1", port, 1, null, dispatcher);
+    listener =
+        new HttpListener(
+            "127.0.0.1",
+            port,
+            1,
+            null,
+            new ConnectionTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(1)),
+            dispatcher);
     client = new TestClient("http://127.0.0.1:" + port);
     routes.add("GET", "/text", Role.READ, exchange -> exchange.sendText("text/plain", "secret"));
     routes.add(
@@ -241,34 +247,6 @@ class DispatcherTest {
 
     assertThat(client.sendRequest("GET", "/text").statusCode()).isEqualTo(503);
     released.countDown();
-  }
-
-  @Test
-  void boundsTheMemoryOfConcurrentRequestBodies() throws Exception {
-    CountDownLatch received = new CountDownLatch(1);
-    CountDownLatch released = new CountDownLatch(1);
-    routes.add(
-        "POST",
-        "/test",
-        Role.WRITE,
-        exchange -> {
-          exchange.readBytes(10 * MEBIBYTE);
-          received.countDown();
-          released.await();
-        });
-    byte[] body = new byte[2 * MEBIBYTE];
-    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-      executor.submit(() -> client.sendRequest("POST", "/test", body));
-      received.await();
-
-      assertThat(client.sendRequest("POST", "/test", body).statusCode()).isEqualTo(503);
-      assertThat(client.sendRequest("POST", "/test", new byte[4 * MEBIBYTE]).statusCode())
-          .isEqualTo(413);
-      released.countDown();
-    }
-    while (client.sendRequest("POST", "/test", body).statusCode() == 503) {
-      Thread.sleep(10);
-    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.Placeholders;
@@ -34,6 +35,9 @@ final class ChangeSet implements AutoCloseable {
   /** The most added quads whose new terms get their IDs with the commit. */
   private static final int DEFERRED_LIMIT = 1_000;
 
+  /** A quad, its entry in a map, and its copy in a transaction. */
+  private static final int BYTES_PER_CHANGE = 128;
+
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
   private record Quad(long subject, long predicate, long object, long graph) {
@@ -43,6 +47,7 @@ final class ChangeSet implements AutoCloseable {
   }
 
   private final BulkWriters bulkWriters;
+  private final LongConsumer memoryReserver;
 
   /** Each added quad, with the last operation that added it. */
   private final Map<Quad, Integer> adds = new LinkedHashMap<>();
@@ -56,11 +61,13 @@ final class ChangeSet implements AutoCloseable {
   private final TermBatchBuilder deferredTerms = new TermBatchBuilder();
 
   private @Nullable BulkWriter bulkWriter;
+  private long reservedCount;
   private int operationIndex;
   private boolean retainsAdds;
   private boolean retainsRetractions;
 
-  ChangeSet(BulkWriters bulkWriters) {
+  ChangeSet(BulkWriters bulkWriters, LongConsumer memoryReserver) {
+    this.memoryReserver = memoryReserver;
     this.bulkWriters = bulkWriters;
   }
 
@@ -160,7 +167,12 @@ final class ChangeSet implements AutoCloseable {
                   + " statements; send it last, or as a separate request")
               .formatted(RETAINED_LIMIT));
     }
-    return !retained && size > Transaction.QUAD_LIMIT;
+    boolean spills = !retained && size > Transaction.QUAD_LIMIT;
+    if (!spills && size > reservedCount) {
+      memoryReserver.accept((size - reservedCount) * BYTES_PER_CHANGE);
+      reservedCount = size;
+    }
+    return spills;
   }
 
   private BulkWriter getBulkWriter() {

@@ -79,6 +79,7 @@ public final class UpdateRunner {
             ? transaction.commitData(data)
             : transaction.commitChanges();
       }
+      options.reserveSyntaxMemory(text);
       ShapeCache.Match<UpdateShape> match = shapeCache.findShape(text, options.baseIri());
       match.shape().applyOperations(transaction, match.parameters());
       return transaction.commitChanges();
@@ -88,6 +89,7 @@ public final class UpdateRunner {
   /** Returns null if the condition is malformed; the full parser then reports the position. */
   private ShapeCache.@Nullable Match<PreparedQuery> findCondition(
       DataUpdate data, RequestOptions options) {
+    options.reserveSyntaxMemory(requireNonNull(data.condition()));
     try {
       return conditionCache.findShape(requireNonNull(data.condition()), options.baseIri());
     } catch (StoreException syntaxError) {

@@ -57,7 +57,7 @@ final class UpdateTransaction implements AutoCloseable {
     this.digest = digest;
     this.runner = runner;
     this.options = options;
-    changes = new ChangeSet(bulkWriters);
+    changes = new ChangeSet(bulkWriters, options.memoryReserver());
     documentEncoder = bulkWriters.getDocumentEncoder();
     dictionary =
         new TransactionDictionary(runner.getGateway().getDictionary(), changes::retainsAdds);

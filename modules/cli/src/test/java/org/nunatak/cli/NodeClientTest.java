@@ -1,0 +1,117 @@
+package org.nunatak.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client against a node that stops in the middle of a request. */
+@Timeout(60)
+class NodeClientTest {
+  private final CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+  private HttpServer server;
+  private NodeClient client;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/silent", _ -> resumption.join());
+    server.createContext("/chunked", exchange -> sendInTwoParts(exchange, 0));
+    server.createContext("/fixed", exchange -> sendInTwoParts(exchange, 2));
+    server.start();
+    client =
+        NodeClient.create("127.0.0.1:" + server.getAddress().getPort(), null, null)
+            .withStallTimeout(Duration.ofMillis(300));
+  }
+
+  @AfterEach
+  void stopServer() {
+    resumption.complete(true);
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/silent", "/chunked", "/fixed"})
+  void failsWhenTheNodeAnswersNothing(String path) {
+    server.createContext("/running", _ -> resumption.join());
+
+    assertThatThrownBy(() -> client.createRequest("GET", path).sendForText())
+        .hasMessageContaining("--stall-timeout");
+  }
+
+  @Test
+  void failsWhenARestartedNodeDoesNotKnowTheRequest() {
+    server.createContext("/running", respondWith(404));
+
+    assertThatThrownBy(() -> client.createRequest("GET", "/chunked").sendForText())
+        .hasMessageContaining("--stall-timeout");
+  }
+
+  @Test
+  void failsWhenTheNodeStopsReadingTheBody() {
+    server.createContext("/running", respondWith(404));
+    NodeClient.BodyWriter endlessBody =
+        output -> {
+          while (true) {
+            output.write(new byte[64 << 10]);
+          }
+        };
+
+    assertThatThrownBy(
+            () -> client.createRequest("POST", "/silent").setBody("text/plain", endlessBody).send())
+        .hasMessageContaining("--stall-timeout");
+  }
+
+  @Test
+  void waitsWhileTheNodeConfirmsTheRequest() throws IOException {
+    AtomicInteger probeCount = new AtomicInteger();
+    server.createContext(
+        "/running",
+        exchange -> {
+          respondWith(204).handle(exchange);
+          if (probeCount.incrementAndGet() == 3 * StallDetector.PROBES_PER_TIMEOUT) {
+            resumption.complete(true);
+          }
+        });
+
+    assertThat(
+            client
+                .withStallTimeout(Duration.ofSeconds(1))
+                .createRequest("GET", "/chunked")
+                .sendForText())
+        .isEqualTo("ab");
+  }
+
+  private void sendInTwoParts(HttpExchange exchange, int contentLength) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, contentLength);
+      exchange.getResponseBody().write('a');
+      exchange.getResponseBody().flush();
+      resumption.join();
+      exchange.getResponseBody().write('b');
+    }
+  }
+
+  private static HttpHandler respondWith(int status) {
+    return exchange -> {
+      try (exchange) {
+        exchange.sendResponseHeaders(status, -1);
+      }
+    };
+  }
+}
