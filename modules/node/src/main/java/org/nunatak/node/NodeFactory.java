@@ -18,7 +18,6 @@ import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.IrreplaceableDataException;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,8 +101,7 @@ public final class NodeFactory {
       if (identity == null && hasData) {
         throw new CorruptDataException("the data directory has a store but no identity file");
       }
-    } catch (IrreplaceableDataException failure) {
-      throw failure;
+
     } catch (CorruptDataException failure) {
       replaceIdentity(null, failure);
       return;

@@ -15,7 +15,6 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
-import org.nunatak.runtime.IrreplaceableDataException;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.term.TermIds;
@@ -70,13 +69,10 @@ final class ReplicaRecovery {
           LOGGER.error("verifying all files of the replica: {}", failure.getMessage());
           verifiesAllFiles = true;
         } else if (!hasPeers || hasSingleReplicas || quarantinedNames.containsAll(suspectNames)) {
-          String message =
+          throw new CorruptDataException(
               "the files in %s are damaged, and no other node can replace them; put them back or restore a backup: %s"
-                  .formatted(directory.disk(), failure.getMessage());
-          // A node that knows no peer may still find its cluster through its seeds.
-          throw hasSingleReplicas
-              ? new IrreplaceableDataException(message, failure)
-              : new CorruptDataException(message, failure);
+                  .formatted(directory.disk(), failure.getMessage()),
+              failure);
         } else {
           LOGGER.error("replacing {} from the other nodes: {}", suspectNames, failure.getMessage());
           directory.quarantine(suspectNames);

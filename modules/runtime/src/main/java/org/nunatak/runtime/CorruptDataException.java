@@ -1,8 +1,7 @@
 package org.nunatak.runtime;
 
 /** Stored or received bytes fail a checksum or do not follow their format. */
-public sealed class CorruptDataException extends RuntimeException
-    permits DamagedReplicaException, IrreplaceableDataException {
+public sealed class CorruptDataException extends RuntimeException permits DamagedReplicaException {
   private static final long serialVersionUID = 1L;
 
   public CorruptDataException(String message) {
