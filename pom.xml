@@ -21,6 +21,7 @@
     <module>modules/sequencer</module>
     <module>modules/replica</module>
     <module>modules/gateway</module>
+    <module>modules/readcopy</module>
     <module>modules/node</module>
     <module>modules/simulation</module>
     <module>modules/expression</module>
@@ -157,6 +158,11 @@
       <dependency>
         <groupId>org.nunatak</groupId>
         <artifactId>nunatak-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-readcopy</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

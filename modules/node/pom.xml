@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>org.nunatak</groupId>
-      <artifactId>nunatak-gateway</artifactId>
+      <artifactId>nunatak-readcopy</artifactId>
     </dependency>
     <dependency>
       <groupId>org.nunatak</groupId>

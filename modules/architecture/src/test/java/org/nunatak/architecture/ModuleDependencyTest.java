@@ -27,6 +27,7 @@ class ModuleDependencyTest {
           "sequencer",
           "replica",
           "gateway",
+          "readcopy",
           "node");
 
   @Test

@@ -15,7 +15,8 @@ import java.time.Duration;
  * @param rangeByteLimit the size above which a range splits
  * @param isBalancingEnabled whether ranges are split and moved for load and size; repair always
  *     runs
- * @param localCopyByteLimit the most data that a small, busy cluster copies to every node
+ * @param localCopyByteLimit the most disk space of a node's read copies. Each node applies its own
+ *     value
  * @param copyBytesPerSecond the rate at which a node receives, and sends, copies of ranges that are
  *     not urgent; 0 is no limit. Each node applies its own value
  * @param relayThreshold the node count above which the cluster uses relays

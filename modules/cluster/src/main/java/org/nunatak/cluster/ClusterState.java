@@ -96,6 +96,17 @@ public final class ClusterState {
         && metadata.nodes().stream().anyMatch(node -> node.getNodeId() == nodeId);
   }
 
+  /** Returns the number of members on the host of {@code nodeId}, or 0 if that is no member. */
+  public int countColocatedNodes(long nodeId) {
+    NodeInfo self = findNode(nodeId);
+    return self == null
+        ? 0
+        : (int)
+            getNodes().stream()
+                .filter(node -> node.peer().host().equals(self.peer().host()))
+                .count();
+  }
+
   public List<Long> getLogVoters() {
     return metadata.logVoters();
   }

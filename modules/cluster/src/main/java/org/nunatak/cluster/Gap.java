@@ -1,5 +1,7 @@
 package org.nunatak.cluster;
 
+import org.nunatak.storage.StoreView;
+
 /**
  * Data that a node must copy from a peer, because the log does not deliver it.
  *
@@ -9,6 +11,14 @@ package org.nunatak.cluster;
 public record Gap(Span span, long afterTimestamp, long throughPosition) {
   public Gap withSpan(Span newSpan) {
     return new Gap(newSpan, afterTimestamp, throughPosition);
+  }
+
+  /** Encodes the versions that fill the start of this gap. {@code view} must have all of them. */
+  public StoreView.VersionChunk exportVersions(StoreView view, int byteLimit) {
+    // A full copy takes all versions, because compaction may have merged older into newer ones.
+    long throughTimestamp = afterTimestamp == 0 ? Long.MAX_VALUE : throughPosition;
+    return view.exportVersions(
+        span.keyspace().getOrder(), span.interval(), afterTimestamp, throughTimestamp, byteLimit);
   }
 
   /** Returns whether both gaps lack the same timestamps. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
@@ -67,6 +68,15 @@ public final class SpanSet {
     return isCompleteByKeyspace[keyspace.ordinal()];
   }
 
+  public boolean containsAll(List<Span> others) {
+    for (Span span : others) {
+      if (!contains(span)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public boolean containsShard(int shard) {
     return hasShard[shard];
   }
@@ -90,7 +100,31 @@ public final class SpanSet {
 
   /** Returns the parts of {@code span} that are in this set. */
   public List<Span> intersect(Span span) {
-    return spans.stream().filter(span::overlaps).map(span::intersect).toList();
+    Key[] starts = startsByKeyspace[span.keyspace().ordinal()];
+    Key[] ends = endsByKeyspace[span.keyspace().ordinal()];
+    List<Span> parts = new ArrayList<>();
+    for (int index = countKeysThrough(ends, span.getStart());
+        index < starts.length && starts[index].compareTo(span.getEnd()) < 0;
+        index++) {
+      parts.add(span.intersect(Span.of(span.keyspace(), starts[index], ends[index])));
+    }
+    return parts;
+  }
+
+  /** Returns the first key after {@code key} at which a span starts or ends, or {@link Key#MAX}. */
+  public Key findNextBound(Keyspace keyspace, Key key) {
+    Key[] starts = startsByKeyspace[keyspace.ordinal()];
+    Key[] ends = endsByKeyspace[keyspace.ordinal()];
+    int index = countKeysThrough(ends, key);
+    if (index == ends.length) {
+      return Key.MAX;
+    }
+    return starts[index].compareTo(key) > 0 ? starts[index] : ends[index];
+  }
+
+  /** Returns the union of this set and {@code added}. */
+  public SpanSet add(List<Span> added) {
+    return of(Stream.concat(spans.stream(), added.stream()).toList());
   }
 
   /** Returns the spans of the keys that are in both sets. */
@@ -119,10 +153,14 @@ public final class SpanSet {
     return new SpanSet(remainder);
   }
 
+  private static int countKeysThrough(Key[] sortedKeys, Key key) {
+    int index = Arrays.binarySearch(sortedKeys, key);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
   /** Returns the end of the last span that starts at or before {@code key}. */
   private @Nullable Key findPrecedingEnd(Keyspace keyspace, Key key) {
-    int index = Arrays.binarySearch(startsByKeyspace[keyspace.ordinal()], key);
-    int floorIndex = index >= 0 ? index : -index - 2;
+    int floorIndex = countKeysThrough(startsByKeyspace[keyspace.ordinal()], key) - 1;
     return floorIndex < 0 ? null : endsByKeyspace[keyspace.ordinal()][floorIndex];
   }
 }

@@ -45,7 +45,8 @@ final class ClusterTermResolver implements TermResolver {
   @Override
   public CompletableFuture<Void> prefetchIds(TermBatch terms) {
     if (terms.getCount() > ShardedRead.SMALL_BATCH_SIZE
-        || context.replica().getServedSpans().containsAll(Keyspace.LEXICON)) {
+        || context.replica().getServedSpans().containsAll(Keyspace.LEXICON)
+        || context.getCopies().getLocalShards().containsAll(Keyspace.LEXICON)) {
       return CompletableFuture.completedFuture(null);
     }
     // As a stage, an exception that the lookup throws at once becomes its failure.

@@ -40,6 +40,8 @@ public interface Gateway {
 
   RangeReader getRangeReader();
 
+  ReadCopies getReadCopies();
+
   BulkCommits getBulkCommits();
 
   /** Returns the latest cluster state that this node has applied. */

@@ -2,6 +2,7 @@ package org.nunatak.gateway;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
@@ -22,7 +23,8 @@ record GatewayContext(
     Peer self,
     LeaderTracker leaderTracker,
     LeaderClient leader,
-    Replica replica) {
+    Replica replica,
+    Supplier<ReadCopies> copySupplier) {
 
   /** How long a read waits for the local replica before it uses other nodes. */
   private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofMillis(30);
@@ -32,6 +34,22 @@ record GatewayContext(
 
   ClusterState getState() {
     return replica.getClusterState();
+  }
+
+  /** Returns the read copies, which are created after the reader that fills them. */
+  ReadCopies getCopies() {
+    return copySupplier.get();
+  }
+
+  /** Like {@link #waitBrieflyForApplied}, for the replica and the read copies. */
+  CompletableFuture<Void> waitForLocalData(long position) {
+    CompletableFuture<Void> copies = getCopies().waitForApplied(position);
+    return copies.isDone() || position - replica.getAppliedPosition() > CATCH_UP_DISTANCE
+        ? waitBrieflyForApplied(position)
+        : Futures.waitAtMost(
+            loop,
+            CompletableFuture.allOf(copies, replica.waitForApplied(position)),
+            LOCAL_APPLY_TIMEOUT);
   }
 
   /** Completes when the local replica has applied {@code position}, or is unlikely to soon. */

@@ -88,14 +88,18 @@ final class LoadRequests {
         .thenCompose(spans -> {
           LogRecord.Publish record =
               new LogRecord.Publish(getTransactionId(loadId, key), loadId, spans);
-          return committer.commit(
-              new Committer.Request(
-                  record,
-                  key == null ? null : key.binding(),
-                  check == null ? 0 : check.baseSnapshot(),
-                  check == null ? null : check.scope(),
-                  (after, through) -> findCollisions(record, after, through)),
-              PUBLISH_TIMEOUT);
+          return context
+              .getCopies()
+              .announceLoad(record)
+              .thenCompose(_ ->
+                  committer.commit(
+                      new Committer.Request(
+                          record,
+                          key == null ? null : key.binding(),
+                          check == null ? 0 : check.baseSnapshot(),
+                          check == null ? null : check.scope(),
+                          (after, through) -> findCollisions(record, after, through)),
+                      PUBLISH_TIMEOUT));
         });
   }
 

@@ -22,8 +22,9 @@ import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /**
- * Maps minted terms to IDs and back: from the local lexicon, else from a cache, else from the
- * shard's replicas. A mapping never changes, so caches need no invalidation; absence is not cached.
+ * Maps minted terms to IDs and back: from the local lexicon or its read copies, else from a cache,
+ * else from the shard's replicas. A mapping never changes, so caches need no invalidation; absence
+ * is not cached.
  */
 final class MintedTermReader {
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 150;
@@ -63,7 +64,8 @@ final class MintedTermReader {
             context,
             reader,
             RpcMethod.of("lexicon.getTerms", long[].class, TermBatch.class),
-            (read, _, ids) -> readKnownTerms(read.getLexicon(), ids));
+            (_, _, ids) -> checkKnown(ids, getLocalTerms(ids, ids.length)),
+            true);
     cacheableTermRead =
         new ShardedRead<>(
             context,
@@ -89,7 +91,7 @@ final class MintedTermReader {
     if (authoritative.containsAll(Keyspace.LEXICON)) {
       return CompletableFuture.completedFuture(ids);
     }
-
+    addCopiedIds(terms, ids);
     IntArrayList indexes = new IntArrayList();
     IntArrayList shards = new IntArrayList();
     for (int index = 0; index < ids.length; index++) {
@@ -130,6 +132,7 @@ final class MintedTermReader {
   long[] findKnownIds(TermBatch terms) {
     long[] ids = lexicon.findIds(terms);
     if (!context.replica().getServedSpans().containsAll(Keyspace.LEXICON)) {
+      addCopiedIds(terms, ids);
       for (int index = 0; index < ids.length; index++) {
         if (ids[index] == TermIds.UNBOUND) {
           ids[index] = findCachedId(terms, index);
@@ -137,6 +140,13 @@ final class MintedTermReader {
       }
     }
     return ids;
+  }
+
+  private void addCopiedIds(TermBatch terms, long[] ids) {
+    long[] copiedIds = context.getCopies().findIds(terms);
+    for (int index = 0; index < ids.length; index++) {
+      ids[index] = ids[index] == TermIds.UNBOUND ? copiedIds[index] : ids[index];
+    }
   }
 
   /** Returns the cached ID of the term at {@code index}, or 0. */
@@ -158,30 +168,44 @@ final class MintedTermReader {
 
   /** Returns the terms of the first {@code count} minted IDs. */
   CompletableFuture<TermBatch> getTerms(long[] ids, int count) {
-    TermBatch localTerms = lexicon.getTerms(ids, count);
+    TermBatch known = getLocalTerms(ids, count);
+    LongOpenHashSet missingIds = new LongOpenHashSet(0);
+    for (int index = 0; index < count; index++) {
+      if (known.isUnbound(index)) {
+        missingIds.add(ids[index]);
+      }
+    }
+    return missingIds.isEmpty()
+        ? CompletableFuture.completedFuture(known)
+        : fetchMissingTerms(ids, known, missingIds.toLongArray());
+  }
+
+  /** Returns the terms that this node has in any form. The others are empty. */
+  private TermBatch getLocalTerms(long[] ids, int count) {
+    TermBatch storedTerms = lexicon.getTerms(ids, count);
     int firstMissing = 0;
-    while (firstMissing < count && !localTerms.isUnbound(firstMissing)) {
+    while (firstMissing < count && !storedTerms.isUnbound(firstMissing)) {
       firstMissing++;
     }
     if (firstMissing == count) {
-      return CompletableFuture.completedFuture(localTerms);
+      return storedTerms;
     }
+    ReadCopies copies = context.getCopies();
+    TermBatch copiedTerms = copies.getTerms(ids, count);
     TermBatchBuilder known = new TermBatchBuilder(count, EXPECTED_TERM_BYTES * count);
-    LongOpenHashSet missingIds = new LongOpenHashSet(0);
     for (int index = 0; index < count; index++) {
-      if (!localTerms.isUnbound(index)) {
-        known.addTerm(localTerms, index);
+      TermBatch source = storedTerms.isUnbound(index) ? copiedTerms : storedTerms;
+      if (!source.isUnbound(index)) {
+        known.addTerm(source, index);
         continue;
       }
-      if (receivedTerms.copyTerm(ids[index], known) <= 0
-          && storedRowTerms.copyTerm(ids[index], known) <= 0) {
-        missingIds.add(ids[index]);
+      if (!copies.copyRecentTerm(ids[index], known)
+          && receivedTerms.copyTerm(ids[index], known) <= 0) {
+        storedRowTerms.copyTerm(ids[index], known);
       }
       known.finishTerm();
     }
-    return missingIds.isEmpty()
-        ? CompletableFuture.completedFuture(known.buildView())
-        : fetchMissingTerms(ids, known.buildView(), missingIds.toLongArray());
+    return known.buildView();
   }
 
   /** Like {@link #fetchTerms}, but a term that is too long for a {@link TermCache} is empty. */
@@ -258,7 +282,7 @@ final class MintedTermReader {
   private static void addCacheableTerms(Lexicon lexicon, long[] ids, TermBatchBuilder target) {
     TermBatch terms;
     try {
-      terms = readKnownTerms(lexicon, ids);
+      terms = checkKnown(ids, lexicon.getTerms(ids, ids.length));
     } catch (StoreException failure) {
       if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || ids.length == 1) {
         throw failure;
@@ -277,8 +301,7 @@ final class MintedTermReader {
   }
 
   /** A replica that lacks an ID is behind the one that revealed it. */
-  private static TermBatch readKnownTerms(Lexicon lexicon, long[] ids) {
-    TermBatch terms = lexicon.getTerms(ids, ids.length);
+  private static TermBatch checkKnown(long[] ids, TermBatch terms) {
     for (int index = 0; index < ids.length; index++) {
       if (terms.isUnbound(index)) {
         throw new StoreException(

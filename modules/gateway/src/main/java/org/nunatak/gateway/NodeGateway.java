@@ -3,6 +3,7 @@ package org.nunatak.gateway;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
@@ -20,6 +21,7 @@ public final class NodeGateway implements Gateway {
   private final long clusterId;
   private final SnapshotService snapshots;
   private final RangeReader reader;
+  private final ReadCopies copies;
   private final ClusterTermResolver resolver;
   private final TermDictionary dictionary;
   private final Committer committer;
@@ -36,13 +38,23 @@ public final class NodeGateway implements Gateway {
       LeaderTracker leaderTracker,
       Replica replica,
       Duration maximumQueryAge,
-      long termCacheBytes) {
+      long termCacheBytes,
+      Function<RangeReader, ReadCopies> copyFactory) {
     this.clusterId = clusterId;
     LeaderClient leader = new LeaderClient(loop, transport, leaderTracker);
     context =
-        new GatewayContext(environment, loop, transport, self, leaderTracker, leader, replica);
+        new GatewayContext(
+            environment,
+            loop,
+            transport,
+            self,
+            leaderTracker,
+            leader,
+            replica,
+            this::getReadCopies);
     snapshots = new SnapshotService(context, maximumQueryAge);
     reader = new RoutingRangeReader(context);
+    copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
     dictionary = new BlockingDictionary(resolver);
     committer = new Committer(context, resolver);
@@ -90,6 +102,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public RangeReader getRangeReader() {
     return reader;
+  }
+
+  @Override
+  public ReadCopies getReadCopies() {
+    return copies;
   }
 
   @Override

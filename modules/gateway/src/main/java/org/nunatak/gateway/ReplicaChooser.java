@@ -46,6 +46,14 @@ final class ReplicaChooser {
   private static final int NODE_AVERAGE_LENGTH = 4;
   private static final int CLUSTER_AVERAGE_LENGTH = 64;
 
+  /** A member of the cell holds more than a replica does, so later spans are likely to reuse it. */
+  private static final int CELL_BONUS = ZONE_BONUS + 1;
+
+  /** A node's replicas, or its copies of statements, which one read cannot combine with them. */
+  record Target(Peer peer, boolean isCopy) {}
+
+  private record Candidate(Target target, int bonus) {}
+
   /** The recent behaviour of one node. A lost update of a latency does no harm. */
   static final class NodeLoad {
     final AtomicInteger unansweredCount = new AtomicInteger();
@@ -92,47 +100,78 @@ final class ReplicaChooser {
    *
    * @throws StoreException if every replica of some range is in {@code excludedNodeIds}
    */
-  Map<Peer, List<Span>> assignSpans(List<Span> spans, long snapshot, Set<Long> excludedNodeIds) {
+  Map<Target, List<Span>> assignSpans(
+      List<Span> spans, long snapshot, Set<Long> excludedNodeIds, boolean usesCopies) {
+    List<ReadCopies.CellMember> members =
+        usesCopies ? context.getCopies().getCellMembers() : List.of();
     ClusterState state = context.getState();
     boolean isLocalUsable =
         snapshot <= context.replica().getAppliedPosition()
             && !excludedNodeIds.contains(context.self().nodeId());
     SpanSet localSpans = isLocalUsable ? context.replica().getServedSpans() : SpanSet.EMPTY;
     long seed = choiceCount.incrementAndGet();
-    Map<Peer, List<Span>> spansByPeer = new LinkedHashMap<>();
+    Map<Target, List<Span>> spansByTarget = new LinkedHashMap<>();
     for (Span span : spans) {
       for (Range range : state.getRangeMap().findRanges(span)) {
         Span part = span.intersect(range.span());
-        Peer peer =
+        Target target =
             localSpans.contains(part)
-                ? context.self()
-                : chooseReplica(range, state, excludedNodeIds, spansByPeer.keySet(), seed);
-        spansByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(part);
+                ? new Target(context.self(), false)
+                : chooseTarget(
+                    listCandidates(range, part, state, members),
+                    range,
+                    excludedNodeIds,
+                    spansByTarget.keySet(),
+                    seed);
+        spansByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(part);
       }
     }
-    return spansByPeer;
+    return spansByTarget;
   }
 
-  private Peer chooseReplica(
-      Range range, ClusterState state, Set<Long> excludedNodeIds, Set<Peer> usedPeers, long seed) {
-    Peer best = null;
-    double bestCost = Double.MAX_VALUE;
+  private List<Candidate> listCandidates(
+      Range range, Span part, ClusterState state, List<ReadCopies.CellMember> members) {
+    List<Candidate> candidates = new ArrayList<>();
     NodeInfo self = state.findNode(context.self().nodeId());
     // Read replicas must share the load of a hot range evenly, whatever their zones.
     String preferredZone = self != null && range.nonVoters().isEmpty() ? self.zone() : null;
     for (long nodeId : range.getFilledReplicas()) {
       NodeInfo node = state.findNode(nodeId);
-      if (node != null && !excludedNodeIds.contains(nodeId)) {
-        double tieBreaker = (HashCommon.murmurHash3(seed ^ nodeId) >>> 11) * 0x1p-53;
-        double cost =
-            getCost(nodeId)
-                + tieBreaker
-                - (usedPeers.contains(node.peer()) ? REUSE_BONUS : 0)
-                - (node.zone().equals(preferredZone) ? ZONE_BONUS : 0);
-        if (cost < bestCost) {
-          best = node.peer();
-          bestCost = cost;
-        }
+      if (node != null) {
+        candidates.add(
+            new Candidate(
+                new Target(node.peer(), false),
+                node.zone().equals(preferredZone) ? ZONE_BONUS : 0));
+      }
+    }
+    for (ReadCopies.CellMember member : members) {
+      if (member.served().contains(part)) {
+        candidates.add(
+            new Candidate(new Target(member.node().peer(), !part.isLexicon()), CELL_BONUS));
+      }
+    }
+    return candidates;
+  }
+
+  private Target chooseTarget(
+      List<Candidate> candidates,
+      Range range,
+      Set<Long> excludedNodeIds,
+      Set<Target> usedTargets,
+      long seed) {
+    Target best = null;
+    double bestCost = Double.MAX_VALUE;
+    for (Candidate candidate : candidates) {
+      long nodeId = candidate.target().peer().nodeId();
+      double tieBreaker = (HashCommon.murmurHash3(seed ^ nodeId) >>> 11) * 0x1p-53;
+      double cost =
+          getCost(nodeId)
+              + tieBreaker
+              - candidate.bonus()
+              - (usedTargets.contains(candidate.target()) ? REUSE_BONUS : 0);
+      if (cost < bestCost && !excludedNodeIds.contains(nodeId)) {
+        best = candidate.target();
+        bestCost = cost;
       }
     }
     if (best == null) {

@@ -102,12 +102,15 @@ final class RoutedRead<Q, R> {
       List<Span> spans, Set<Long> excludedNodeIds) {
     List<CompletableFuture<List<RangeReader.Part<R>>>> results = new ArrayList<>();
     try {
-      Map<Peer, List<Span>> spansByPeer = chooser.assignSpans(spans, snapshot, excludedNodeIds);
-      RoundTrace.recordRound(
-          endpoint.getName(),
-          spansByPeer.size() - (spansByPeer.containsKey(context.self()) ? 1 : 0));
-      spansByPeer.forEach(
-          (peer, group) -> results.add(new GroupRead(peer, group, excludedNodeIds).start()));
+      // A repeated read goes to the replicas, which are certain to have the data.
+      boolean usesCopies = endpoint.usesCopies() && excludedNodeIds.isEmpty();
+      Map<ReplicaChooser.Target, List<Span>> spansByTarget =
+          chooser.assignSpans(spans, snapshot, excludedNodeIds, usesCopies);
+      boolean hasLocalPart =
+          spansByTarget.containsKey(new ReplicaChooser.Target(context.self(), false));
+      RoundTrace.recordRound(endpoint.getName(), spansByTarget.size() - (hasLocalPart ? 1 : 0));
+      spansByTarget.forEach((target, group) ->
+          results.add(new GroupRead(target.peer(), group, excludedNodeIds).start()));
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }

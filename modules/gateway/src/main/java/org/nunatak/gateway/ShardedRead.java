@@ -33,8 +33,21 @@ final class ShardedRead<Q, R> {
       RangeReader reader,
       RpcMethod<Q, R> method,
       RangeReader.Handler<Q, R> handler) {
+    this(context, reader, method, handler, false);
+  }
+
+  /** With {@code usesCopies}, small batches use {@link RangeReader#registerWithCopies}. */
+  ShardedRead(
+      GatewayContext context,
+      RangeReader reader,
+      RpcMethod<Q, R> method,
+      RangeReader.Handler<Q, R> handler,
+      boolean usesCopies) {
     this.context = context;
-    smallOperation = reader.register(method, Runnable::run, handler);
+    smallOperation =
+        usesCopies
+            ? reader.registerWithCopies(method, Runnable::run, handler)
+            : reader.register(method, Runnable::run, handler);
     RpcMethod<Q, R> largeMethod =
         new RpcMethod<>(
             method.name() + ".large", method.requestCodec(), method.responseCodec(), true);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.StoreException;
@@ -69,7 +70,7 @@ final class SnapshotService {
 
   private CompletableFuture<Snapshot> pinSnapshot(long timestamp) {
     return context
-        .waitBrieflyForApplied(timestamp)
+        .waitForLocalData(timestamp)
         .thenApply(_ -> {
           if (context.getState().getNodes().isEmpty()) {
             throw new StoreException(
@@ -84,9 +85,11 @@ final class SnapshotService {
   private final class PinnedSnapshot implements Snapshot {
     final long startNanos = context.loop().getNanoTime();
     private final LocalRead read;
+    private final @Nullable LocalRead copyRead;
 
     PinnedSnapshot(LocalRead read) {
       this.read = read;
+      copyRead = context.getCopies().openRead(read.getTimestamp());
     }
 
     @Override
@@ -100,9 +103,17 @@ final class SnapshotService {
     }
 
     @Override
+    public @Nullable LocalRead getCopyRead() {
+      return copyRead;
+    }
+
+    @Override
     public void close() {
       if (pins.remove(this)) {
         read.close();
+        if (copyRead != null) {
+          copyRead.close();
+        }
       }
     }
   }

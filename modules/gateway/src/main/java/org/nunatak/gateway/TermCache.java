@@ -15,7 +15,7 @@ import org.nunatak.term.TermBatchBuilder;
  * <p>Each stripe appends its entries to a ring buffer, which overwrites the oldest. An entry that
  * is used shortly before that is appended again, which approximates least-recently-used eviction.
  */
-final class TermCache {
+public final class TermCache {
   /** A longer term is stored as an empty one, which records that fetching it again is useless. */
   static final int MAX_TERM_BYTES = 8192;
 
@@ -27,7 +27,7 @@ final class TermCache {
   private final Stripe[] stripes;
 
   /** Creates a cache that allocates its {@code capacityBytes} when it receives terms. */
-  TermCache(long capacityBytes) {
+  public TermCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     stripes =
         new Stripe[(int) Math.max(MIN_STRIPE_COUNT, Math.ceilDiv(capacityBytes, MAX_STRIPE_BYTES))];
@@ -39,14 +39,14 @@ final class TermCache {
    * Appends the term of {@code id} to the unfinished term of {@code target}, if that is not null.
    * Returns its length, which is 0 for a term that is too long, or -1 if the ID has no entry.
    */
-  int copyTerm(long id, @Nullable TermBatchBuilder target) {
+  public int copyTerm(long id, @Nullable TermBatchBuilder target) {
     long hash = HashCommon.murmurHash3(id);
     Stripe stripe = getStripe(hash);
     return stripe.isAllocated ? stripe.copyTerm(id, hash, target) : -1;
   }
 
   /** Adds the term of each of {@code ids}. */
-  void addTerms(long[] ids, TermBatch terms) {
+  public void addTerms(long[] ids, TermBatch terms) {
     for (int index = 0; index < ids.length; index++) {
       long hash = HashCommon.murmurHash3(ids[index]);
       int start = terms.getStart(index);

@@ -1,6 +1,7 @@
 package org.nunatak.lexicon;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.nunatak.runtime.VerifiableFiles;
@@ -92,6 +93,17 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
    * and no more once they reach {@code byteLimit} bytes. Thread-safe.
    */
   TermBatch readTerms(int shard, long firstIndex, int byteLimit);
+
+  /**
+   * Returns the files, oldest first. They hold all terms up to the last checkpoint. Thread-safe.
+   */
+  List<TermFile> listFiles();
+
+  /**
+   * Returns unverified bytes of a listed file, for a {@link TermFileSet}. Fails with {@code
+   * WRONG_NODE} if it is no longer in use. Blocking and thread-safe.
+   */
+  byte[] readFile(long number, long offset, int byteCount);
 
   /** Returns the stored size of a shard, with its indexes. Thread-safe. */
   long getByteCount(int shard);

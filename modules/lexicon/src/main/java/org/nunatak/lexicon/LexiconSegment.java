@@ -192,7 +192,8 @@ final class LexiconSegment implements AutoCloseable {
     return ByteBuffer.wrap(metadata);
   }
 
-  private byte[] copyBytes(long offset, int byteCount) {
+  /** Returns unverified bytes of the file. */
+  byte[] copyBytes(long offset, int byteCount) {
     checkRange(offset, byteCount);
     return file.getMemory().asSlice(offset, byteCount).toArray(ValueLayout.JAVA_BYTE);
   }

@@ -252,6 +252,28 @@ public final class LexiconStore implements Lexicon {
     return read(lookup -> lookup.readTerms(shard, firstIndex, byteLimit));
   }
 
+  @Override
+  public List<TermFile> listFiles() {
+    return segments.listSegments().stream()
+        .filter(segment -> segment.getDamagedRuns().isEmpty())
+        .map(TermFile::describeSegment)
+        .toList();
+  }
+
+  @Override
+  public byte[] readFile(long number, long offset, int byteCount) {
+    return read(_ -> {
+      for (LexiconSegment segment : segments.listSegments()) {
+        if (segment.getNumber() == number) {
+          segment.getFile().prefetch(offset, byteCount);
+          return segment.copyBytes(offset, byteCount);
+        }
+      }
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE, "lexicon segment %d has been replaced".formatted(number));
+    });
+  }
+
   private <T> T read(Function<TermLookup, T> operation) {
     try (var _ = shards.pinRuns()) {
       if (segments.isClosed()) {

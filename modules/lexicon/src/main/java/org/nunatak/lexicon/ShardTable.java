@@ -97,6 +97,10 @@ final class ShardTable {
     }
   }
 
+  synchronized void setRuns(int shard, List<? extends TermRun> runs) {
+    runsByShard.set(shard, runs.toArray(NO_RUNS));
+  }
+
   synchronized void clearShard(int shard) {
     runsByShard.set(shard, NO_RUNS);
   }

@@ -15,6 +15,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.log.StoredLog;
 import org.nunatak.placement.Placement;
+import org.nunatak.readcopy.NodeReadCopies;
 import org.nunatak.replica.DamageStatistics;
 import org.nunatak.replica.Replica;
 import org.nunatak.replica.ReplicaStorage;
@@ -40,6 +41,9 @@ final class ClusterNode implements Node {
 
   /** How many positions a node may lag behind the leader and still count as ready. */
   private static final long READY_LAG_LIMIT = 10_000;
+
+  /** The read copies get the cache memory divided by this. */
+  private static final int COPY_CACHE_DIVISOR = 4;
 
   private final EventLoop loop;
   private final ReplicaStorage storage;
@@ -123,7 +127,17 @@ final class ClusterNode implements Node {
             tracker,
             replica,
             settings.cluster().maximumQueryAge(),
-            settings.termCacheBytes());
+            settings.cacheBytes() - settings.cacheBytes() / COPY_CACHE_DIVISOR,
+            reader ->
+                new NodeReadCopies(
+                    environment,
+                    transport,
+                    peer,
+                    tracker,
+                    replica,
+                    reader,
+                    settings.cluster(),
+                    settings.cacheBytes() / COPY_CACHE_DIVISOR));
     discovery.setSuppliers(
         () -> new Discovery.Announcement(identity.clusterId(), true, peer, tracker.getLeader()),
         replica::getClusterState);
@@ -228,6 +242,7 @@ final class ClusterNode implements Node {
   @Override
   public void close() {
     sequencer.close();
+    gateway.getReadCopies().close();
     storage.close();
   }
 }

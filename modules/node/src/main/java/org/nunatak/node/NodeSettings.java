@@ -17,7 +17,7 @@ import org.nunatak.rpc.Peer;
  *     one
  * @param memtableBytes the memory for statement memtables
  * @param lexiconBytes the memory for the lexicon's write buffers and staged terms
- * @param termCacheBytes the memory for cached terms of shards on other nodes
+ * @param cacheBytes the memory for cached terms of shards on other nodes, and for the read copies
  */
 public record NodeSettings(
     String host,
@@ -28,7 +28,7 @@ public record NodeSettings(
     Duration foundingDelay,
     long memtableBytes,
     long lexiconBytes,
-    long termCacheBytes,
+    long cacheBytes,
     ClusterSettings cluster) {
   /** The distance from a node's HTTP port to its internal port. */
   public static final int INTERNAL_PORT_OFFSET = 1000;

@@ -10,11 +10,11 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
-import org.nunatak.cluster.ClusterState;
-import org.nunatak.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.ReadCopies;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.GraphSet;
@@ -89,7 +89,7 @@ public final class QueryEngine implements AutoCloseable {
                 scheduler,
                 pacer,
                 this::createMemory,
-                this::openSource,
+                (read, deadline) -> openSource(read, null, null, deadline),
                 (snapshot, deadline) -> termsFactory.apply(snapshot, deadline)));
   }
 
@@ -170,13 +170,7 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private int countColocatedNodes() {
-    ClusterState state = gateway.getClusterState();
-    NodeInfo self = state.findNode(gateway.getNodeId());
-    int nodeCount = 0;
-    for (NodeInfo node : state.getNodes()) {
-      nodeCount += self != null && node.peer().host().equals(self.peer().host()) ? 1 : 0;
-    }
-    return nodeCount;
+    return gateway.getClusterState().countColocatedNodes(gateway.getNodeId());
   }
 
   private RunningQuery admitQuery(QueryRequest request) {
@@ -190,11 +184,20 @@ public final class QueryEngine implements AutoCloseable {
     return new QueryMemory(memoryLimits, arrayPool);
   }
 
-  private StatementSource openSource(LocalRead read, Deadline deadline) {
+  private StatementSource openSource(
+      LocalRead read,
+      @Nullable LocalRead copyRead,
+      @Nullable ReadCopies copies,
+      Deadline deadline) {
     return read.getServedSpans().isComplete()
         ? new LocalSource(read)
         : new ClusterSource(
-            spanOperations, read, gateway.getClusterState().getRangeMap(), deadline);
+            spanOperations,
+            read,
+            copyRead,
+            copies,
+            gateway.getClusterState().getRangeMap(),
+            deadline);
   }
 
   private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
@@ -217,7 +220,11 @@ public final class QueryEngine implements AutoCloseable {
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
     StatementSource source =
-        openSource(request.snapshot().getLocalRead(), request.terms().getDeadline());
+        openSource(
+            request.snapshot().getLocalRead(),
+            request.snapshot().getCopyRead(),
+            gateway.getReadCopies(),
+            request.terms().getDeadline());
     if (request.addedQuads().length + request.retractedQuads().length > 0) {
       source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
     }

@@ -1,7 +1,7 @@
 package org.nunatak.replica;
 
 /** Why a range is copied, from the most to the least pressing reason. */
-enum CopyPriority {
+public enum CopyPriority {
   /** Commits may be waiting for the copy, so it is not throttled. */
   URGENT,
 

@@ -59,15 +59,7 @@ final class CopyServer {
     ReplicaContext.ConsistentView opened = context.openView();
     try (StoreView view = opened.view()) {
       checkSource(opened.state(), gap.span(), gap.throughPosition());
-      // A full copy takes all versions, because compaction may have merged older into newer ones.
-      long throughTimestamp = gap.afterTimestamp() == 0 ? Long.MAX_VALUE : gap.throughPosition();
-      StoreView.VersionChunk chunk =
-          view.exportVersions(
-              gap.span().keyspace().getOrder(),
-              gap.span().interval(),
-              gap.afterTimestamp(),
-              throughTimestamp,
-              copy.limit().byteCount());
+      StoreView.VersionChunk chunk = gap.exportVersions(view, copy.limit().byteCount());
       return new ReplicaMethods.CopiedVersions(
           chunk,
           context.getState().cluster().getWatermark(),

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Limits the bytes per second of the copies that a node receives, or sends. Thread-safe. */
-final class CopyThrottle {
+public final class CopyThrottle {
   /** The idle time that later transfers may make up for. It exceeds the callers' poll interval. */
   private static final long BURST_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -18,7 +18,7 @@ final class CopyThrottle {
   private long readyNanos;
 
   /** Creates a throttle of {@code bytesPerSecond}, where 0 means no limit. */
-  CopyThrottle(LongSupplier clock, long bytesPerSecond, BooleanSupplier isUnderPressure) {
+  public CopyThrottle(LongSupplier clock, long bytesPerSecond, BooleanSupplier isUnderPressure) {
     this.clock = clock;
     this.isUnderPressure = isUnderPressure;
     nanosPerByte = bytesPerSecond == 0 ? 0 : 1e9 / (double) bytesPerSecond;
@@ -26,12 +26,12 @@ final class CopyThrottle {
   }
 
   /** Returns how long the next transfer of {@code priority} must wait. */
-  synchronized long getDelayNanos(CopyPriority priority) {
+  public synchronized long getDelayNanos(CopyPriority priority) {
     return priority == CopyPriority.URGENT ? 0 : Math.max(0, readyNanos - clock.getAsLong());
   }
 
   /** Accounts for a transfer of {@code byteCount} bytes, and returns the time charged for it. */
-  long chargeBytes(long byteCount, CopyPriority priority) {
+  public long chargeBytes(long byteCount, CopyPriority priority) {
     int factor =
         switch (priority) {
           case URGENT -> 0;

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.nunatak.cluster.Gap;
+import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.VersionBatch;
 
 /**
  * The keys of one node. Immutable.
@@ -13,14 +16,16 @@ import org.nunatak.cluster.SpanSet;
  * @param stored the keys for which the node applies the log
  * @param served the stored keys that are in no gap
  */
-record Coverage(SpanSet stored, List<Gap> gaps, SpanSet served) {
-  static Coverage of(SpanSet stored, List<Gap> gaps) {
+public record Coverage(SpanSet stored, List<Gap> gaps, SpanSet served) {
+  private static final IndexOrder[] ORDERS = IndexOrder.values();
+
+  public static Coverage of(SpanSet stored, List<Gap> gaps) {
     SpanSet missing = SpanSet.of(gaps.stream().map(Gap::span).toList());
     return new Coverage(stored, List.copyOf(gaps), stored.subtract(missing));
   }
 
   /** Returns the coverage of {@code newStored}, with the parts of the gaps that lie in it. */
-  Coverage withStored(SpanSet newStored) {
+  public Coverage withStored(SpanSet newStored) {
     List<Gap> remaining = new ArrayList<>();
     for (Gap gap : gaps) {
       newStored.intersect(gap.span()).forEach(span -> remaining.add(gap.withSpan(span)));
@@ -28,14 +33,14 @@ record Coverage(SpanSet stored, List<Gap> gaps, SpanSet served) {
     return of(newStored, remaining);
   }
 
-  Coverage addGaps(List<Span> spans, long afterTimestamp, long throughPosition) {
+  public Coverage addGaps(List<Span> spans, long afterTimestamp, long throughPosition) {
     List<Gap> allGaps = new ArrayList<>(gaps);
     spans.forEach(span -> allGaps.add(new Gap(span, afterTimestamp, throughPosition)));
     return of(stored, allGaps);
   }
 
   /** Removes {@code span} from the gaps that satisfy {@code isAffected}. */
-  Coverage removeGaps(Span span, Predicate<Gap> isAffected) {
+  public Coverage removeGaps(Span span, Predicate<Gap> isAffected) {
     SpanSet removed = SpanSet.of(List.of(span));
     List<Gap> remaining = new ArrayList<>();
     for (Gap gap : gaps) {
@@ -63,6 +68,23 @@ record Coverage(SpanSet stored, List<Gap> gaps, SpanSet served) {
   /** Returns whether the node has everything in {@code span} up to {@code position}. */
   boolean isCompleteThrough(Span span, long position) {
     return stored.contains(span) && gaps.stream().noneMatch(gap -> gap.affects(span, position));
+  }
+
+  /** Adds the versions of the stored keys that {@code commit} changes to {@code versions}. */
+  public void addVersions(LogRecord.Commit commit, long position, VersionBatch versions) {
+    for (IndexOrder order : ORDERS) {
+      addVersions(order, commit.adds(), position, false, versions);
+      addVersions(order, commit.retractions(), position, true, versions);
+    }
+  }
+
+  private void addVersions(
+      IndexOrder order, long[] quads, long position, boolean isRetraction, VersionBatch versions) {
+    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+      if (stored.containsQuad(order, quads, offset)) {
+        versions.addVersion(order, quads, offset, position, isRetraction);
+      }
+    }
   }
 
   boolean hasStatementGap() {

@@ -8,6 +8,11 @@ import org.nunatak.storage.StoreView;
 
 /** This node's data at one snapshot. Thread-safe; keeps files open until it is closed. */
 public interface LocalRead extends AutoCloseable {
+  /** Returns a read of {@code view}, which it closes, that the balancer does not count as load. */
+  static LocalRead of(long timestamp, SpanSet served, StoreView view, Lexicon lexicon) {
+    return new ViewRead(timestamp, served, view, lexicon, null);
+  }
+
   long getTimestamp();
 
   /** Returns the keys for which this node has every commit up to the snapshot. */

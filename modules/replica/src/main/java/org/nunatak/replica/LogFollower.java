@@ -24,6 +24,7 @@ final class LogFollower implements LogSubscription.Subscriber {
   private @Nullable Source filterHolder;
 
   private volatile @Nullable Peer relay;
+  private @Nullable LogListener listener;
 
   LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
@@ -33,6 +34,14 @@ final class LogFollower implements LogSubscription.Subscriber {
   /** Returns the relay of the last request, or null if that went to a voter. Thread-safe. */
   @Nullable Peer getRelay() {
     return relay;
+  }
+
+  /** Requests the whole log for {@code newListener}, or only this node's part if that is null. */
+  void setListener(@Nullable LogListener newListener) {
+    listener = newListener;
+    if (newListener != null) {
+      newListener.handleLog(0, context.getState().position(), null);
+    }
   }
 
   @Override
@@ -64,6 +73,11 @@ final class LogFollower implements LogSubscription.Subscriber {
       relay = newRelay;
       relayChangeListener.run();
     }
+    if (listener != null) {
+      filterHolder = null;
+      return new LogFetch(
+          context.self().nodeId(), state.position(), state.hash(), LogFetch.UNFILTERED, null);
+    }
     List<Span> spans = source.equals(filterHolder) ? null : filter.getSpans();
     filterHolder = source;
     return new LogFetch(
@@ -73,7 +87,15 @@ final class LogFollower implements LogSubscription.Subscriber {
   @Override
   public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
     switch (response) {
-      case LogFetch.Advance advance -> context.writer().apply(advance);
+      case LogFetch.Advance advance -> {
+        if (listener != null) {
+          listener.handleLog(
+              context.getState().position(),
+              advance.position(),
+              isUnfiltered && advance instanceof LogFetch.Batch batch ? batch.entries() : null);
+        }
+        context.writer().apply(advance);
+      }
       case LogFetch.FilterRequired _ -> filterHolder = null;
       case LogFetch.Diverged(long expectedHash) ->
           throw new DivergenceException(

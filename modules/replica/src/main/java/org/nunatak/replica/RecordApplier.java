@@ -16,7 +16,6 @@ import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.VersionBatch;
 import org.nunatak.term.TermBatch;
@@ -28,7 +27,6 @@ import org.nunatak.term.TermIds;
  * thread, apart from {@link #getState}.
  */
 final class RecordApplier {
-  private static final IndexOrder[] ORDERS = IndexOrder.values();
 
   private final long nodeId;
   private final StatementStore store;
@@ -156,10 +154,7 @@ final class RecordApplier {
       publish(cluster, state.coverage());
     }
     switch (record) {
-      case LogRecord.Commit commit -> {
-        addVersions(commit.adds(), position, false);
-        addVersions(commit.retractions(), position, true);
-      }
+      case LogRecord.Commit commit -> state.coverage().addVersions(commit, position, versions);
       case LogRecord.Intern intern -> internTerms(intern, findSearchStarts(intern.predictedIds()));
       case LogRecord.SkipStagedTerms skip -> stagedBatches.removeTerms(skip);
       case LogRecord.InternStaged intern -> internStagedTerms(intern, position);
@@ -171,17 +166,6 @@ final class RecordApplier {
       case LogRecord.Checkpoint _ when isFirstRecord ->
           publish(cluster, Coverage.of(getAssignedSpans(), List.of()));
       default -> {}
-    }
-  }
-
-  private void addVersions(long[] quads, long timestamp, boolean isRetraction) {
-    SpanSet stored = state.coverage().stored();
-    for (IndexOrder order : ORDERS) {
-      for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-        if (stored.containsQuad(order, quads, offset)) {
-          versions.addVersion(order, quads, offset, timestamp, isRetraction);
-        }
-      }
     }
   }
 

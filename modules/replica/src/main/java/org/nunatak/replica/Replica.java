@@ -22,9 +22,11 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
 import org.nunatak.storage.StoreMaintenance;
+import org.nunatak.storage.StoreView;
 
 /**
  * The storage role of one node: it follows the log, copies what the log does not deliver, reports
@@ -178,6 +180,17 @@ public final class Replica {
         .findCollision(loadId, interval, afterTimestamp, throughTimestamp);
   }
 
+  /** See {@link StatementStore#exportLoadRows}. Blocking. */
+  public StoreView.VersionChunk exportLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
+    return context.storage().store.exportLoadRows(loadId, order, interval, byteLimit);
+  }
+
+  /** Receives the whole log from now on and passes it to {@code listener}; null ends that. */
+  public void setLogListener(@Nullable LogListener listener) {
+    context.loop().execute(() -> follower.setListener(listener));
+  }
+
   /** Completes when everything applied so far is in a checkpoint. */
   public CompletableFuture<Void> checkpoint() {
     return CompletableFuture.supplyAsync(context.writer()::requestCheckpoint, context.loop())
@@ -192,7 +205,8 @@ public final class Replica {
     return new ViewRead(timestamp, served, opened.view(), getLexicon(), isSampled ? sampler : null);
   }
 
-  private boolean isUnderPressure() {
+  /** Returns whether background work should yield to requests. */
+  public boolean isUnderPressure() {
     return pressureSignal.getAsBoolean();
   }
 

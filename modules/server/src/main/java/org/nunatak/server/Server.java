@@ -243,8 +243,10 @@ public final class Server implements AutoCloseable {
         settings.foundingDelay,
         memtableBytes / 2,
         memtableBytes / 2,
-        budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() * 7 / 8,
-        settings.shared.toClusterSettings());
+        Math.min(
+            budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() * 7 / 8,
+            Objects.requireNonNullElse(settings.shared.cacheBytes, Long.MAX_VALUE)),
+        settings.shared.toClusterSettings(budget));
   }
 
   private AccessPolicy createAccessPolicy(@Nullable NodeCredentials credentials)

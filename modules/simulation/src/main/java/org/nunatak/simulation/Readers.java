@@ -11,6 +11,7 @@ import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Snapshot;
+import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
@@ -22,6 +23,10 @@ final class Readers {
   static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final int DECODED_ROW_COUNT = 3;
+
+  /** Enough for a few reads to make a node copy what it reads. */
+  private static final int LOOKUPS_PER_READ = 200;
+
   private static final int BURST_REQUEST_COUNT = 50;
   private static final Duration BURST_INTERVAL = Duration.ofNanos(250_000);
 
@@ -109,15 +114,17 @@ final class Readers {
         .call(
             "read",
             _ -> {
-              List<Span> localSpans = snapshot.getLocalRead().getServedSpans().intersect(span);
-              if (!localSpans.isEmpty()) {
-                checkers
-                    .snapshotContents()
-                    .checkKeys(
-                        "a local read on " + session,
-                        timestamp,
-                        localSpans,
-                        Session.scanSpans(snapshot.getLocalRead(), localSpans));
+              checkLocalRead(session, "local read", snapshot.getLocalRead(), span);
+              LocalRead copyRead = snapshot.getCopyRead();
+              if (copyRead != null) {
+                checkLocalRead(session, "read of a copy", copyRead, span);
+              }
+              for (int count = 0; count < LOOKUPS_PER_READ; count++) {
+                session
+                    .getNode()
+                    .getGateway()
+                    .getReadCopies()
+                    .recordLookup(span.keyspace().getOrder(), span.getStart());
               }
               return session.getScan().read(timestamp, List.of(span), _ -> Empty.INSTANCE, TIMEOUT);
             })
@@ -128,6 +135,20 @@ final class Readers {
           return resolveIds(
               session, timestamp, Arrays.stream(ids).filter(id -> id != TermIds.UNBOUND).toArray());
         });
+  }
+
+  private void checkLocalRead(Session session, String kind, LocalRead read, Span span) {
+    List<Span> spans = read.getServedSpans().intersect(span);
+    if (!spans.isEmpty()) {
+      context.recorder().countEvent(kind);
+      checkers
+          .snapshotContents()
+          .checkKeys(
+              "a " + kind + " on " + session,
+              read.getTimestamp(),
+              spans,
+              Session.scanSpans(read, spans));
+    }
   }
 
   /** Decodes {@code ids}, which exist at {@code snapshot}, and looks their terms up again. */

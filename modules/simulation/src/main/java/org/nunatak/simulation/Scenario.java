@@ -48,7 +48,7 @@ record Scenario(
             Duration.ofSeconds(4),
             1L << random.nextInt(12, 17),
             true,
-            ClusterSettings.DEFAULTS.localCopyByteLimit(),
+            Choices.pick(random, List.of(0L, 8L << 10, 128L << 10, 1L << 30, 1L << 30)),
             Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)),
             SMALL_RELAY_THRESHOLD);
     return new Scenario(

@@ -45,7 +45,7 @@ final class Session {
     scan =
         node.getGateway()
             .getRangeReader()
-            .register(
+            .registerWithCopies(
                 SCAN, environment.getIoExecutor(), (read, spans, _) -> scanSpans(read, spans));
   }
 

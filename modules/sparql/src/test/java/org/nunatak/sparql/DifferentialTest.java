@@ -17,6 +17,7 @@ import org.apache.jena.sparql.exec.UpdateExec;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -78,6 +79,24 @@ class DifferentialTest {
     assertNoDifferences();
   }
 
+  /** The smaller budget holds only some chunks, so that reads combine copies and replicas. */
+  @ParameterizedTest
+  @ValueSource(longs = {16 << 10, 1 << 30})
+  void agreesWithJenaOnReadCopies(long copyByteLimit) throws InterruptedException {
+    forcedPlanCount = 1;
+    try (TestCluster cluster =
+        new TestCluster(directory, 6, createSettings(16 << 10, copyByteLimit), _ -> false)) {
+      RandomSparql warmUp = new RandomSparql(0, true);
+      cluster.runUpdate("INSERT DATA { " + warmUp.generateComponents(300) + " }");
+      cluster.waitUntilCopied();
+      for (int seed : getSeeds(3)) {
+        RandomSparql generator = new RandomSparql(seed, false);
+        compareRequests(cluster, generator, generator.generateQuads(150), 100);
+      }
+    }
+    assertNoDifferences();
+  }
+
   /** The joins are large enough for eager aggregation, sort cutoffs and parallel serialization. */
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ALWAYS"})
@@ -130,6 +149,10 @@ class DifferentialTest {
   }
 
   private static ClusterSettings createSettings(long rangeByteLimit) {
+    return createSettings(rangeByteLimit, 0);
+  }
+
+  private static ClusterSettings createSettings(long rangeByteLimit, long copyByteLimit) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     return new ClusterSettings(
         3,
@@ -139,7 +162,10 @@ class DifferentialTest {
         defaults.repairDelay(),
         defaults.loadTimeout(),
         rangeByteLimit,
-        true);
+        true,
+        copyByteLimit,
+        defaults.copyBytesPerSecond(),
+        defaults.relayThreshold());
   }
 
   private void assertNoDifferences() {

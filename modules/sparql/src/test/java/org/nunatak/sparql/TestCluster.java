@@ -1,5 +1,7 @@
 package org.nunatak.sparql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -105,6 +107,21 @@ final class TestCluster implements AutoCloseable {
    */
   void setRowCountDistortion(LongUnaryOperator distortion) {
     engines.forEach(engine -> engine.getStatistics().setRowCountDistortion(distortion));
+  }
+
+  /** Runs queries until every node has read copies of statements. */
+  void waitUntilCopied() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    for (int index = 0; index < services.size(); index++) {
+      while (cluster.getGateway(index).getReadCopies().getStatistics().statementBytes() == 0) {
+        assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+        runQuery(
+            "SELECT * { ?s ?p ?o . ?o ?q ?r . ?t ?p ?r } LIMIT 1",
+            ResultFormat.TSV,
+            createOptions());
+        Thread.sleep(1);
+      }
+    }
   }
 
   LocalCluster getCluster() {

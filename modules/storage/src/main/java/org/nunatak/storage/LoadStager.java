@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DiskFile;
@@ -195,17 +196,15 @@ final class LoadStager {
     return load.sealResult.copy();
   }
 
-  /** Returns the SPO files of a sealed load that hold retractions, with a reference to each. */
-  synchronized List<SegmentFile> retainRetractionFiles(long loadId) {
+  /** Returns the files of a sealed load that satisfy {@code filter}, with a reference to each. */
+  synchronized List<SegmentFile> retainSealedFiles(
+      long loadId, IndexOrder order, Predicate<SegmentFile> filter) {
     Load load = loads.get(loadId);
     if (load == null || load.sealed == null) {
       throw new StoreException(
           StoreException.Code.WRONG_NODE, "load %d is not sealed here".formatted(loadId));
     }
-    List<SegmentFile> files =
-        load.sealed.getRun(IndexOrder.SPO).stream()
-            .filter(file -> file.getSegment().getRetractionCount() > 0)
-            .toList();
+    List<SegmentFile> files = load.sealed.getRun(order).stream().filter(filter).toList();
     files.forEach(SegmentFile::retain);
     return files;
   }

@@ -3,9 +3,11 @@ package org.nunatak.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -238,7 +240,9 @@ public final class LsmStore implements StatementStore {
   @Override
   public @Nullable Key findCollision(
       long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
-    List<SegmentFile> files = loads.retainRetractionFiles(loadId);
+    List<SegmentFile> files =
+        loads.retainSealedFiles(
+            loadId, IndexOrder.SPO, file -> file.getSegment().getRetractionCount() > 0);
     if (files.isEmpty()) {
       return null;
     }
@@ -272,6 +276,44 @@ public final class LsmStore implements StatementStore {
             });
     compactor.requestCompaction();
     return isPublished;
+  }
+
+  @Override
+  public StoreView.VersionChunk exportLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
+    List<SegmentFile> files =
+        loads.retainSealedFiles(
+            loadId, order, file -> Slice.of(file, 0).getBounds().overlaps(interval));
+    try {
+      return VersionCursor.mergeSegments(Lists.transform(files, SegmentFile::getSegment), interval)
+          .encodeChunk(interval.end(), byteLimit, 0);
+    } finally {
+      files.forEach(SegmentFile::release);
+    }
+  }
+
+  @Override
+  public CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, byte[] chunk) {
+    List<SegmentFile> files = new ArrayList<>();
+    return directory
+        .runTask(() -> files.addAll(writeChunk(Segment.verifyReceivedBytes(chunk), chunk)))
+        .thenApply(_ -> new DetachedRun(order, files));
+  }
+
+  @Override
+  public void publishRuns(List<DetachedRun> runs, long timestamp) {
+    for (IndexOrder order : IndexOrder.values()) {
+      List<SegmentFile> files =
+          runs.stream()
+              .filter(run -> run.order == order)
+              .flatMap(run -> run.files.stream())
+              .sorted(Comparator.comparing(file -> file.getSegment().getKey(0)))
+              .toList();
+      if (!files.isEmpty()) {
+        states.addRun(order, Slice.ofAll(files, timestamp));
+      }
+    }
+    compactor.requestCompaction();
   }
 
   @Override
@@ -335,14 +377,19 @@ public final class LsmStore implements StatementStore {
 
   private void importChunk(StateManager.Task task, byte[] chunk) {
     Segment segment = Segment.verifyReceivedBytes(chunk);
-    List<SegmentFile> files =
-        segment.getRowCount() == 0 ? List.of() : List.of(directory.writeSegment("imported", chunk));
+    List<SegmentFile> files = writeChunk(segment, chunk);
     Rewrite rewrite = new Rewrite(List.of(), files, List.of(), 0, segment.getCollectedTimestamp());
     try {
       states.installImport(task, rewrite);
     } finally {
       rewrite.releaseFiles();
     }
+  }
+
+  private List<SegmentFile> writeChunk(Segment segment, byte[] chunk) {
+    return segment.getRowCount() == 0
+        ? List.of()
+        : List.of(directory.writeSegment("imported", chunk));
   }
 
   private long countMemtableBytes(boolean includesFrozen) {

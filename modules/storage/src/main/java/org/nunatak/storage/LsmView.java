@@ -50,20 +50,9 @@ final class LsmView implements StoreView {
       long afterTimestamp,
       long throughTimestamp,
       int byteLimit) {
-    VersionCursor cursor =
-        selectChanges(order, afterTimestamp, throughTimestamp).openVersionCursor(interval);
-    SegmentEncoder encoder = new SegmentEncoder();
-    Key end = interval.end();
-    while (cursor.advance()) {
-      if (cursor.isNewKey()
-          && encoder.getRowCount() > 0
-          && encoder.getEncodedByteCount() >= byteLimit) {
-        end = Key.of(cursor.row, 0);
-        break;
-      }
-      encoder.addVersion(cursor.row, cursor.getVersion());
-    }
-    return new VersionChunk(encoder.finish(indexes.getCollectedTimestamp()), end);
+    return selectChanges(order, afterTimestamp, throughTimestamp)
+        .openVersionCursor(interval)
+        .encodeChunk(interval.end(), byteLimit, indexes.getCollectedTimestamp());
   }
 
   /** Selects the versions in (afterTimestamp, throughTimestamp], if all of them still exist. */

@@ -1,5 +1,6 @@
 package org.nunatak.storage;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,19 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    * key. Returns false, and discards the load, if it is not sealed here.
    */
   boolean publishLoad(long loadId, long timestamp);
+
+  /**
+   * Encodes the rows that a sealed load has in a prefix of {@code interval}. Fails with {@code
+   * WRONG_NODE} unless the load is sealed and unpublished. Blocking and thread-safe.
+   */
+  StoreView.VersionChunk exportLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, int byteLimit);
+
+  /** Stores a chunk from {@link #exportLoadRows}, which a restart does not recover. Thread-safe. */
+  CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, byte[] chunk);
+
+  /** Adds the rows of {@code runs}, which do not overlap, at {@code timestamp}. */
+  void publishRuns(List<DetachedRun> runs, long timestamp);
 
   /** Deletes the staged data of every unpublished load that {@code isOpen} rejects. */
   void discardLoads(LongPredicate isOpen);

@@ -59,6 +59,20 @@ final class VersionCursor {
     }
   }
 
+  /**
+   * Encodes the following keys until they reach {@code byteLimit}; the cursor ends at {@code end}.
+   */
+  StoreView.VersionChunk encodeChunk(Key end, int byteLimit, long collectedTimestamp) {
+    SegmentEncoder encoder = new SegmentEncoder();
+    while (advance()) {
+      if (isNewKey && encoder.getRowCount() > 0 && encoder.getEncodedByteCount() >= byteLimit) {
+        return new StoreView.VersionChunk(encoder.finish(collectedTimestamp), Key.of(row, 0));
+      }
+      encoder.addVersion(row, getVersion());
+    }
+    return new StoreView.VersionChunk(encoder.finish(collectedTimestamp), end);
+  }
+
   /** Returns whether the current row is the newest version of its key. */
   boolean isNewKey() {
     return isNewKey;

@@ -3,6 +3,7 @@ package org.nunatak.query.access;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,8 @@ final class ClusterReader implements RowReader {
   private final IndexOrder order;
   private final Keyspace keyspace;
   private final Star star;
-  private @Nullable RowReader localReader;
+  private final IdentityHashMap<LocalData.Store, RowReader> localReaders = new IdentityHashMap<>(2);
+  private @Nullable Long filterHint;
   private @Nullable RowReader delegate;
   private ArrayDeque<Piece> pieces = new ArrayDeque<>();
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
@@ -72,14 +74,16 @@ final class ClusterReader implements RowReader {
 
   @Override
   public void setFilterHint(long value) {
-    getLocalReader().setFilterHint(value);
+    filterHint = value;
+    localReaders.values().forEach(reader -> reader.setFilterHint(value));
   }
 
-  private RowReader getLocalReader() {
-    if (localReader == null) {
-      localReader = source.getLocalSource().openReader(order);
+  private RowReader openLocalReader(LocalData.Store store) {
+    RowReader reader = store.source().openReader(order);
+    if (filterHint != null) {
+      reader.setFilterHint(filterHint);
     }
-    return localReader;
+    return reader;
   }
 
   @Override
@@ -92,8 +96,9 @@ final class ClusterReader implements RowReader {
     pieces.clear();
     pageOffset = 0;
     delegate = null;
-    if (source.servesSpans(spans)) {
-      delegate = getLocalReader();
+    LocalData.Store store = source.getLocalData().findStore(spans);
+    if (store != null) {
+      delegate = localReaders.computeIfAbsent(store, this::openLocalReader);
     } else {
       spans.forEach(span -> pieces.add(new Piece(span, null)));
     }
@@ -149,7 +154,8 @@ final class ClusterReader implements RowReader {
   }
 
   boolean servesPrefixes(Prefixes probes, int firstIndex) {
-    return source.servesSpans(source.coverPrefixes(keyspace, probes, firstIndex));
+    return source.getLocalData().findStore(source.coverPrefixes(keyspace, probes, firstIndex))
+        != null;
   }
 
   /** Returns all columns after {@code probes} in one round, or null if that does not suffice. */

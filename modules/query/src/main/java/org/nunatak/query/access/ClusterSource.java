@@ -4,16 +4,19 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.RangeReader;
+import org.nunatak.gateway.ReadCopies;
 import org.nunatak.query.access.SpanMessages.Counts;
 import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Request;
@@ -23,26 +26,43 @@ import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
 
-/** Reads the keys that this node serves from its store, and the others from their replicas. */
+/**
+ * Reads the keys that this node serves or has copied from its own files, and the others from their
+ * replicas.
+ */
 public final class ClusterSource implements StatementSource {
 
+  /** Later seeks belong to a large query, which a copy would not spare many messages. */
+  private static final int MAX_SAMPLED_SEEK_COUNT = 32;
+
   private final SpanOperations operations;
-  private final LocalRead read;
-  private final LocalSource localSource;
+  private final long snapshot;
+  private final LocalData local;
+  private final @Nullable ReadCopies copies;
   private final RangeMap rangeMap;
   private final Deadline deadline;
   private final StarCache subjectStars = new StarCache();
   private final StarCache objectStars = new StarCache();
   private final AtomicLong messageCount = new AtomicLong();
 
+  /** A lost update does no harm. */
+  private int sampledSeekCount;
+
   /** The answer for one span. */
   record SpanResult<T>(Span span, T value) {}
 
+  /** Creates a source that reports its first seeks to {@code copies}, unless that is null. */
   public ClusterSource(
-      SpanOperations operations, LocalRead read, RangeMap rangeMap, Deadline deadline) {
+      SpanOperations operations,
+      LocalRead read,
+      @Nullable LocalRead copyRead,
+      @Nullable ReadCopies copies,
+      RangeMap rangeMap,
+      Deadline deadline) {
     this.operations = operations;
-    this.read = read;
-    this.localSource = new LocalSource(read);
+    this.snapshot = read.getTimestamp();
+    this.local = new LocalData(read, copyRead);
+    this.copies = copies;
     this.rangeMap = rangeMap;
     this.deadline = deadline;
   }
@@ -54,21 +74,42 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public boolean isLocal() {
-    return servesOrder(IndexOrder.SPO) && servesOrder(IndexOrder.POS);
+    return local.findStore(IndexOrder.SPO) != null && local.findStore(IndexOrder.POS) != null;
   }
 
   @Override
   public RowReader openReader(IndexOrder order) {
-    return servesOrder(order)
-        ? localSource.openReader(order)
-        : new ClusterReader(this, order, Star.NONE);
+    LocalData.Store store = local.findStore(order);
+    return addSampling(
+        order,
+        store != null
+            ? store.source().openReader(order)
+            : new ClusterReader(this, order, Star.NONE));
   }
 
   @Override
   public RowReader openStarReader(IndexOrder order, Star star) {
-    if (servesOrder(order)) {
-      return localSource.openReader(order);
+    return local.findStore(order) != null
+        ? openReader(order)
+        : addSampling(order, openRemoteStarReader(order, star));
+  }
+
+  private RowReader addSampling(IndexOrder order, RowReader reader) {
+    ReadCopies target = copies;
+    if (target == null || sampledSeekCount >= MAX_SAMPLED_SEEK_COUNT) {
+      return reader;
     }
+    return new SampledReader(
+        reader,
+        key -> {
+          if (sampledSeekCount < MAX_SAMPLED_SEEK_COUNT) {
+            sampledSeekCount++;
+            target.recordLookup(order, key);
+          }
+        });
+  }
+
+  private RowReader openRemoteStarReader(IndexOrder order, Star star) {
     ClusterReader reader = new ClusterReader(this, order, star);
     if (order == IndexOrder.SPO) {
       return new StarReader(reader, subjectStars, order, star);
@@ -80,8 +121,9 @@ public final class ClusterSource implements StatementSource {
 
   @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
-    return servesOrder(order)
-        ? localSource.estimateRowCounts(order, prefixes)
+    LocalData.Store store = local.findStore(order);
+    return store != null
+        ? store.source().estimateRowCounts(order, prefixes)
         : estimateRemoteRowCounts(order, prefixes);
   }
 
@@ -93,14 +135,15 @@ public final class ClusterSource implements StatementSource {
   @Override
   public CompletableFuture<Long> requestRowCount(IndexOrder order, List<KeyInterval> intervals) {
     List<Span> spans = cutIntervals(Keyspace.of(order), intervals);
-    if (servesSpans(spans)) {
-      return localSource.requestRowCount(order, intervals);
+    LocalData.Store store = local.findStore(spans);
+    if (store != null) {
+      return store.source().requestRowCount(order, intervals);
     }
     deadline.checkActive();
     return operations
         .estimate
         .read(
-            read.getTimestamp(),
+            snapshot,
             spans,
             group -> Request.create(Prefixes.EMPTY_PREFIX, group, 0, 0, Star.NONE),
             deadline.getRemaining())
@@ -157,34 +200,22 @@ public final class ClusterSource implements StatementSource {
     return operations;
   }
 
-  LocalSource getLocalSource() {
-    return localSource;
+  LocalData getLocalData() {
+    return local;
   }
 
-  private boolean servesOrder(IndexOrder order) {
-    return read.getServedSpans().containsAll(Keyspace.of(order));
-  }
-
-  boolean servesSpans(List<Span> spans) {
-    for (Span span : spans) {
-      if (!servesSpan(span)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean servesSpan(Span span) {
-    return read.getServedSpans().contains(span);
-  }
-
-  /** Returns one span per range that holds keys of the prefixes from {@code firstIndex} on. */
+  /**
+   * Returns the keys of the prefixes from {@code firstIndex} on, as one span per range and copy.
+   */
   List<Span> coverPrefixes(Keyspace keyspace, Prefixes prefixes, int firstIndex) {
     List<Span> spans = new ArrayList<>();
     Key position = Key.MIN;
     for (int index = firstIndex; index < prefixes.count(); ) {
       Key start = Comparators.max(position, prefixes.getStart(index));
-      position = rangeMap.findRange(keyspace, start).span().getEnd();
+      position =
+          Comparators.min(
+              rangeMap.findRange(keyspace, start).span().getEnd(),
+              local.findNextCopyBound(keyspace, start));
       Key end = prefixes.getEnd(prefixes.findFirstStartingFrom(position) - 1);
       spans.add(Span.of(keyspace, start, Comparators.min(position, end)));
       index = prefixes.findFirstEndingAfter(position);
@@ -213,19 +244,23 @@ public final class ClusterSource implements StatementSource {
       Function<List<Span>, Q> createRequest,
       Function<R, List<T>> getSpanValues) {
     deadline.checkActive();
-    List<Span> localSpans = new ArrayList<>();
     List<Span> remoteSpans = new ArrayList<>();
-    spans.forEach(span -> (servesSpan(span) ? localSpans : remoteSpans).add(span));
+    IdentityHashMap<LocalData.Store, List<Span>> spansByStore = new IdentityHashMap<>(2);
+    for (Span span : spans) {
+      LocalData.Store store = local.findStore(List.of(span));
+      (store == null ? remoteSpans : spansByStore.computeIfAbsent(store, _ -> new ArrayList<>()))
+          .add(span);
+    }
     CompletableFuture<List<RangeReader.Part<R>>> replies =
         remoteSpans.isEmpty()
             ? CompletableFuture.completedFuture(List.of())
-            : operation.read(
-                read.getTimestamp(), remoteSpans, createRequest, deadline.getRemaining());
+            : operation.read(snapshot, remoteSpans, createRequest, deadline.getRemaining());
     List<RangeReader.Part<R>> parts = new ArrayList<>();
-    if (!localSpans.isEmpty()) {
-      R response = handler.handle(read, localSpans, createRequest.apply(localSpans));
-      parts.add(new RangeReader.Part<>(localSpans, response));
-    }
+    spansByStore.forEach((store, localSpans) ->
+        parts.add(
+            new RangeReader.Part<>(
+                localSpans,
+                handler.handle(store.read(), localSpans, createRequest.apply(localSpans)))));
     List<RangeReader.Part<R>> remoteParts = Futures.await(replies);
     messageCount.addAndGet(remoteParts.size());
     parts.addAll(remoteParts);

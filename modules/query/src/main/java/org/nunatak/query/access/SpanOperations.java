@@ -34,7 +34,7 @@ public final class SpanOperations implements AutoCloseable {
     termLoader = new RowTermLoader(rowTerms);
     Executor shortExecutor = Runnable::run;
     shortRead =
-        reader.register(
+        reader.registerWithCopies(
             new RpcMethod<>("query.read", PageCodecs.REQUEST, PageCodecs.PAGES, false),
             shortExecutor,
             this::readPagesWithTerms);

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
+import org.nunatak.gateway.ReadCopies;
 import org.nunatak.node.Node;
 import org.nunatak.replica.DamageStatistics;
 import org.nunatak.runtime.MemoryBudget;
@@ -59,6 +60,7 @@ public final class NodeMetrics implements AutoCloseable {
           .register(registry);
     }
 
+    addCopyGauges(node.getGateway().getReadCopies());
     addStoreGauges(
         Suppliers.memoizeWithExpiration(
             node.getStoreMaintenance()::getStatistics, STATUS_CACHE_DURATION));
@@ -166,6 +168,25 @@ public final class NodeMetrics implements AutoCloseable {
         "damage.unrepaired",
         "1 if the node has damaged files that no reachable node can replace",
         () -> damage.get().hasUnrepairedDamage() ? 1 : 0);
+  }
+
+  private void addCopyGauges(ReadCopies copies) {
+    addGauge(
+        "copies.statement.bytes",
+        "Statements in read copies",
+        () -> copies.getStatistics().statementBytes());
+    addGauge(
+        "copies.term.bytes",
+        "Lexicon files in read copies",
+        () -> copies.getStatistics().termBytes());
+    addGauge(
+        "copies.budget.bytes",
+        "What the read copies may take, or 0 while there are none",
+        () -> copies.getStatistics().budgetBytes());
+    addGauge(
+        "copies.filling",
+        "1 while planned read copies are being fetched",
+        () -> copies.getStatistics().isFilling() ? 1 : 0);
   }
 
   private void addStoreGauges(Supplier<StoreMaintenance.Statistics> store) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.load.parse.JsonLdContext;
@@ -309,11 +310,18 @@ public final class SharedSettings {
   @Option(
       names = "--max-local-copy-size",
       paramLabel = "SIZE",
-      defaultValue = "8g",
       converter = Units.SizeConverter.class,
       description =
-          "Most data that a busy cluster of fewer than twice replication-factor nodes copies to every node; 0 turns that off.")
-  public long maximumLocalCopyBytes;
+          "Disk space of a node's read copies; 0 turns them off. Default: about twice memory. They never take more than half of the free space.")
+  public @Nullable Long maximumLocalCopyBytes;
+
+  @Option(
+      names = "--cache-size",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description =
+          "Heap for terms of other nodes and for the newest part of the read copies. Default and maximum: a seventh of the heap.")
+  public @Nullable Long cacheBytes;
 
   @Option(
       names = "--max-copy-rate",
@@ -349,7 +357,7 @@ public final class SharedSettings {
           "For experiments: delay that is added to each round trip between nodes, so that a local cluster behaves like one across zones.")
   public @Nullable Duration addedRoundTrip;
 
-  public ClusterSettings toClusterSettings() {
+  public ClusterSettings toClusterSettings(MemoryBudget budget) {
     return new ClusterSettings(
         replicationFactor,
         retention,
@@ -359,7 +367,7 @@ public final class SharedSettings {
         loadTimeout,
         maximumRangeBytes,
         balancingEnabled,
-        maximumLocalCopyBytes,
+        Objects.requireNonNullElse(maximumLocalCopyBytes, budget.getHeapBytes() * 8 / 3),
         maximumCopyBytesPerSecond,
         relayThreshold);
   }

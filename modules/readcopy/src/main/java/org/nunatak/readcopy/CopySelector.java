@@ -1,0 +1,145 @@
+package org.nunatak.readcopy;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.gateway.RangeReader;
+import org.nunatak.term.TermIds;
+
+/**
+ * Turns this node's lookups into plans, and measures the data for that. Confined to the copy loop.
+ */
+final class CopySelector {
+  private static final Duration HALF_LIFE = Duration.ofMinutes(5);
+
+  /** Copying starts at this many recent lookups: a burst of queries, or one lookup per second. */
+  private static final double START_LOOKUP_COUNT = 500;
+
+  /** Copies are discarded below this count, about an hour after the last query. */
+  private static final double STOP_LOOKUP_COUNT = 1;
+
+  private static final Duration MEASUREMENT_INTERVAL = Duration.ofSeconds(30);
+  private static final int MIN_CHUNKS_PER_BUDGET = 256;
+  private static final int MAX_CHUNKS_PER_RANGE = 256;
+
+  private final CopyContext context;
+  private final CopySources sources;
+  private final long rangeByteLimit;
+  private DemandTable demand = new DemandTable();
+  private long[] bytesByShard = new long[0];
+  private CopyPlan plan = CopyPlan.EMPTY;
+  private boolean isActive;
+  private boolean isMeasuring;
+  private long nextMeasurementNanos;
+  private long lastUpdateNanos;
+
+  CopySelector(CopyContext context, CopySources sources, long rangeByteLimit) {
+    this.context = context;
+    this.sources = sources;
+    this.rangeByteLimit = rangeByteLimit;
+    lastUpdateNanos = context.loop().getNanoTime();
+    nextMeasurementNanos = lastUpdateNanos;
+  }
+
+  /** Takes the new lookups of {@code sampler}, and returns whether copies are worthwhile. */
+  boolean updateDemand(LookupSampler sampler) {
+    long nowNanos = context.loop().getNanoTime();
+    demand.decayLookups(Math.pow(0.5, (double) (nowNanos - lastUpdateNanos) / HALF_LIFE.toNanos()));
+    lastUpdateNanos = nowNanos;
+    sampler.drainSamples(
+        (lookup, count) -> demand.addLookups(Keyspace.of(lookup.order()), lookup.key(), count));
+    double lookupCount =
+        demand.listChunks().stream().mapToDouble(DemandTable.Chunk::lookupCount).sum();
+    boolean wasActive = isActive;
+    isActive =
+        lookupCount >= (wasActive ? STOP_LOOKUP_COUNT : START_LOOKUP_COUNT)
+            && !context.replica().getServedSpans().isComplete();
+    if (wasActive && !isActive) {
+      demand = new DemandTable();
+      plan = CopyPlan.EMPTY;
+    }
+    return isActive;
+  }
+
+  /** Returns a plan within {@code budgetBytes}, which is the previous one until sizes are known. */
+  CopyPlan updatePlan(Cell cell, long budgetBytes) {
+    List<DemandTable.Chunk> chunks = demand.listChunks();
+    boolean isMeasured =
+        chunks.stream().noneMatch(chunk -> chunk.byteCount() == DemandTable.UNMEASURED);
+    if (!isMeasuring && (!isMeasured || context.loop().getNanoTime() - nextMeasurementNanos >= 0)) {
+      measureChunks(chunks, budgetBytes);
+    }
+    if (isMeasured) {
+      RangeMap rangeMap = context.getState().getRangeMap();
+      plan =
+          new CopyPlanner(chunks, listLexiconGroups(rangeMap), rangeMap, cell, plan, budgetBytes)
+              .createPlan(context.environment().getRandom());
+    }
+    return plan;
+  }
+
+  private List<CopyPlanner.LexiconGroup> listLexiconGroups(RangeMap rangeMap) {
+    Map<List<Long>, List<Span>> spansByVoters = new LinkedHashMap<>();
+    rangeMap
+        .getRanges(Keyspace.LEXICON)
+        .forEach(range ->
+            spansByVoters
+                .computeIfAbsent(range.voters(), _ -> new ArrayList<>())
+                .add(range.span()));
+    return spansByVoters.values().stream()
+        .map(spans ->
+            new CopyPlanner.LexiconGroup(
+                spans,
+                spans.stream()
+                    .flatMapToInt(Span::getShards)
+                    .mapToLong(shard -> bytesByShard[shard])
+                    .sum()))
+        .toList();
+  }
+
+  private void measureChunks(List<DemandTable.Chunk> chunks, long budgetBytes) {
+    isMeasuring = true;
+    List<Span> spans = new ArrayList<>(Lists.transform(chunks, DemandTable.Chunk::span));
+    spans.add(Span.ofAll(Keyspace.LEXICON));
+    long pieceBytes =
+        Math.max(
+            Math.min(context.chunkBytes(), budgetBytes / MIN_CHUNKS_PER_BUDGET),
+            rangeByteLimit / MAX_CHUNKS_PER_RANGE + 1);
+    DemandTable measured = demand;
+    Futures.onCompletion(
+        sources.sizes.read(
+            RangeReader.ANY_SNAPSHOT, spans, _ -> pieceBytes, CopyContext.CALL_TIMEOUT),
+        context.loop(),
+        replies -> {
+          isMeasuring = false;
+          nextMeasurementNanos = context.loop().getNanoTime() + MEASUREMENT_INTERVAL.toNanos();
+          setSizes(
+              measured,
+              replies.stream().flatMap(reply -> reply.response().pieces().stream()).toList());
+        },
+        _ -> isMeasuring = false);
+  }
+
+  private void setSizes(DemandTable measured, List<CopySources.SpanSize> pieces) {
+    measured.setSizes(pieces.stream().filter(piece -> !piece.span().isLexicon()).toList());
+    bytesByShard = new long[TermIds.SHARD_COUNT];
+    for (CopySources.SpanSize piece : pieces) {
+      Span span = piece.span();
+      if (span.isLexicon() && span.getFirstShard() < span.getEndShard()) {
+        Arrays.fill(
+            bytesByShard,
+            span.getFirstShard(),
+            span.getEndShard(),
+            piece.byteCount() / (span.getEndShard() - span.getFirstShard()));
+      }
+    }
+  }
+}

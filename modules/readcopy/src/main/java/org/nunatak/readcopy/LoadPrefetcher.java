@@ -1,0 +1,183 @@
+package org.nunatak.readcopy;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Empty;
+import org.nunatak.storage.DetachedRun;
+import org.nunatak.storage.StoreView;
+
+/**
+ * Fetches the copied part of a sealed load before its publication, so that the copies need not stop
+ * serving then. Confined to the copy loop.
+ */
+final class LoadPrefetcher implements AutoCloseable {
+  private static final int MAX_FETCH_COUNT = 3;
+
+  /** The rows that {@code sourceId} had sealed for {@code span}. */
+  private record Piece(Span span, long sourceId, DetachedRun run) {}
+
+  private static final class Load {
+    final Deque<LogRecord.StagedSpan> missingSpans = new ArrayDeque<>();
+    final List<Piece> pieces = new ArrayList<>();
+    final CompletableFuture<Empty> completion = new CompletableFuture<>();
+    int fetchCount;
+  }
+
+  private final CopyContext context;
+  private final StatementCopies copies;
+  private final TransferPacer pacer;
+  private final Map<Long, Load> loadsById = new TreeMap<>();
+
+  LoadPrefetcher(CopyContext context, StatementCopies copies, TransferPacer pacer) {
+    this.context = context;
+    this.copies = copies;
+    this.pacer = pacer;
+  }
+
+  /** Starts to fetch a load that is about to be published, and completes once it is fetched. */
+  CompletableFuture<Empty> addLoad(LogRecord.Publish publish) {
+    Load load = loadsById.get(publish.loadId());
+    if (load == null) {
+      load = new Load();
+      List<LogRecord.StagedSpan> spans = new ArrayList<>();
+      for (LogRecord.StagedSpan staged : publish.spans()) {
+        copies
+            .getCoverage()
+            .stored()
+            .intersect(staged.span())
+            .forEach(span -> spans.add(new LogRecord.StagedSpan(span, staged.nodeIds())));
+      }
+      Collections.shuffle(spans, context.environment().getRandom());
+      load.missingSpans.addAll(spans);
+      loadsById.put(publish.loadId(), load);
+    }
+    startFetches();
+    return load.completion;
+  }
+
+  /** Returns whether a load is announced. A chunk added now would lack its rows. */
+  boolean hasLoads() {
+    return !loadsById.isEmpty();
+  }
+
+  /** Applies the publication at {@code position}, with the pieces that have arrived. */
+  void publishLoad(LogRecord.Publish publish, long position) {
+    Load load = loadsById.get(publish.loadId());
+    List<Piece> pieces =
+        load == null
+            ? List.of()
+            : load.pieces.stream().filter(piece -> isPublished(piece, publish)).toList();
+    SpanSet loaded = SpanSet.of(Lists.transform(publish.spans(), LogRecord.StagedSpan::span));
+    copies.publishLoad(
+        Lists.transform(pieces, Piece::run),
+        loaded.subtract(SpanSet.of(Lists.transform(pieces, Piece::span))),
+        position);
+    removeLoad(publish.loadId());
+  }
+
+  /** Forgets the loads that have ended without a publication that was applied here. */
+  void removeEndedLoads(ClusterState state, long statePosition) {
+    if (statePosition <= copies.getPosition()) {
+      List.copyOf(loadsById.keySet()).stream()
+          .filter(loadId -> loadId <= statePosition && !state.isLoadOpen(loadId))
+          .forEach(this::removeLoad);
+    }
+  }
+
+  void startFetches() {
+    loadsById.forEach((loadId, load) -> {
+      while (load.fetchCount < MAX_FETCH_COUNT && !load.missingSpans.isEmpty() && pacer.isReady()) {
+        startFetch(loadId, load, load.missingSpans.removeFirst());
+      }
+      if (load.fetchCount == 0 && load.missingSpans.isEmpty()) {
+        load.completion.complete(Empty.INSTANCE);
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(loadsById.keySet()).forEach(this::removeLoad);
+  }
+
+  /** A later attempt to publish may rest on other nodes than the announced one. */
+  private boolean isPublished(Piece piece, LogRecord.Publish publish) {
+    List<Span> sealedSpans =
+        publish.spans().stream()
+            .filter(staged ->
+                staged.span().overlaps(piece.span()) && staged.nodeIds().contains(piece.sourceId()))
+            .map(LogRecord.StagedSpan::span)
+            .toList();
+    return copies.getCoverage().stored().contains(piece.span())
+        && SpanSet.of(sealedSpans).contains(piece.span());
+  }
+
+  /** A span that fails is left to the gap that the publication opens. */
+  private void startFetch(long loadId, Load load, LogRecord.StagedSpan staged) {
+    Peer source = context.chooseSource(staged.nodeIds());
+    if (source == null) {
+      return;
+    }
+    load.fetchCount++;
+    CopySources.LoadRowRequest request =
+        new CopySources.LoadRowRequest(loadId, staged.span(), context.chunkBytes());
+    Futures.onCompletion(
+        context
+            .transport()
+            .call(source, CopySources.READ_LOAD_ROWS, request, CopyContext.CALL_TIMEOUT),
+        context.loop(),
+        chunk -> storeRows(load, staged, source, chunk),
+        _ -> endFetch(load));
+  }
+
+  private void storeRows(
+      Load load, LogRecord.StagedSpan staged, Peer source, StoreView.VersionChunk chunk) {
+    pacer.chargeBytes(chunk.data().length);
+    Span span = staged.span();
+    if (chunk.end().compareTo(span.getEnd()) < 0) {
+      load.missingSpans.add(
+          new LogRecord.StagedSpan(
+              Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds()));
+    }
+    Futures.onCompletion(
+        copies.getStore().storeDetachedRun(span.keyspace().getOrder(), chunk.data()),
+        context.loop(),
+        run -> {
+          if (loadsById.containsValue(load)) {
+            load.pieces.add(
+                new Piece(
+                    Span.of(span.keyspace(), span.getStart(), chunk.end()), source.nodeId(), run));
+          } else {
+            run.close();
+          }
+          endFetch(load);
+        },
+        context.environment()::halt);
+  }
+
+  private void endFetch(Load load) {
+    load.fetchCount--;
+    startFetches();
+  }
+
+  private void removeLoad(long loadId) {
+    Load load = loadsById.remove(loadId);
+    if (load != null) {
+      load.pieces.forEach(piece -> piece.run().close());
+      load.completion.complete(Empty.INSTANCE);
+    }
+  }
+}

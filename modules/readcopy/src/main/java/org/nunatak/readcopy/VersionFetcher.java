@@ -1,0 +1,165 @@
+package org.nunatak.readcopy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.Gap;
+import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
+import org.nunatak.gateway.RangeReader;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.StoreView;
+
+/**
+ * Brings the copied statements in line with a plan, and fills their gaps. Confined to the copy
+ * loop.
+ */
+final class VersionFetcher {
+  private static final int MAX_FETCH_COUNT = 3;
+
+  /** The read of a part of a gap. It is void once any of its keys has been dropped. */
+  private static final class Fetch {
+    final Gap part;
+    boolean isCancelled;
+
+    Fetch(Gap part) {
+      this.part = part;
+    }
+  }
+
+  private final CopyContext context;
+  private final CopySources sources;
+  private final StatementCopies copies;
+  private final TransferPacer pacer;
+  private final List<Fetch> fetches = new ArrayList<>();
+
+  /** The planned chunks that were not stored when the plan arrived, the most useful first. */
+  private final Deque<Span> missingChunks = new ArrayDeque<>();
+
+  private int undemandedChunkCount;
+
+  VersionFetcher(
+      CopyContext context, CopySources sources, StatementCopies copies, TransferPacer pacer) {
+    this.context = context;
+    this.sources = sources;
+    this.copies = copies;
+    this.pacer = pacer;
+  }
+
+  void setPlan(CopyPlan plan) {
+    copies.dropSpans(copies.getCoverage().stored().subtract(SpanSet.of(plan.chunks())).getSpans());
+    SpanSet stored = copies.getCoverage().stored();
+    missingChunks.clear();
+    undemandedChunkCount = 0;
+    for (int index = 0; index < plan.chunks().size(); index++) {
+      if (!stored.contains(plan.chunks().get(index))) {
+        missingChunks.add(plan.chunks().get(index));
+        undemandedChunkCount += index < plan.demandedChunkCount() ? 0 : 1;
+      }
+    }
+  }
+
+  /** Returns whether chunks that queries look up are still to be fetched. */
+  boolean hasDemandedChunks() {
+    return missingChunks.size() > undemandedChunkCount;
+  }
+
+  boolean isIdle() {
+    return missingChunks.isEmpty() && copies.getCoverage().gaps().isEmpty();
+  }
+
+  void cancelFetches(Span dropped) {
+    fetches.forEach(fetch -> fetch.isCancelled |= fetch.part.span().overlaps(dropped));
+  }
+
+  /** Fills gaps and, if {@code mayAddChunks}, then opens gaps for further chunks. */
+  void startFetches(boolean mayAddChunks) {
+    while (fetches.size() < MAX_FETCH_COUNT && pacer.isReady() && !copies.getStore().isFull()) {
+      Gap part = findUnfetchedPart();
+      if (part != null) {
+        startFetch(new Fetch(part));
+      } else if (mayAddChunks && !missingChunks.isEmpty() && copies.getPosition() > 0) {
+        SpanSet chunk = SpanSet.of(List.of(missingChunks.removeFirst()));
+        copies.addSpans(chunk.subtract(copies.getCoverage().stored()).getSpans());
+      } else {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Returns a random part of a gap within one range, so that nodes read from different replicas.
+   */
+  private @Nullable Gap findUnfetchedPart() {
+    List<Gap> gaps = copies.getCoverage().gaps();
+    RandomGenerator random = context.environment().getRandom();
+    RangeMap rangeMap = context.getState().getRangeMap();
+    int firstGapIndex = gaps.isEmpty() ? 0 : random.nextInt(gaps.size());
+    for (int gapOffset = 0; gapOffset < gaps.size(); gapOffset++) {
+      Gap gap = gaps.get((firstGapIndex + gapOffset) % gaps.size());
+      List<Range> ranges = new ArrayList<>(rangeMap.findRanges(gap.span()));
+      Collections.shuffle(ranges, random);
+      for (Range range : ranges) {
+        Span span = gap.span().intersect(range.span());
+        if (fetches.stream().noneMatch(fetch -> fetch.part.span().overlaps(span))) {
+          return gap.withSpan(span);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void startFetch(Fetch fetch) {
+    fetches.add(fetch);
+    Gap part = fetch.part;
+    CopySources.VersionRequest request =
+        new CopySources.VersionRequest(
+            part.afterTimestamp(), part.throughPosition(), 2 * context.chunkBytes());
+    Futures.onCompletion(
+        sources.versions.read(
+            part.throughPosition(), List.of(part.span()), _ -> request, CopyContext.CALL_TIMEOUT),
+        context.loop(),
+        replies -> importVersions(fetch, replies.getFirst()),
+        failure -> handleFailure(fetch, StoreException.from(failure)));
+  }
+
+  /** Takes the reply's first span. If the range was split meanwhile, the rest is fetched again. */
+  private void importVersions(Fetch fetch, RangeReader.Part<CopySources.Versions> reply) {
+    StoreView.VersionChunk chunk = reply.response().chunks().getFirst();
+    Span span = reply.spans().getFirst();
+    pacer.chargeBytes(chunk.data().length);
+    if (fetch.isCancelled) {
+      fetches.remove(fetch);
+      return;
+    }
+    copies.raiseWatermark(reply.response().watermark());
+    Futures.onCompletion(
+        copies.getStore().importVersions(span.keyspace().getOrder(), chunk.data()),
+        context.loop(),
+        _ -> {
+          fetches.remove(fetch);
+          if (!fetch.isCancelled) {
+            copies.closeGap(
+                fetch.part.withSpan(Span.of(span.keyspace(), span.getStart(), chunk.end())));
+          }
+          startFetches(hasDemandedChunks());
+        },
+        context.environment()::halt);
+  }
+
+  private void handleFailure(Fetch fetch, StoreException failure) {
+    fetches.remove(fetch);
+    pacer.handleFailure();
+    // The replica has collected retractions that the copied versions need.
+    if (failure.getCode() == StoreException.Code.SNAPSHOT_COLLECTED && !fetch.isCancelled) {
+      copies.dropSpans(List.of(fetch.part.span()));
+    }
+  }
+}
