@@ -40,11 +40,6 @@ final class QueryCommand implements Callable<Integer> {
           "tsv, csv, json, xml, turtle, ntriples or jsonld (default: tsv, and turtle for graphs).")
   private Format format = Format.TSV;
 
-  @Option(
-      names = "--union-graph",
-      description = "Uses the union of all graphs as the default graph.")
-  private boolean unionGraph;
-
   @Option(names = "--explain", description = "Prints the plan instead of running the query.")
   private boolean explain;
 
@@ -58,7 +53,6 @@ final class QueryCommand implements Callable<Integer> {
     NodeClient.Request request =
         options
             .createRequest("/sparql", "application/sparql-query")
-            .addParameter("union-graph", unionGraph ? "true" : null)
             .addParameter("explain", analyze ? "analyze" : explain ? "plan" : null)
             .setHeader("Accept", format.acceptHeader);
     try (NodeClient.Response response = request.send()) {

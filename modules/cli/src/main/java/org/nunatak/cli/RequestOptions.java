@@ -32,6 +32,13 @@ final class RequestOptions {
       description = "The deadline (default: the node's request-timeout).")
   private @Nullable Double timeoutSeconds;
 
+  @Option(
+      names = "--union-graph",
+      negatable = true,
+      description =
+          "Whether the default graph is the union of all graphs (default: the node's union-graph).")
+  private @Nullable Boolean unionGraph;
+
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
 
   NodeClient.Request createRequest(String path, String mediaType) throws IOException {
@@ -39,6 +46,7 @@ final class RequestOptions {
         .createClient()
         .createRequest("POST", path)
         .addParameter("snapshot", snapshot)
+        .addParameter("union-graph", unionGraph)
         .addParameter("timeout", timeoutSeconds)
         .setBody(mediaType, readText().getBytes(StandardCharsets.UTF_8));
   }

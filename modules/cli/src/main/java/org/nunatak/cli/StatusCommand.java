@@ -4,9 +4,11 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.server.monitoring.StatusReport;
 import org.nunatak.server.monitoring.StatusReport.RangeReport;
 import org.nunatak.server.settings.Units;
@@ -26,7 +28,8 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeClient.Request request = endpoint.createClient().createRequest("GET", "/status");
+    NodeClient.Request request =
+        endpoint.createClient().createRequest("GET", "/status").addParameter("count", true);
     if (json) {
       System.out.writeBytes((request.sendForText() + "\n").getBytes(StandardCharsets.UTF_8));
       System.out.flush();
@@ -46,13 +49,21 @@ final class StatusCommand implements Callable<Integer> {
     if (status.leader() == null) {
       return "This node reaches no leader, so it refuses requests. Its last known state follows.\n";
     }
-    return "%s; snapshot %d, oldest %d; replication factor %d; log %s\n"
+    return "%s; snapshot %d, oldest %d; replication factor %d; log %s; %s statements\n"
         .formatted(
             status.settled() ? "Settled" : "Not settled",
             status.snapshot(),
             status.oldestSnapshot(),
             status.replicationFactor(),
-            Units.formatSize(status.retainedLogBytes()));
+            Units.formatSize(status.retainedLogBytes()),
+            formatCount(status.statements()));
+  }
+
+  private static String formatCount(StatusReport.@Nullable StatementCount statements) {
+    return statements == null
+        ? "?"
+        : String.format(
+            Locale.ROOT, "%s%,d", statements.exact() ? "" : "about ", statements.count());
   }
 
   private static String formatNodes(StatusReport status) {
@@ -96,7 +107,10 @@ final class StatusCommand implements Callable<Integer> {
         .loads()
         .forEach(load ->
             table.addRow(
-                load.id(), load.phase(), load.statementCount(), load.elapsedMillis() / 1000));
+                load.id() == 0 ? load.loader() : load.id(),
+                load.phase(),
+                load.statementCount(),
+                load.elapsedMillis() / 1000));
     return table.formatRows();
   }
 

@@ -9,6 +9,7 @@ public record NodeStatistics(long nodeId, long usableDiskBytes, List<RangeStatis
   /**
    * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
    *
+   * @param rowCount estimates the statements; 0 for the lexicon
    * @param middleKey a key that halves the stored rows, if there are enough
    * @param readWorkPerSecond the read work on this node since the previous report
    * @param readSamples keys sampled in proportion to that work, sorted
@@ -16,6 +17,7 @@ public record NodeStatistics(long nodeId, long usableDiskBytes, List<RangeStatis
   public record RangeStatistics(
       Span span,
       long byteCount,
+      long rowCount,
       @Nullable Key middleKey,
       double readWorkPerSecond,
       List<Key> readSamples) {}

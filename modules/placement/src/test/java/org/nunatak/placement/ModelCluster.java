@@ -269,7 +269,7 @@ final class ModelCluster implements ClusterObservation {
         double noisyWork = work * random.nextDouble(0.7, 1.3);
         reportsByNode
             .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-            .add(new RangeStatistics(span, byteCount, middleKey, noisyWork, samples));
+            .add(new RangeStatistics(span, byteCount, 0, middleKey, noisyWork, samples));
       }
     }
     for (NodeInfo node : state.getNodes()) {

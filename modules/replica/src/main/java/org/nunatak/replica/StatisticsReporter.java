@@ -93,7 +93,7 @@ final class StatisticsReporter {
       long byteCount =
           Arrays.stream(shards).mapToLong(context.storage().lexicon::getByteCount).sum();
       Key middleKey = shards.length > 1 ? Span.getShardKey(shards[shards.length / 2]) : null;
-      return new NodeStatistics.RangeStatistics(span, byteCount, middleKey, 0, List.of());
+      return new NodeStatistics.RangeStatistics(span, byteCount, 0, middleKey, 0, List.of());
     }
     IndexOrder order = span.keyspace().getOrder();
     List<Key> middleKeys = view.sampleKeys(order, span.interval(), 1);
@@ -101,6 +101,7 @@ final class StatisticsReporter {
     return new NodeStatistics.RangeStatistics(
         span,
         view.estimateByteCount(order, span.interval()),
+        view.estimateRowCount(order, span.interval()),
         middleKeys.isEmpty() ? null : middleKeys.getFirst(),
         totalWork / elapsedSeconds / ReadSampler.SEEK_WORK,
         findQuantileKeys(samples, totalWork));

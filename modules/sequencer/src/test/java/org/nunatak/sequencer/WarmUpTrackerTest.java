@@ -92,6 +92,8 @@ final class WarmUpTrackerTest implements ClusterObservation {
   @Override
   public NodeStatistics getStatistics(long nodeId) {
     return new NodeStatistics(
-        nodeId, 0, List.of(new NodeStatistics.RangeStatistics(SPAN, 0, null, readWork, List.of())));
+        nodeId,
+        0,
+        List.of(new NodeStatistics.RangeStatistics(SPAN, 0, 0, null, readWork, List.of())));
   }
 }

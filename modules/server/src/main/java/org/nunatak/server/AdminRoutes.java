@@ -48,14 +48,7 @@ record AdminRoutes(
         createHandler("check", BULK_OPERATION_BYTES, this::checkSnapshot),
         "snapshot",
         "replica-timeout");
-    routes.add(
-        "GET",
-        "/export",
-        Role.READ,
-        createHandler("export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange)),
-        "snapshot",
-        "graph",
-        "default");
+    routes.add("GET", "/export", Role.READ, createExportHandler(), "snapshot", "graph", "default");
     routes.add(
         "POST",
         "/backup",
@@ -79,6 +72,10 @@ record AdminRoutes(
         createHandler("changes", CHANGE_READ_BYTES, (exchange, _) -> sendChanges(exchange)),
         "after",
         "snapshot");
+  }
+
+  Routes.Handler createExportHandler() {
+    return createHandler("export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange));
   }
 
   /** Returns a handler that runs {@code operation} with its memory and a deadline. */

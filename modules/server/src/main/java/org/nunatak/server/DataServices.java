@@ -19,6 +19,7 @@ import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusReport;
 import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.protocol.GraphStoreRoutes;
@@ -34,6 +35,7 @@ final class DataServices implements AutoCloseable {
 
   private final Closer closer = Closer.create();
   private final LoadService loadService;
+  private final StatementCounter statementCounter;
 
   DataServices(
       Node node,
@@ -85,7 +87,8 @@ final class DataServices implements AutoCloseable {
             bulkWriters,
             new SparqlSettings(
                 settings.getRemoteHostPolicy()::isAllowed,
-                dataDirectory.createScratchDirectory("download")));
+                dataDirectory.createScratchDirectory("download"),
+                settings.readDefaultPrefixes()));
     sparqlService.setTraceListener(new TrafficMetrics(registry)::recordQuery);
     int bodyByteLimit =
         (int)
@@ -98,24 +101,39 @@ final class DataServices implements AutoCloseable {
             bodyByteLimit,
             bulkWriters.getThrottle()::recordQueryLatency)
         .addTo(routes);
-    new GraphStoreRoutes(sparqlService.getGraphStore(), runningRequests, settings, bodyByteLimit)
-        .addTo(routes);
+    statementCounter = new StatementCounter(sparqlService);
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);
-    new AdminRoutes(
+    AdminRoutes adminRoutes =
+        new AdminRoutes(
             adminService,
             new GraphExporter(gateway.getDictionary(), graphScanner),
             runningRequests,
-            bodyByteLimit)
+            bodyByteLimit);
+    adminRoutes.addTo(routes);
+    new GraphStoreRoutes(
+            sparqlService.getGraphStore(),
+            runningRequests,
+            settings,
+            bodyByteLimit,
+            adminRoutes.createExportHandler())
         .addTo(routes);
+  }
+
+  StatementCounter getStatementCounter() {
+    return statementCounter;
   }
 
   List<StatusReport.LoadReport> listLoads() {
     return loadService.listLoads().stream()
         .map(load ->
             new StatusReport.LoadReport(
-                load.loadId(), load.phase(), load.statementCount(), load.elapsedMillis()))
+                load.loadId(),
+                Long.toHexString(load.loaderId()),
+                load.phase(),
+                load.statementCount(),
+                load.elapsedMillis()))
         .toList();
   }
 

@@ -8,10 +8,15 @@ import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusService;
 
 /** Health, status, metrics and the operator's actions. */
-record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRegistry registry) {
+record OperationRoutes(
+    Node node,
+    StatusService statusService,
+    StatementCounter statementCounter,
+    PrometheusMeterRegistry registry) {
   private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   /** The leader's reports of a range's replicas, and the entry that is made of them. */
@@ -19,7 +24,7 @@ record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRe
 
   void addTo(Routes routes) {
     routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
-    routes.add("GET", "/status", Role.READ, this::sendStatus);
+    routes.add("GET", "/status", Role.READ, this::sendStatus, "count");
     routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
     routes.add("GET", "/running", Role.READ, this::checkRunning, "id");
     routes.add("POST", "/cancel", Role.READ, this::cancelRequest, "id");
@@ -40,7 +45,10 @@ record OperationRoutes(Node node, StatusService statusService, PrometheusMeterRe
     exchange.setHeader("Cache-Control", "no-store");
     exchange.reserveMemory(
         REPORT_BYTES_PER_RANGE * node.getGateway().getClusterState().getMetadata().ranges().size());
-    exchange.sendJson(statusService.createReport(exchange.getPrincipal()));
+    exchange.sendJson(
+        statusService.createReport(
+            exchange.getPrincipal(),
+            exchange.getParameters().getFlag("count") ? statementCounter : null));
   }
 
   private void sendMetrics(Exchange exchange) throws IOException {

@@ -42,6 +42,7 @@ import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatusService;
 import org.nunatak.server.monitoring.TrafficMetrics;
+import org.nunatak.server.security.CertificateMonitor;
 import org.nunatak.server.security.NodeCredentials;
 import org.nunatak.server.security.PemFiles;
 import org.nunatak.server.security.UserFile;
@@ -56,7 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
-  private static final int USER_RELOAD_INTERVAL_SECONDS = 2;
+  private static final Duration USER_RELOAD_INTERVAL = Duration.ofSeconds(2);
 
   /** The memory of connections and requests, which is part of no share of the budget. */
   private static final double REQUEST_HEAP_FRACTION = 0.15;
@@ -95,6 +96,8 @@ public final class Server implements AutoCloseable {
     // Jena's classes initialize each other in cycles, which deadlock if two threads begin at once.
     JenaSystem.init();
     SharedSettings shared = settings.shared;
+    // A mistake in the file stops the node before it joins a cluster.
+    var _ = shared.readDefaultPrefixes();
     NodeCredentials credentials =
         shared.credentialsDirectory == null
             ? null
@@ -102,6 +105,10 @@ public final class Server implements AutoCloseable {
     DataDirectory dataDirectory = new DataDirectory(settings.getDataDirectory());
     closer.register(dataDirectory::close);
     closer.register(this::closeNode);
+
+    if (credentials != null) {
+      monitorCertificates(credentials);
+    }
 
     RequestMetrics requestMetrics = new RequestMetrics(registry, shared.slowQueryThreshold);
     Dispatcher dispatcher =
@@ -204,8 +211,9 @@ public final class Server implements AutoCloseable {
             services::listLoads);
     closer.register(
         new NodeMetrics(registry, startedNode, statusService, budget, dispatcher)::close);
-    new OperationRoutes(startedNode, statusService, registry).addTo(routes);
-    WebPageRoutes.addTo(routes);
+    new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
+        .addTo(routes);
+    WebPageRoutes.addTo(routes, settings.shared.unionGraph);
     dispatcher.setRoutes(routes);
     startedNode
         .getDecommissionFuture()
@@ -262,12 +270,22 @@ public final class Server implements AutoCloseable {
       return new AccessPolicy(null, Role.ADMIN, allowedOrigins, allowedHosts);
     }
     UserFile users = credentials.readUsers();
-    ScheduledExecutorService reloader =
-        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
-    closer.register(reloader::shutdownNow);
-    reloader.scheduleWithFixedDelay(
-        users::reloadIfChanged, 0, USER_RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    repeatTask(users::reloadIfChanged, USER_RELOAD_INTERVAL);
     return new AccessPolicy(users, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
+  }
+
+  private void monitorCertificates(NodeCredentials credentials) throws IOException {
+    CertificateMonitor monitor =
+        new CertificateMonitor(credentials, settings.shared.httpsCertificateFile);
+    monitor.addGauges(registry);
+    repeatTask(monitor::logWarnings, CertificateMonitor.WARNING_INTERVAL);
+  }
+
+  private void repeatTask(Runnable task, Duration interval) {
+    ScheduledExecutorService executor =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    closer.register(executor::shutdownNow);
+    executor.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private @Nullable KeyManagerFactory readHttpsKeyManagers(@Nullable NodeCredentials credentials)

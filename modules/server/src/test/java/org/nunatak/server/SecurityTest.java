@@ -54,6 +54,7 @@ class SecurityTest {
                   "GET /status",
                   "GET /metrics",
                   "GET /running",
+                  "GET /session",
                   "POST /cancel",
                   "GET /export",
                   "GET /changes"),
@@ -100,6 +101,14 @@ class SecurityTest {
 
     assertThat(routes)
         .containsExactlyInAnyOrderElementsOf(Iterables.concat(ROUTES_BY_ROLE.values()));
+  }
+
+  @Test
+  void reportsWhenItsCertificatesExpire() throws Exception {
+    assertThat(CLUSTER.createClient(0, "read").sendRequest("GET", "/metrics").body())
+        .contains(
+            "nunatak_certificate_expiry_timestamp_seconds{certificate=\"node\"}",
+            "nunatak_certificate_expiry_timestamp_seconds{certificate=\"authority\"}");
   }
 
   @Test

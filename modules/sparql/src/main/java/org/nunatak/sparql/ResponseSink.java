@@ -5,6 +5,11 @@ public interface ResponseSink {
   /** Reports the timestamp of the snapshot, before the first write. */
   default void setSnapshot(long timestamp) {}
 
+  /** Returns whether CSV cells must not be taken for formulas, at the price of exactness. */
+  default boolean isForSpreadsheets() {
+    return false;
+  }
+
   /**
    * Sends {@code data[0, length)} and blocks until the array may be reused. A small result is one
    * call. No call has {@code last} set after a failure.

@@ -34,8 +34,10 @@ public final class SparqlService {
       Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
     RemoteClient remoteClient = new RemoteClient(settings);
     runner = new QueryRunner(gateway, engine, remoteClient);
-    queryCache = ShapeCache.createForQueries(syntax -> new QueryShape(syntax, engine));
-    updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient);
+    queryCache =
+        ShapeCache.createForQueries(
+            settings.defaultPrefixes(), syntax -> new QueryShape(syntax, engine));
+    updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
     graphStore = new GraphStore(runner, updateRunner);
   }
 

@@ -32,6 +32,7 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryPool;
+import org.nunatak.sparql.syntax.DefaultPrefixes;
 
 /** In-process nodes with a service each. Requests go to the nodes in turn. */
 final class TestCluster implements AutoCloseable {
@@ -68,7 +69,7 @@ final class TestCluster implements AutoCloseable {
               gateway,
               engines.getLast(),
               writers.getLast(),
-              new SparqlSettings(hostPolicy, scratch)));
+              new SparqlSettings(hostPolicy, scratch, DefaultPrefixes.NONE)));
     }
     cluster.waitUntilSettled();
   }

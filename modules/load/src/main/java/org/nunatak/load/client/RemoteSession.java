@@ -14,7 +14,6 @@ import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.LoadMethods.Staging;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -47,6 +46,7 @@ final class RemoteSession {
    */
   RemoteSession(
       LoadConnection connection,
+      long loaderId,
       IntSupplier loadSessionCount,
       BooleanSupplier hasConnectedNode,
       BiConsumer<RemoteSession, StoreException> lossListener) {
@@ -54,7 +54,7 @@ final class RemoteSession {
     this.loadSessionCount = loadSessionCount;
     this.hasConnectedNode = hasConnectedNode;
     this.lossListener = lossListener;
-    session = connection.call(LoadMethods.OPEN_SESSION, Empty.INSTANCE, CONTROL_TIMEOUT);
+    session = connection.call(LoadMethods.OPEN_SESSION, loaderId, CONTROL_TIMEOUT);
     pollThread = Thread.ofPlatform().name("load-poll").daemon().unstarted(this::pollUntilClosed);
     pollThread.start();
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -40,6 +41,7 @@ final class SessionPool implements AutoCloseable {
   private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(60);
 
   private final List<LoadConnection> nodes;
+  private final long loaderId = ThreadLocalRandom.current().nextLong(1L << 40);
   private final int partLimit;
   private final int loaderCount;
   private final Consumer<String> warningListener;
@@ -205,6 +207,7 @@ final class SessionPool implements AutoCloseable {
       RemoteSession session =
           new RemoteSession(
               node,
+              loaderId,
               () -> loaderCount * countUnstagedSessions(),
               this::hasConnectedNode,
               this::recordLoss);

@@ -22,8 +22,10 @@ import org.nunatak.runtime.StoreException;
 public final class LoadMethods {
   public static final RpcMethod<Empty, NodeList> LIST_NODES =
       RpcMethod.of("nodes", Empty.class, NodeList.class);
-  public static final RpcMethod<Empty, OpenedSession> OPEN_SESSION =
-      RpcMethod.of("open", Empty.class, OpenedSession.class);
+
+  /** Takes a random ID that all sessions of one loader share. */
+  public static final RpcMethod<Long, OpenedSession> OPEN_SESSION =
+      RpcMethod.of("open", Long.class, OpenedSession.class);
 
   /** Keeps a session open. */
   public static final RpcMethod<Poll, SessionProgress> POLL_SESSION =

@@ -93,7 +93,7 @@ public final class LoadService implements AutoCloseable {
 
   private void bindMethods() {
     bind(LoadMethods.LIST_NODES, (_, _) -> listNodes());
-    bind(LoadMethods.OPEN_SESSION, (_, _) -> openSession());
+    bind(LoadMethods.OPEN_SESSION, (loaderId, _) -> openSession(loaderId));
     bind(LoadMethods.POLL_SESSION, (poll, _) -> pollSession(poll));
     bind(LoadMethods.SEND_PART, (part, body) -> getSession(part.sessionId()).addPart(part, body));
     bind(LoadMethods.INTERN_GRAPH, (graph, _) -> internGraphName(graph.iri()));
@@ -160,11 +160,11 @@ public final class LoadService implements AutoCloseable {
     }
   }
 
-  private OpenedSession openSession() {
+  private OpenedSession openSession(long loaderId) {
     checkNotCutOff();
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
-    sessions.put(sessionId, new LoadSession(writers));
+    sessions.put(sessionId, new LoadSession(loaderId, writers));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 

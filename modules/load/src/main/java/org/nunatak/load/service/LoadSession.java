@@ -32,6 +32,7 @@ final class LoadSession implements AutoCloseable {
 
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
 
+  private final long loaderId;
   private final Gateway gateway;
   private final DocumentEncoder encoder;
   private final BulkWriter writer;
@@ -46,7 +47,8 @@ final class LoadSession implements AutoCloseable {
 
   private boolean isClosed;
 
-  LoadSession(BulkWriters writers) {
+  LoadSession(long loaderId, BulkWriters writers) {
+    this.loaderId = loaderId;
     gateway = writers.getGateway();
     encoder = writers.getDocumentEncoder();
     writer = writers.createWriter();
@@ -155,6 +157,7 @@ final class LoadSession implements AutoCloseable {
   LoadStatus getStatus() {
     return new LoadStatus(
         loadId,
+        loaderId,
         phase,
         quadCount.sum(),
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());

@@ -6,4 +6,5 @@ package org.nunatak.load.service;
  * @param loadId 0 until the session is staged
  * @param phase parsing, sorted, staging or staged
  */
-public record LoadStatus(long loadId, String phase, long statementCount, long elapsedMillis) {}
+public record LoadStatus(
+    long loadId, long loaderId, String phase, long statementCount, long elapsedMillis) {}

@@ -308,7 +308,11 @@ public final class Dispatcher {
   }
 
   private static void sendError(HttpServerResponse response, HttpException error) {
-    response.headers().remove(HttpHeaders.CONTENT_ENCODING).remove(Exchange.SNAPSHOT_HEADER);
+    response
+        .headers()
+        .remove(HttpHeaders.CONTENT_ENCODING)
+        .remove(HttpHeaders.CONTENT_DISPOSITION)
+        .remove(Exchange.SNAPSHOT_HEADER);
     if (error.getStatus() == 401) {
       response.putHeader("WWW-Authenticate", "Basic realm=\"Nunatak\", charset=\"UTF-8\"");
     } else if (error.getStatus() == 503) {

@@ -1,5 +1,6 @@
 package org.nunatak.server.http;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.net.MediaType;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -123,14 +124,19 @@ public final class Exchange {
     return header == null ? null : MediaTypes.parse(header);
   }
 
+  /** Returns the offered media type that the client prefers, or null if it accepts none. */
+  public @Nullable String findPreferredMediaType(List<String> offers) {
+    String header = request.getHeader(HttpHeaders.ACCEPT);
+    return header == null || header.isBlank()
+        ? offers.getFirst()
+        : Negotiation.selectOffer(header, offers);
+  }
+
   /** Returns the offered media type that the client prefers, or refuses the request with 406. */
   public String negotiateMediaType(List<String> offers) {
-    String header = request.getHeader(HttpHeaders.ACCEPT);
-    String offer =
-        header == null || header.isBlank()
-            ? offers.getFirst()
-            : Negotiation.selectOffer(header, offers);
+    String offer = findPreferredMediaType(offers);
     if (offer == null) {
+      String header = request.getHeader(HttpHeaders.ACCEPT);
       throw new HttpException(
           406, "Accept is '" + header + "', expected one of " + String.join(", ", offers));
     }
@@ -167,7 +173,17 @@ public final class Exchange {
    * reads, up to {@code maxHeldBytes}.
    */
   public InputStream openRequestBody(int bytesPerInputByte, long maxHeldBytes) throws IOException {
-    return new AccountedInput(openRequestBody(), reservation, bytesPerInputByte, maxHeldBytes);
+    InputStream body = openRequestBody();
+    long decodedLength = getDecodedLength();
+    if (decodedLength < 0) {
+      return new AccountedInput(body, reservation, bytesPerInputByte, maxHeldBytes);
+    }
+    // Requests that each held a part of what they need could all fail.
+    reservation.grow(
+        decodedLength < maxHeldBytes / bytesPerInputByte
+            ? decodedLength * bytesPerInputByte
+            : maxHeldBytes);
+    return body;
   }
 
   /**
@@ -175,17 +191,25 @@ public final class Exchange {
    * 503 if other requests leave no memory for it.
    */
   public byte[] readBytes(int byteLimit) throws IOException {
-    long contentLength = RequestFraming.getContentLength(request);
-    boolean isLengthKnown =
-        contentLength >= 0 && !request.headers().contains(HttpHeaders.CONTENT_ENCODING);
-    if (isLengthKnown) {
-      checkBodySize(contentLength, byteLimit);
-    }
+    long decodedLength = getDecodedLength();
+    checkBodySize(decodedLength, byteLimit);
     try (InputStream body = openRequestBody(HELD_BYTES_PER_BODY_BYTE, Long.MAX_VALUE)) {
-      byte[] bytes = body.readNBytes(isLengthKnown ? (int) contentLength : byteLimit + 1);
+      if (decodedLength >= 0) {
+        byte[] bytes = new byte[(int) decodedLength];
+        ByteStreams.readFully(body, bytes);
+        return bytes;
+      }
+      byte[] bytes = body.readNBytes(byteLimit + 1);
       checkBodySize(bytes.length, byteLimit);
       return bytes;
     }
+  }
+
+  /** Returns the length of the decompressed body, or -1 if it is not known in advance. */
+  private long getDecodedLength() {
+    return request.headers().contains(HttpHeaders.CONTENT_ENCODING)
+        ? -1
+        : RequestFraming.getContentLength(request);
   }
 
   private static void checkBodySize(long byteCount, int byteLimit) {

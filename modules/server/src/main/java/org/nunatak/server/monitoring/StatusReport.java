@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether all nodes are reachable and all data is fully replicated
  * @param snapshot the timestamp that a new query would read
  * @param oldestSnapshot the oldest timestamp that can be read
+ * @param statements null while it is unknown
  * @param latencies by operation, summed over the nodes that answered
  */
 public record StatusReport(
@@ -23,6 +24,7 @@ public record StatusReport(
     long oldestSnapshot,
     int replicationFactor,
     long retainedLogBytes,
+    @Nullable StatementCount statements,
     List<NodeReport> nodes,
     List<RangeReport> ranges,
     List<LoadReport> loads,
@@ -68,8 +70,17 @@ public record StatusReport(
       long storedBytes,
       double readWorkPerSecond) {}
 
-  /** One open bulk load. */
-  public record LoadReport(long id, String phase, long statementCount, long elapsedMillis) {}
+  /** The statements of all graphs. An estimate includes versions that are not yet compacted. */
+  public record StatementCount(long count, boolean exact) {}
+
+  /**
+   * One open bulk load.
+   *
+   * @param id 0 until the load is staged
+   * @param loader identifies the load command; empty if unknown
+   */
+  public record LoadReport(
+      long id, String loader, String phase, long statementCount, long elapsedMillis) {}
 
   /**
    * One running query or update.

@@ -7,10 +7,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.NodeStatistics;
 import org.nunatak.cluster.ProgressReport;
+import org.nunatak.cluster.Range;
 import org.nunatak.cluster.Span;
 import org.nunatak.server.monitoring.StatusReport.NodeReport;
 import org.nunatak.server.monitoring.StatusReport.RangeReport;
@@ -62,6 +65,24 @@ final class StatusReports {
                 byteCounts.getOrDefault(range.span(), 0L),
                 readWork.getOrDefault(range.span(), 0.0)))
         .toList();
+  }
+
+  /** Returns null if no replica of some range has reported its size. */
+  static @Nullable Long estimateStatementCount(ClusterStatus status) {
+    Map<Span, Long> rowCounts = new HashMap<>();
+    for (ClusterStatus.NodeStatus node : status.nodes()) {
+      // Compaction removes old versions, so the smallest estimate is the closest.
+      listReplicas(node)
+          .forEach(replica -> rowCounts.merge(replica.span(), replica.rowCount(), Math::min));
+    }
+    List<Span> spans =
+        status.metadata().ranges().stream()
+            .map(Range::span)
+            .filter(span -> span.keyspace() == Keyspace.SPO)
+            .toList();
+    return rowCounts.keySet().containsAll(spans)
+        ? spans.stream().mapToLong(span -> rowCounts.getOrDefault(span, 0L)).sum()
+        : null;
   }
 
   private static NodeReport createNodeReport(

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterMetadata;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.ClusterSummary;
@@ -28,6 +30,7 @@ import org.nunatak.server.monitoring.StatusReport.LatencyHistogram;
 import org.nunatak.server.monitoring.StatusReport.LoadReport;
 import org.nunatak.server.monitoring.StatusReport.NodeReport;
 import org.nunatak.server.monitoring.StatusReport.RequestReport;
+import org.nunatak.server.monitoring.StatusReport.StatementCount;
 
 /** Collects the status of the cluster from the leader, and what is running from every node. */
 public final class StatusService {
@@ -97,7 +100,8 @@ public final class StatusService {
     return settledSupplier.get();
   }
 
-  public StatusReport createReport(Principal reader) {
+  /** Without {@code counter}, the number of statements is an estimate. */
+  public StatusReport createReport(Principal reader, @Nullable StatementCounter counter) {
     Optional<ClusterStatus> leaderStatus = awaitLeader(node.getClusterStatus());
     List<NodeInfo> members =
         leaderStatus
@@ -127,6 +131,7 @@ public final class StatusService {
         status.metadata().watermark(),
         status.metadata().replicationFactor(),
         status.retainedLogBytes(),
+        leaderStatus.isEmpty() ? null : countStatements(status, counter),
         nodes,
         StatusReports.createRangeReports(status),
         mergeLoads(status.metadata().loads(), activities.values()),
@@ -136,6 +141,19 @@ public final class StatusService {
             .map(request -> redactRequest(request, reader))
             .toList(),
         latencies);
+  }
+
+  private static @Nullable StatementCount countStatements(
+      ClusterStatus status, @Nullable StatementCounter counter) {
+    Long estimate = StatusReports.estimateStatementCount(status);
+    OptionalLong count =
+        counter == null || (estimate != null && estimate > StatementCounter.STATEMENT_LIMIT)
+            ? OptionalLong.empty()
+            : counter.countStatements();
+    if (count.isPresent()) {
+      return new StatementCount(count.getAsLong(), true);
+    }
+    return estimate == null ? null : new StatementCount(estimate, false);
   }
 
   /** Returns whether some node was running the request and {@code principal} could cancel it. */
@@ -197,15 +215,16 @@ public final class StatusService {
 
   private static List<LoadReport> mergeLoads(
       List<OpenLoad> openLoads, Collection<Activity> activities) {
-    Map<Long, LoadReport> loads = new TreeMap<>();
+    Map<String, LoadReport> loads = new TreeMap<>();
     for (Activity activity : activities) {
       for (LoadReport load : activity.loads()) {
         loads.merge(
-            load.id(),
+            load.id() == 0 ? "loader " + load.loader() : "load " + load.id(),
             load,
             (first, second) ->
                 new LoadReport(
                     first.id(),
+                    first.loader(),
                     first.phase(),
                     first.statementCount() + second.statementCount(),
                     Math.max(first.elapsedMillis(), second.elapsedMillis())));
@@ -213,8 +232,8 @@ public final class StatusService {
     }
     for (OpenLoad load : openLoads) {
       loads.putIfAbsent(
-          load.loadId(),
-          new LoadReport(load.loadId(), load.isStaging() ? "staging" : "open", 0, 0));
+          "load " + load.loadId(),
+          new LoadReport(load.loadId(), "", load.isStaging() ? "staging" : "open", 0, 0));
     }
     return List.copyOf(loads.values());
   }

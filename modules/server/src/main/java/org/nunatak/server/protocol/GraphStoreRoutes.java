@@ -16,6 +16,7 @@ import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.MediaTypes;
+import org.nunatak.server.http.Parameters;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
@@ -28,7 +29,11 @@ import org.nunatak.sparql.RequestOptions;
 
 /** The SPARQL 1.1 Graph Store HTTP Protocol, with indirect and direct graph identification. */
 public record GraphStoreRoutes(
-    GraphStore store, RunningRequests runningRequests, SharedSettings settings, int bodyByteLimit) {
+    GraphStore store,
+    RunningRequests runningRequests,
+    SharedSettings settings,
+    int bodyByteLimit,
+    Routes.Handler quadExporter) {
   private static final String PATH = "/data";
   private static final String OPERATION = "graph-store";
   private static final String[] WRITE_PARAMETERS = {"graph", "default", "snapshot"};
@@ -58,12 +63,7 @@ public record GraphStoreRoutes(
 
   public void addTo(Routes routes) {
     for (String path : List.of(PATH, PATH + "/*")) {
-      routes.add(
-          "GET",
-          path,
-          Role.READ,
-          exchange -> serve(exchange, settings.maximumQueryAge, this::readGraph),
-          READ_PARAMETERS);
+      routes.add("GET", path, Role.READ, this::handleGet, READ_PARAMETERS);
       routes.add(
           "DELETE",
           path,
@@ -96,8 +96,42 @@ public record GraphStoreRoutes(
           exchange,
           graphIri,
           ProtocolOptions.createOptions(
-              exchange, registration.getDeadline(), List.of(), List.of(), baseIri));
+              exchange,
+              registration.getDeadline(),
+              List.of(),
+              List.of(),
+              /* isUnionTheDefault= */ false,
+              baseIri));
     }
+  }
+
+  /** Sends the store, which only quads can express, or one graph. */
+  private void handleGet(Exchange exchange) throws IOException, InterruptedException {
+    Parameters parameters = exchange.getParameters();
+    if (!isDirect(exchange)
+        && parameters.get("graph") == null
+        && parameters.get("default") == null) {
+      ResultResponse.requireQuads(exchange);
+    } else if (ResultResponse.prefersQuads(exchange)) {
+      serve(exchange, settings.maximumQueryAge, this::requireGraph);
+      if (isDirect(exchange)) {
+        parameters.addValue("graph", exchange.getUrl());
+      }
+    } else {
+      serve(exchange, settings.maximumQueryAge, this::readGraph);
+      return;
+    }
+    quadExporter.handle(exchange);
+  }
+
+  private void requireGraph(Exchange exchange, @Nullable String graphIri, RequestOptions options) {
+    if (graphIri != null && !store.hasGraph(graphIri, options)) {
+      throw createMissingGraphException(graphIri);
+    }
+  }
+
+  private static boolean isDirect(Exchange exchange) {
+    return exchange.getPath().length() > PATH.length() + 1;
   }
 
   private void readGraph(Exchange exchange, @Nullable String graphIri, RequestOptions options) {
@@ -137,7 +171,7 @@ public record GraphStoreRoutes(
   private static @Nullable String identifyGraph(Exchange exchange) {
     String graphIri = exchange.getParameters().get("graph");
     boolean defaultGraph = exchange.getParameters().getFlag("default");
-    boolean direct = exchange.getPath().length() > PATH.length() + 1;
+    boolean direct = isDirect(exchange);
     int identifierCount = Booleans.countTrue(graphIri != null, defaultGraph, direct);
     if (identifierCount == 0 && exchange.getMethod().equals("POST")) {
       return chooseTargetGraph(exchange);

@@ -19,10 +19,15 @@ final class ProtocolOptions {
       Deadline deadline,
       List<String> defaultGraphs,
       List<String> namedGraphs,
+      boolean isUnionTheDefault,
       String baseIri) {
     Parameters parameters = exchange.getParameters();
-    boolean unionGraph = parameters.getFlag("union-graph");
-    if (unionGraph && !(defaultGraphs.isEmpty() && namedGraphs.isEmpty())) {
+    boolean hasDataset = !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();
+    boolean unionGraph =
+        parameters.get("union-graph") == null
+            ? isUnionTheDefault && !hasDataset
+            : parameters.getFlag("union-graph");
+    if (unionGraph && hasDataset) {
       throw new HttpException(
           400, "union-graph=true cannot be combined with parameters that name graphs");
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
@@ -24,6 +25,10 @@ final class ResultResponse implements ResponseSink {
   /** The parameters that select a format in place of {@code Accept}; clients differ in the name. */
   static final List<String> FORMAT_PARAMETERS = List.of("format", "output", "results");
 
+  private static final String QUAD_MEDIA_TYPE = "application/n-quads";
+  private static final Set<String> QUAD_FORMAT_NAMES =
+      Set.of(QUAD_MEDIA_TYPE, "nquads", "n-quads", "nq");
+
   private static final Map<ResultFormat, List<String>> SHORT_NAMES =
       Map.of(
           ResultFormat.JSON, List.of("json"),
@@ -31,9 +36,9 @@ final class ResultResponse implements ResponseSink {
           ResultFormat.CSV, List.of("csv"),
           ResultFormat.TSV, List.of("tsv"),
           ResultFormat.TURTLE, List.of("turtle", "ttl", "n3"),
-          ResultFormat.N_TRIPLES, List.of("ntriples", "n-triples", "nt"),
+          ResultFormat.N_TRIPLES, List.of("ntriples", "nt", "n-triples"),
           ResultFormat.JSON_LD, List.of("jsonld", "json-ld", "json"),
-          ResultFormat.RDF_XML, List.of("rdfxml", "rdf+xml", "rdf", "xml"));
+          ResultFormat.RDF_XML, List.of("rdfxml", "rdf", "rdf+xml", "xml"));
 
   /** Media types that clients use in place of the registered ones. */
   private static final Map<ResultFormat, List<String>> ALIASES =
@@ -61,6 +66,7 @@ final class ResultResponse implements ResponseSink {
   private final Exchange exchange;
   private final ResultFormat format;
   private final OutputStream body;
+  private final boolean isDownload;
   private long writtenBytes;
 
   ResultResponse(Exchange exchange, QueryForm form) {
@@ -71,12 +77,60 @@ final class ResultResponse implements ResponseSink {
         namedFormat != null
             ? namedFormat
             : requireNonNull(offers.get(exchange.negotiateMediaType(offers.keySet().asList())));
+    isDownload = exchange.getParameters().getFlag("download");
+    if (isDownload) {
+      exchange.setHeader(
+          "Content-Disposition", "attachment; filename=result." + getFileExtension(format));
+    }
     exchange.reserveMemory(WRITER_BYTES);
     this.body = exchange.openResponseBody(format.getMediaType());
   }
 
+  /** Returns whether the client asks for a graph as N-Quads rather than as triples. */
+  static boolean prefersQuads(Exchange exchange) {
+    List<String> names = listFormatNames(exchange);
+    if (!names.isEmpty()) {
+      return QUAD_FORMAT_NAMES.containsAll(names);
+    }
+    List<String> offers = new ArrayList<>(requireNonNull(OFFERS.get(QueryForm.CONSTRUCT)).keySet());
+    offers.add(QUAD_MEDIA_TYPE);
+    return QUAD_MEDIA_TYPE.equals(exchange.findPreferredMediaType(offers));
+  }
+
+  /** Refuses the request unless the client accepts N-Quads. */
+  static void requireQuads(Exchange exchange) {
+    List<String> names = listFormatNames(exchange);
+    if (names.isEmpty()
+        ? exchange.findPreferredMediaType(List.of(QUAD_MEDIA_TYPE)) == null
+        : !QUAD_FORMAT_NAMES.containsAll(names)) {
+      throw new HttpException(
+          406,
+          "all graphs are sent as " + QUAD_MEDIA_TYPE + "; for one, add ?default or ?graph=IRI");
+    }
+  }
+
+  private static List<String> listFormatNames(Exchange exchange) {
+    return FORMAT_PARAMETERS.stream()
+        .flatMap(name -> exchange.getParameters().getNonEmpty(name).stream())
+        .toList();
+  }
+
   ResultFormat getFormat() {
     return format;
+  }
+
+  private static String getFileExtension(ResultFormat format) {
+    return switch (format) {
+      case TURTLE -> "ttl";
+      case N_TRIPLES -> "nt";
+      case RDF_XML -> "rdf";
+      default -> requireNonNull(SHORT_NAMES.get(format)).getFirst();
+    };
+  }
+
+  @Override
+  public boolean isForSpreadsheets() {
+    return isDownload;
   }
 
   @Override

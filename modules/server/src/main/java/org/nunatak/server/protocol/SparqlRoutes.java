@@ -50,7 +50,7 @@ public record SparqlRoutes(
           "CXML_redir_for_hrefs");
 
   private static final Set<String> QUERY_PARAMETERS =
-      listParameters("query", "explain", "default-graph-uri", "named-graph-uri");
+      listParameters("query", "explain", "download", "default-graph-uri", "named-graph-uri");
   private static final Set<String> UPDATE_PARAMETERS =
       listParameters("update", "using-graph-uri", "using-named-graph-uri");
 
@@ -162,7 +162,7 @@ public record SparqlRoutes(
         });
   }
 
-  private static RequestOptions createOptions(
+  private RequestOptions createOptions(
       Exchange exchange,
       RunningRequests.Registration registration,
       String defaultGraphParameter,
@@ -172,6 +172,7 @@ public record SparqlRoutes(
         registration.getDeadline(),
         readGraphIris(exchange, defaultGraphParameter),
         readGraphIris(exchange, namedGraphParameter),
+        settings.unionGraph,
         ProtocolOptions.BASE_IRI);
   }
 

@@ -21,6 +21,7 @@ import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.security.RemoteHostPolicy;
+import org.nunatak.sparql.syntax.DefaultPrefixes;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -135,6 +136,21 @@ public final class SharedSettings {
       showDefaultValue = Visibility.NEVER,
       description = "Hosts that SERVICE and LOAD may contact. Default: none.")
   public List<String> allowedRemoteHosts = new ArrayList<>();
+
+  @Option(
+      names = "--default-prefixes",
+      paramLabel = "FILE",
+      description = "File of PREFIX declarations that queries and updates need not repeat.")
+  public @Nullable Path defaultPrefixFile;
+
+  @Option(
+      names = "--union-graph",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      defaultValue = "false",
+      description =
+          "Whether the default graph is the union of all graphs in requests without a union-graph parameter.")
+  public boolean unionGraph;
 
   @Option(
       names = "--request-timeout",
@@ -383,6 +399,17 @@ public final class SharedSettings {
       }
     }
     return contexts;
+  }
+
+  public DefaultPrefixes readDefaultPrefixes() throws IOException {
+    if (defaultPrefixFile == null) {
+      return DefaultPrefixes.NONE;
+    }
+    try {
+      return DefaultPrefixes.parseDeclarations(TextFiles.readText(defaultPrefixFile));
+    } catch (IllegalArgumentException e) {
+      throw new IOException("default-prefixes " + defaultPrefixFile + ": " + e.getMessage(), e);
+    }
   }
 
   /** Returns the deadline of a query or update that has no timeout parameter. */

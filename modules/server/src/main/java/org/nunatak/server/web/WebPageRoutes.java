@@ -8,6 +8,7 @@ import java.net.URL;
 import java.util.Map;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 
@@ -26,7 +27,11 @@ public final class WebPageRoutes {
 
   private WebPageRoutes() {}
 
-  public static void addTo(Routes routes) {
+  /** What the page shows about its user, and the initial state of its union checkbox. */
+  record Session(String user, String role, boolean anonymous, boolean unionGraph) {}
+
+  public static void addTo(Routes routes, boolean unionGraph) {
+    routes.add("GET", "/session", Role.READ, exchange -> sendSession(exchange, unionGraph));
     routes.add(
         "GET", "/", Role.NONE, exchange -> sendFile(exchange, "index.html"), Routes.ANY_PARAMETER);
     routes.add(
@@ -35,6 +40,14 @@ public final class WebPageRoutes {
         Role.NONE,
         exchange -> sendFile(exchange, exchange.getPath().substring("/assets/".length())),
         Routes.ANY_PARAMETER);
+  }
+
+  private static void sendSession(Exchange exchange, boolean unionGraph) throws IOException {
+    Principal principal = exchange.getPrincipal();
+    exchange.setHeader("Cache-Control", "no-store");
+    exchange.sendJson(
+        new Session(
+            principal.name(), principal.role().toString(), principal.isAnonymous(), unionGraph));
   }
 
   private static void sendFile(Exchange exchange, String name) throws IOException {

@@ -1,16 +1,23 @@
 package org.nunatak.sparql.results;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.term.TermBytes;
 
 /** SPARQL 1.1 Query Results CSV Format. */
 final class CsvResultWriter extends RowWriter {
-  private final int columnCount;
+  /** The texts that a spreadsheet evaluates; a signed number is harmless. */
+  private static final Pattern FORMULA_START =
+      Pattern.compile("(?![+-](\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?\\z)[=+\\-@\\t\\r]");
 
-  CsvResultWriter(ResponseSink sink, List<String> names) {
+  private final int columnCount;
+  private final boolean escapesFormulas;
+
+  CsvResultWriter(ResponseSink sink, List<String> names, boolean escapesFormulas) {
     super(sink, String.join(",", names) + "\r\n", "");
     columnCount = names.size();
+    this.escapesFormulas = escapesFormulas;
   }
 
   @Override
@@ -25,6 +32,9 @@ final class CsvResultWriter extends RowWriter {
       }
       if (cursor.moveTo(index) == TermBytes.BLANK) {
         cursor.writeNTriples(index);
+      } else if (escapesFormulas && FORMULA_START.matcher(cursor.decodeText()).lookingAt()) {
+        output.writeByte('"').writeByte('\'');
+        cursor.writeText(Escapes.CSV).writeByte('"');
       } else if (cursor.needsEscapes(Escapes.CSV)) {
         output.writeByte('"');
         cursor.writeText(Escapes.CSV).writeByte('"');

@@ -20,7 +20,7 @@ public final class ResultWriters {
         switch (format) {
           case JSON -> sink -> new JsonResultWriter(sink, jsonLayout);
           case XML -> sink -> new XmlResultWriter(sink, names);
-          case CSV -> sink -> new CsvResultWriter(sink, names);
+          case CSV -> sink -> new CsvResultWriter(sink, names, response.isForSpreadsheets());
           case TSV -> sink -> new TsvResultWriter(sink, names);
           default -> throw new IllegalArgumentException("not a table format: " + format);
         },

@@ -29,9 +29,9 @@ public record DataUpdate(TermBatch terms, List<Block> blocks, @Nullable String c
   }
 
   /** Returns the request in {@code text}, or null if it needs the full parser. */
-  public static @Nullable DataUpdate parseRequest(String text) {
+  public static @Nullable DataUpdate parseRequest(String text, DefaultPrefixes prefixes) {
     Lexer lexer = new Lexer(Lexer.stripByteOrderMark(text));
-    DataUpdateParser parser = new DataUpdateParser(lexer);
+    DataUpdateParser parser = new DataUpdateParser(lexer, prefixes);
     DataUpdate update = parser.parseRequest();
     if (update == null && parser.hasReadDataKeyword() && text.length() > ShapeCache.LENGTH_LIMIT) {
       throw new StoreException(

@@ -42,7 +42,8 @@ final class DataUpdateParser {
   private boolean hasBlankNodes;
   private boolean hasReadDataKeyword;
 
-  DataUpdateParser(Lexer lexer) {
+  DataUpdateParser(Lexer lexer, DefaultPrefixes prefixes) {
+    namespaces.putAll(prefixes.getEncodedIris());
     this.lexer = lexer;
     terms = new TermBatchBuilder(128, Math.min(lexer.text.length, 1 << 16));
     constants = new ConstantReader(lexer, namespaces, terms);

@@ -48,12 +48,12 @@ final class JenaParser extends SPARQLParser11 {
     super(tokenizer);
   }
 
-  static Query parseQuery(String text, String baseIri) {
-    return parseText(text, parser -> readQuery(parser, baseIri));
+  static Query parseQuery(String text, String baseIri, DefaultPrefixes prefixes) {
+    return parseText(text, parser -> readQuery(parser, baseIri, prefixes));
   }
 
-  static UpdateRequest parseUpdate(String text, String baseIri) {
-    return parseText(text, parser -> readUpdate(parser, baseIri));
+  static UpdateRequest parseUpdate(String text, String baseIri, DefaultPrefixes prefixes) {
+    return parseText(text, parser -> readUpdate(parser, baseIri, prefixes));
   }
 
   /** Lenient IRIs are tried second, because {@code ?a<f:g(?b)||?c>0} is valid and contains none. */
@@ -70,7 +70,7 @@ final class JenaParser extends SPARQLParser11 {
     }
   }
 
-  private static Query readQuery(JenaParser parser, String baseIri) {
+  private static Query readQuery(JenaParser parser, String baseIri, DefaultPrefixes prefixes) {
     Query query =
         new Query() {
           // SPARQL allows a repeated FROM NAMED, which Jena refuses.
@@ -85,6 +85,7 @@ final class JenaParser extends SPARQLParser11 {
       query.setSyntax(Syntax.syntaxSPARQL_11);
       query.setStrict(true);
       query.setBaseURI(baseIri);
+      prefixes.declareIn(query);
       parser.setQuery(query);
       parser.QueryUnit();
       SyntaxVarScope.check(query);
@@ -92,10 +93,12 @@ final class JenaParser extends SPARQLParser11 {
     return query;
   }
 
-  private static UpdateRequest readUpdate(JenaParser parser, String baseIri) {
+  private static UpdateRequest readUpdate(
+      JenaParser parser, String baseIri, DefaultPrefixes prefixes) {
     UpdateRequest request = new UpdateRequest();
     parser.applyRule(() -> {
       request.setBaseURI(baseIri);
+      prefixes.declareIn(request);
       parser.setUpdate(request, new UpdateRequestSink(request));
       parser.UpdateUnit();
       for (Update operation : request) {

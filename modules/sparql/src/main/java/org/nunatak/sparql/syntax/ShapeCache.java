@@ -55,18 +55,19 @@ public final class ShapeCache<T extends RequestSyntax, S> {
         };
   }
 
-  public static <S> ShapeCache<QuerySyntax, S> createForQueries(Function<QuerySyntax, S> compiler) {
+  public static <S> ShapeCache<QuerySyntax, S> createForQueries(
+      DefaultPrefixes prefixes, Function<QuerySyntax, S> compiler) {
     return new ShapeCache<>(
         (text, baseIri, lifter) ->
-            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri), lifter),
+            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri, prefixes), lifter),
         compiler);
   }
 
   public static <S> ShapeCache<UpdateSyntax, S> createForUpdates(
-      Function<UpdateSyntax, S> compiler) {
+      DefaultPrefixes prefixes, Function<UpdateSyntax, S> compiler) {
     return new ShapeCache<>(
         (text, baseIri, lifter) ->
-            UpdateSyntax.liftUpdate(JenaParser.parseUpdate(text, baseIri), lifter),
+            UpdateSyntax.liftUpdate(JenaParser.parseUpdate(text, baseIri, prefixes), lifter),
         compiler);
   }
 

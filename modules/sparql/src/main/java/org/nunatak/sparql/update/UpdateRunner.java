@@ -23,6 +23,7 @@ import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.RemoteClient;
 import org.nunatak.sparql.syntax.DataUpdate;
+import org.nunatak.sparql.syntax.DefaultPrefixes;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.sparql.syntax.ShapeCache;
@@ -32,20 +33,30 @@ import org.nunatak.sparql.syntax.UpdateSyntax;
 public final class UpdateRunner {
   private final QueryRunner runner;
   private final BulkWriters bulkWriters;
+  private final DefaultPrefixes prefixes;
   private final ShapeCache<UpdateSyntax, UpdateShape> shapeCache;
   private final ShapeCache<QuerySyntax, PreparedQuery> conditionCache;
 
-  public UpdateRunner(QueryRunner runner, BulkWriters bulkWriters, RemoteClient remoteClient) {
+  public UpdateRunner(
+      QueryRunner runner,
+      BulkWriters bulkWriters,
+      RemoteClient remoteClient,
+      DefaultPrefixes prefixes) {
+    this.prefixes = prefixes;
     this.runner = runner;
     this.bulkWriters = bulkWriters;
     DocumentLoader loader = new DocumentLoader(remoteClient);
     conditionCache =
-        ShapeCache.createForQueries(syntax ->
-            runner
-                .getEngine()
-                .prepareQuery(new OpSlice(syntax.pattern(), 0, 1), List.of(), syntax.parameters()));
+        ShapeCache.createForQueries(
+            prefixes,
+            syntax ->
+                runner
+                    .getEngine()
+                    .prepareQuery(
+                        new OpSlice(syntax.pattern(), 0, 1), List.of(), syntax.parameters()));
     shapeCache =
-        ShapeCache.createForUpdates(syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
+        ShapeCache.createForUpdates(
+            prefixes, syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
   }
 
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
@@ -65,7 +76,7 @@ public final class UpdateRunner {
       String text, RequestOptions options, RequestDigest digest) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest)) {
-      DataUpdate data = DataUpdate.parseRequest(text);
+      DataUpdate data = DataUpdate.parseRequest(text, prefixes);
       if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {
         throw UpdateShape.createUnionDeletionFailure();
       }

@@ -28,12 +28,13 @@ class DataUpdateParserTest {
                       "delete data { GRAPH :g { :s :p%s. } };", "INSERT DATA { :s :p :o%s}")
                   .get(iteration % 3)
                   .formatted(RandomTokens.generateText(random));
-      DataUpdate data = DataUpdate.parseRequest(text);
+      DataUpdate data = DataUpdate.parseRequest(text, DefaultPrefixes.NONE);
       if (data != null) {
         acceptedCount++;
         List<Update> expected =
-            RandomTokens.parseOrNull(
-                () -> JenaParser.parseUpdate(text, "http://example.org/").getOperations());
+            RandomTokens.parseOrNull(() ->
+                JenaParser.parseUpdate(text, "http://example.org/", DefaultPrefixes.NONE)
+                    .getOperations());
         assertThat(expected).as(text).hasSameSizeAs(data.blocks());
         for (int index = 0; index < expected.size(); index++) {
           List<Quad> expectedQuads = ((UpdateData) expected.get(index)).getQuads();

@@ -21,7 +21,7 @@ class ShapeCacheTest {
   private static final String PREFIX = "PREFIX : <http://example.org/> ";
 
   private final ShapeCache<QuerySyntax, QuerySyntax> cache =
-      ShapeCache.createForQueries(syntax -> syntax);
+      ShapeCache.createForQueries(DefaultPrefixes.NONE, syntax -> syntax);
 
   @ParameterizedTest
   @ValueSource(
@@ -70,8 +70,9 @@ class ShapeCacheTest {
                   .get(iteration % 3)
                   .formatted(RandomTokens.generateText(random));
       String expected =
-          RandomTokens.parseOrNull(
-              () -> formatPattern(Algebra.compile(JenaParser.parseQuery(text, BASE))));
+          RandomTokens.parseOrNull(() ->
+              formatPattern(
+                  Algebra.compile(JenaParser.parseQuery(text, BASE, DefaultPrefixes.NONE))));
       String actual =
           RandomTokens.parseOrNull(() -> substituteParameters(cache.findShape(text, BASE)));
       assertThat(actual).as(text).isEqualTo(expected);
