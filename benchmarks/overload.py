@@ -50,7 +50,7 @@ def create_scenarios():
     return {
         "idle": b"",
         "unfinished-url": b"GET /sparql?query=" + b"x" * 250_000,
-        "pipelined": create_get("/health") * 2000,
+        "pipelined": create_post("/sparql", QUERY_TYPE, b"ASK {}" + b" " * 30_000) * 100,
         "stalled-small-body": create_post("/sparql", QUERY_TYPE, b" " * 64_000, 100),
         "stalled-large-body": create_post("/update", UPDATE_TYPE, statements, 1 << 20),
         "large-query": create_post(

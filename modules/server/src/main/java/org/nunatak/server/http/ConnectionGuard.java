@@ -35,7 +35,7 @@ import org.nunatak.server.http.RequestPool.Tier;
  */
 final class ConnectionGuard extends ChannelDuplexHandler {
   private static final String DECODER_NAME = "httpDecoder";
-  private static final int PLAIN_CONNECTION_BYTES = 8 << 10;
+  private static final int PLAIN_CONNECTION_BYTES = 6 << 10;
   private static final int TLS_CONNECTION_BYTES = 48 << 10;
 
   /** The input that the bytes of a connection include. */

@@ -20,7 +20,7 @@ public final class WebPageRoutes {
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
-  /** Scripts and connections are limited to this node; Yasgui needs inline styles. */
+  /** Scripts and connections are limited to this node; the editor needs inline styles. */
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:;"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -60,6 +60,8 @@ public final class WebPageRoutes {
       throw new HttpException(404, "no asset is named " + name);
     }
     exchange.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    // The files of two versions must not mix after an upgrade.
+    exchange.setHeader("Cache-Control", "no-cache");
     String extension = name.substring(name.lastIndexOf('.') + 1);
     Resources.copy(
         resource,

@@ -1,11 +1,20 @@
-import { createElement, sendRequest } from "./elements.js";
+import { createElement, sendRequest, showMessage } from "./elements.js";
 import { LatencyChart } from "./latency-chart.js";
+
+const UNKNOWN = "?";
+
+/** A node without a leader answers after 4 seconds. */
+const STATUS_TIMEOUT_MILLIS = 6000;
+
+/** Counting scans the store, so it is not part of every refresh. */
+const COUNT_INTERVAL_MILLIS = 10_000;
 
 const charts = {
   query: new LatencyChart(document.querySelector("#query-chart")),
   update: new LatencyChart(document.querySelector("#update-chart")),
 };
 let refreshing = false;
+let lastCount = { timeMillis: -Infinity };
 
 function formatCount(count) {
   return Math.round(count).toLocaleString("en");
@@ -30,9 +39,7 @@ function createAlert(text) {
 }
 
 function showError(message) {
-  const element = document.querySelector("#dashboard-error");
-  element.textContent = message;
-  element.hidden = !message;
+  showMessage("#dashboard-error", message);
 }
 
 /** Fills a table; `columns` maps each heading to the function that makes its cell. */
@@ -43,20 +50,29 @@ function showTable(selector, items, columns) {
   document.querySelector(selector).replaceChildren(headings, ...rows);
 }
 
-function showSummary(status) {
-  const figures = {
-    State: status.leader ? (status.settled ? "Settled" : createAlert("Not settled")) : createAlert("No leader"),
-    "Reachable nodes": `${status.nodes.filter((node) => node.reachable).length} of ${status.nodes.length}`,
-    Ranges: formatCount(status.ranges.length),
-    "Replication factor": status.replicationFactor,
-    "Stored, all replicas": formatSize(sumStoredBytes(status.nodes)),
-    Snapshot: formatCount(status.snapshot),
-  };
+function showFigures(figures) {
   document.querySelector("#summary").replaceChildren(
     ...Object.entries(figures).map(([name, value]) =>
       createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
     ),
   );
+}
+
+function formatStatements(statements) {
+  return statements ? `${statements.exact ? "" : "about "}${formatCount(statements.count)}` : UNKNOWN;
+}
+
+/** Sizes and the snapshot come from the leader. */
+function showSummary(status) {
+  showFigures({
+    State: status.leader ? (status.settled ? "Settled" : createAlert("Not settled")) : createAlert("No leader"),
+    "Reachable nodes": `${status.nodes.filter((node) => node.reachable).length} of ${status.nodes.length}`,
+    Statements: formatStatements(status.leader && lastCount.statements),
+    Ranges: formatCount(status.ranges.length),
+    "Replication factor": status.replicationFactor,
+    "Stored, all replicas": status.leader ? formatSize(sumStoredBytes(status.nodes)) : UNKNOWN,
+    Snapshot: status.leader ? formatCount(status.snapshot) : UNKNOWN,
+  });
 }
 
 function createRangeCell(range, minimumBytes, maximumLoad) {
@@ -107,20 +123,22 @@ function showStatus(status) {
   for (const [operation, histogram] of Object.entries(status.latencies)) {
     charts[operation].addHistogram(histogram, nodeSetKey);
   }
+  // A node has a lag exactly if the leader has its reports.
+  const ifReported = (node, text) => (node.replicaLag === null ? UNKNOWN : text);
   showTable("#nodes", status.nodes, {
     Node: (node) => node.address,
     Zone: (node) => node.zone,
     State: (node) => (node.reachable ? node.state : createAlert("unreachable")),
     "Log role": (node) => node.logRole,
-    Lag: (node) => node.replicaLag ?? "?",
+    Lag: (node) => ifReported(node, node.replicaLag),
     Ranges: (node) => formatCount(node.rangeCount),
-    Stored: (node) => formatSize(node.storedBytes),
-    "Free disk": (node) => formatSize(node.usableDiskBytes),
-    "Reads/s": (node) => formatCount(node.readWorkPerSecond),
+    Stored: (node) => ifReported(node, formatSize(node.storedBytes)),
+    "Free disk": (node) => ifReported(node, formatSize(node.usableDiskBytes)),
+    "Reads/s": (node) => ifReported(node, formatCount(node.readWorkPerSecond)),
   });
-  showRanges(status.ranges);
+  showRanges(status.leader ? status.ranges : []);
   showTable("#loads", status.loads, {
-    Load: (load) => load.id,
+    Load: (load) => load.id || load.loader,
     Phase: (load) => load.phase,
     Statements: (load) => formatCount(load.statementCount),
     "Statements/s": (load) => formatCount((load.statementCount * 1000) / Math.max(1, load.elapsedMillis)),
@@ -135,14 +153,26 @@ function showStatus(status) {
   });
 }
 
+async function fetchStatus() {
+  const counts = performance.now() - lastCount.timeMillis > COUNT_INTERVAL_MILLIS;
+  const signal = AbortSignal.timeout(STATUS_TIMEOUT_MILLIS);
+  const status = await (await sendRequest(`status?count=${counts}`, { signal })).json();
+  if (counts) lastCount = { timeMillis: performance.now(), statements: status.statements };
+  return status;
+}
+
 export async function refreshDashboard() {
+  const view = document.querySelector("#dashboard-view");
   if (refreshing) return;
   refreshing = true;
   try {
-    showStatus(await (await sendRequest("status")).json());
+    showStatus(await fetchStatus());
     showError("");
+    view.classList.remove("stale");
   } catch (error) {
-    showError(`Cannot read the status: ${error.message}`);
+    showFigures({ State: createAlert("Unknown") });
+    showError(`Cannot read the status: ${error.name === "TimeoutError" ? "this node does not answer." : error.message}`);
+    view.classList.add("stale");
   } finally {
     refreshing = false;
   }

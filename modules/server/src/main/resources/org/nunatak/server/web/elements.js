@@ -13,6 +13,13 @@ export function createElement(tag, attributes, ...children) {
 /** Returns the response to a request to this node, or throws the node's error message. */
 export async function sendRequest(path, options) {
   const response = await fetch(path, options);
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
   return response;
+}
+
+/** Shows `text` in an element, or hides the element if there is none. */
+export function showMessage(selector, text = "") {
+  const element = document.querySelector(selector);
+  element.textContent = text;
+  element.hidden = !text;
 }

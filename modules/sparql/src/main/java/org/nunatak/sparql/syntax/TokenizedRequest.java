@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.syntax.Lexer.Token;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -13,6 +14,9 @@ import org.nunatak.term.TermBatchBuilder;
 /** The text of a request, divided into constants and the skeleton around them. */
 final class TokenizedRequest {
   private static final int CONSTANT_LIMIT = 512;
+
+  /** A token takes up to 300 bytes in the syntax trees and the plan. */
+  private static final long TOKEN_LIMIT = Runtime.getRuntime().maxMemory() >> 10;
 
   // Bytes that do not occur in UTF-8.
   private static final int IRI_PLACEHOLDER = 0xFD;
@@ -33,7 +37,14 @@ final class TokenizedRequest {
     this.baseIri = baseIri;
     // The grammar requires certain tokens after these keywords, so they belong to the skeleton.
     int requiredCount = 0;
+    int tokenCount = 0;
     for (Token token = lexer.readToken(); token != Token.END; token = lexer.readToken()) {
+      if (++tokenCount > TOKEN_LIMIT) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "the request exceeds the limit of %d tokens, which is one per KiB of heap"
+                .formatted(TOKEN_LIMIT));
+      }
       if (requiredCount > 0) {
         requiredCount--;
       } else if (token == Token.WORD) {

@@ -1,0 +1,134 @@
+import { createElement } from "./elements.js";
+
+const KEY_PREFIX = "nunatak.tab.";
+const ACTIVE_KEY = "nunatak.active-tab";
+
+/** The prefix of the keys under which version 0.1.0 stored queries, and their results. */
+const OLD_KEY_PREFIX = "yagui_";
+
+/** Returns the result of `action`, or undefined if the storage is full, forbidden or damaged. */
+function tryStorage(action) {
+  try {
+    return action();
+  } catch {
+    return undefined;
+  }
+}
+
+/** Keys sort in the order of their creation. */
+function createKey() {
+  const micros = Math.round((performance.timeOrigin + performance.now()) * 1000);
+  return `${KEY_PREFIX}${micros}.${Math.random().toString(36).slice(2)}`;
+}
+
+function listKeys(prefix) {
+  return (tryStorage(() => Object.keys(localStorage)) ?? []).filter((key) => key.startsWith(prefix)).sort();
+}
+
+function readValue(key) {
+  return tryStorage(() => JSON.parse(localStorage.getItem(key)));
+}
+
+function saveTab({ key, ...content }) {
+  tryStorage(() => localStorage.setItem(key, JSON.stringify(content)));
+}
+
+function migrateOldTabs() {
+  for (const key of listKeys(OLD_KEY_PREFIX)) {
+    const oldTabs = Object.values(readValue(key)?.val?.tabConfig ?? {});
+    localStorage.removeItem(key);
+    for (const tab of oldTabs) saveTab({ key: createKey(), name: tab.name, text: tab.yasqe?.value ?? "" });
+  }
+}
+
+/**
+ * The queries of the editor, each stored under its own key. All windows list the same tabs. When
+ * another window changes or closes the tab that this one shows, this one keeps its version as a new
+ * tab, so that no window loses its query.
+ */
+export class QueryTabs {
+  #container;
+  #defaultTab;
+  #selectListener;
+  #closeListener;
+  #tabs;
+  #activeTab;
+
+  constructor(container, defaultTab, selectListener, closeListener) {
+    this.#container = container;
+    this.#defaultTab = defaultTab;
+    this.#selectListener = selectListener;
+    this.#closeListener = closeListener;
+    migrateOldTabs();
+    this.#tabs = listKeys(KEY_PREFIX)
+      .map((key) => ({ ...readValue(key), key }))
+      .filter((tab) => typeof tab.text === "string");
+    const activeKey = tryStorage(() => sessionStorage.getItem(ACTIVE_KEY));
+    this.#activate(this.#tabs.find((tab) => tab.key === activeKey) ?? this.#tabs.at(-1) ?? this.#createTab(defaultTab));
+    addEventListener("storage", ({ key }) => key?.startsWith(KEY_PREFIX) && this.#applyForeignChange(key));
+  }
+
+  getActiveTab() {
+    return this.#activeTab;
+  }
+
+  addTab(content) {
+    this.#selectTab(this.#createTab(content));
+  }
+
+  updateActiveTab(changes) {
+    if (Object.entries(changes).every(([name, value]) => this.#activeTab[name] === value)) return;
+    saveTab(Object.assign(this.#activeTab, changes));
+  }
+
+  #createTab(content) {
+    const tab = { ...content, key: createKey() };
+    this.#tabs.push(tab);
+    saveTab(tab);
+    return tab;
+  }
+
+  #selectTab(tab) {
+    this.#activate(tab);
+    this.#selectListener(tab);
+  }
+
+  #activate(tab) {
+    this.#activeTab = tab;
+    tryStorage(() => sessionStorage.setItem(ACTIVE_KEY, tab.key));
+    const addButton = createElement("button", { type: "button", "aria-label": "New tab" }, "+");
+    addButton.addEventListener("click", () => this.addTab(this.#defaultTab));
+    this.#container.replaceChildren(...this.#tabs.map((each) => this.#createLabel(each)), addButton);
+  }
+
+  #createLabel(tab) {
+    const name = createElement("button", { type: "button", title: "Double-click to rename" }, tab.name);
+    const close = createElement("button", { type: "button", "aria-label": `Close ${tab.name}` }, "×");
+    name.addEventListener("click", () => tab === this.#activeTab || this.#selectTab(tab));
+    name.addEventListener("dblclick", () => {
+      this.updateActiveTab({ name: prompt("Name of the tab", tab.name) || tab.name });
+      this.#activate(tab);
+    });
+    close.addEventListener("click", () => this.#closeTab(tab));
+    return createElement("span", tab === this.#activeTab ? { "aria-current": "true" } : {}, name, close);
+  }
+
+  #closeTab(tab) {
+    this.#closeListener(tab);
+    this.#tabs = this.#tabs.filter((each) => each !== tab);
+    tryStorage(() => localStorage.removeItem(tab.key));
+    const nextTab = tab === this.#activeTab ? this.#tabs.at(-1) : this.#activeTab;
+    this.#selectTab(nextTab ?? this.#createTab(this.#defaultTab));
+  }
+
+  #applyForeignChange(key) {
+    if (key === this.#activeTab.key) {
+      this.#activeTab.key = createKey();
+      saveTab(this.#activeTab);
+    }
+    const content = readValue(key);
+    this.#tabs = this.#tabs.filter((tab) => tab.key !== key).concat(content ? [{ ...content, key }] : []);
+    this.#tabs.sort((first, second) => (first.key < second.key ? -1 : 1));
+    this.#activate(this.#activeTab);
+  }
+}
