@@ -31,11 +31,16 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
 
   @Override
   public @Nullable Value evaluate() {
-    long id = frame.columns[column][frame.row];
+    long id = frame.getId(column, frame.row);
     if (id == TermIds.UNBOUND) {
       return null;
     }
     return id == value.getId() ? value : value.setId(id);
+  }
+
+  /** Returns the ID of a column that the batch gives as a constant, or else 0. */
+  long findConstantId() {
+    return frame.columns[column].length == 1 ? frame.columns[column][0] : TermIds.UNBOUND;
   }
 
   @Override
@@ -63,12 +68,11 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
 
   private TermBatch decodeRows() {
     termIndexes = new int[frame.selectedCount];
-    long[] columnIds = frame.columns[column];
     LongArrayList ids = new LongArrayList(decodedEnd - frame.position);
     long previousId = TermIds.UNBOUND;
     long localByteCount = 0;
     for (int position = frame.position; position < decodedEnd; position++) {
-      long id = columnIds[frame.getRow(position)];
+      long id = frame.getId(column, frame.getRow(position));
       if (id != previousId && id != TermIds.UNBOUND && !Value.isSelfContained(id)) {
         ids.add(id);
         previousId = id;

@@ -31,9 +31,6 @@ import org.nunatak.term.TermKind;
  * {@link Evaluator} tree.
  */
 final class ColumnKernels {
-  /** Every row is compared with every member of IN, where the tree stops at a match. */
-  private static final int MAX_MEMBER_COUNT = 64;
-
   private static final long ZERO = InlineIntegers.createId(0);
 
   /** A node of a compiled expression. Not thread-safe. */
@@ -65,7 +62,7 @@ final class ColumnKernels {
       operands.add(operand);
     }
     if (function instanceof E_OneOf || function instanceof E_NotOneOf) {
-      return function.numArgs() < 2 || function.numArgs() > MAX_MEMBER_COUNT
+      return function.numArgs() < 2 || function.numArgs() > HashedMembership.MIN_MEMBER_COUNT
           ? null
           : function instanceof E_OneOf
               ? frame -> testMembership(operands, frame)
@@ -130,6 +127,9 @@ final class ColumnKernels {
   }
 
   private static long[] readColumn(Frame frame, int column) {
+    if (frame.columns[column].length == 1) {
+      return repeatId(frame.columns[column][0], frame.selectedCount);
+    }
     long[] ids = Arrays.copyOf(frame.columns[column], frame.selectedCount);
     int[] rows = frame.selection;
     for (int position = 0; rows != null && position < ids.length; position++) {

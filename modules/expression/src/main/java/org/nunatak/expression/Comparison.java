@@ -104,7 +104,7 @@ public enum Comparison {
     return switch (type) {
       case INTEGER -> testOrder(Long.compare(left.getExactValue(), right.getExactValue()));
       case DECIMAL -> testOrder(Long.compare(Arithmetic.scale(left), Arithmetic.scale(right)));
-      case FLOAT -> compareDoubles(left.getFloat(), right.getFloat());
+      case FLOAT -> compareDoubles((float) left.getDouble(), (float) right.getDouble());
       case DOUBLE -> compareDoubles(left.getDouble(), right.getDouble());
       default -> {
         int order = ComputedNumbers.compareEstimates(left.getId(), right.getId());
@@ -146,8 +146,11 @@ public enum Comparison {
     };
   }
 
-  private static boolean hasKnownValue(Value literal) {
-    if (literal.getKind() == TermKind.STRING || literal.getNumberType() != NumberType.NONE) {
+  /** Returns whether {@code literal}, which has no language tag, is compared by value. */
+  static boolean hasKnownValue(Value literal) {
+    if (Value.isSelfContained(literal.getId())
+        || literal.getKind() == TermKind.STRING
+        || literal.getNumberType() != NumberType.NONE) {
       return true;
     }
     AtomicValue value = literal.getXsdValue();

@@ -87,7 +87,7 @@ final class ComparisonFilter {
     long[] bounds = getThresholds(rightId);
     // An identical term is equal, except for NaN and for terms that have no order.
     long equalId = TermIds.isInline(rightId) || areComparedById(rightId, rightId) ? rightId : -1;
-    long[] leftIds = frame.columns[leftColumn];
+    long[] leftIds = frame.expandColumn(leftColumn);
     int[] rows = frame.selection;
     int count = frame.selectedCount;
     int selectedCount = 0;
@@ -108,8 +108,8 @@ final class ComparisonFilter {
   }
 
   private int compareColumns(Frame frame, Evaluator evaluator, int[] selected) {
-    long[] leftIds = frame.columns[leftColumn];
-    long[] rightIds = frame.columns[rightColumn];
+    long[] leftIds = frame.expandColumn(leftColumn);
+    long[] rightIds = frame.expandColumn(rightColumn);
     int selectedCount = 0;
     for (int position = 0; position < frame.selectedCount; position++) {
       int row = frame.getRow(position);

@@ -21,7 +21,7 @@ record DistinctInputs(
   static boolean isConstant(Frame frame, int column) {
     long[] ids = frame.columns[column];
     int lastRow = frame.getRow(frame.selectedCount - 1);
-    return Arrays.equals(ids, 0, lastRow, ids, 1, lastRow + 1);
+    return ids.length == 1 || Arrays.equals(ids, 0, lastRow, ids, 1, lastRow + 1);
   }
 
   /** Returns null if several of {@code columns} vary. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Coalesce;
@@ -28,6 +29,7 @@ import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.apache.jena.sparql.expr.E_Now;
 import org.apache.jena.sparql.expr.E_OneOf;
+import org.apache.jena.sparql.expr.E_OneOfBase;
 import org.apache.jena.sparql.expr.E_Random;
 import org.apache.jena.sparql.expr.E_Regex;
 import org.apache.jena.sparql.expr.E_SameTerm;
@@ -92,6 +94,8 @@ final class EvaluatorCompiler {
       case ExprAggregator aggregate -> compileVariable(aggregate.getVar());
       case ExprFunctionOp _ -> throw new IllegalArgumentException("EXISTS must be a variable");
       case E_Function call -> compileExtensionCall(call);
+      case E_OneOfBase list when list.getRHS().size() >= HashedMembership.MIN_MEMBER_COUNT ->
+          compileHashedMembership(list);
       case ExprFunction function -> compileFunction(function);
       default -> throw new IllegalArgumentException("unsupported expression: " + expr);
     };
@@ -248,6 +252,21 @@ final class EvaluatorCompiler {
 
   private Evaluator compileMembership(List<Evaluator> operands) {
     return LogicalOperators.createMembership(resolveConstants(operands), frame.createRegister());
+  }
+
+  private Evaluator compileHashedMembership(E_OneOfBase list) {
+    List<Node> constants = new ArrayList<>();
+    List<Evaluator> otherMembers = new ArrayList<>();
+    for (Expr member : list.getRHS()) {
+      if (member.isConstant()) {
+        constants.add(member.getConstant().asNode());
+      } else {
+        otherMembers.add(compileExpression(member));
+      }
+    }
+    Evaluator membership =
+        new HashedMembership(frame, compileExpression(list.getLHS()), constants, otherMembers);
+    return list instanceof E_NotOneOf ? negateEvaluator(membership) : membership;
   }
 
   private Evaluator compileConnective(long decisiveId, List<Evaluator> operands) {

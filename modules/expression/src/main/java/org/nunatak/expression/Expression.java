@@ -21,7 +21,10 @@ import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 
-/** A SPARQL expression, without EXISTS, that is evaluated on columns of IDs. Thread-safe. */
+/**
+ * A SPARQL expression, without EXISTS, that is evaluated on columns of IDs. A column of length 1
+ * has that ID in every row. Thread-safe.
+ */
 public final class Expression {
   /**
    * The IRI of a form of BNODE(name) whose second argument, a blank node, identifies the solution.

@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ final class Frame {
   private final List<Runnable> resetActions = new ArrayList<>();
   private @Nullable QueryTerms terms;
 
+  /** A column of length 1 has that ID in every row. */
   long[][] columns = NO_COLUMNS;
 
   /** The selected rows, or null if all are selected. */
@@ -60,6 +62,21 @@ final class Frame {
 
   int getRow(int selectedIndex) {
     return selection == null ? selectedIndex : selection[selectedIndex];
+  }
+
+  long getId(int column, int rowIndex) {
+    long[] ids = columns[column];
+    return ids[ids.length == 1 ? 0 : rowIndex];
+  }
+
+  /** Returns a column with an element for every row. The frame selects at least one row. */
+  long[] expandColumn(int column) {
+    if (columns[column].length > 1) {
+      return columns[column];
+    }
+    long[] ids = new long[getRow(selectedCount - 1) + 1];
+    Arrays.fill(ids, columns[column][0]);
+    return ids;
   }
 
   void closeBatch() {

@@ -1,6 +1,5 @@
 package org.nunatak.expression;
 
-import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.jena.sparql.core.Var;
@@ -114,8 +113,7 @@ public record PortableFilter(String text, TermBatch constants) {
     long[][] columns = new long[1 + constantIds.length][];
     columns[0] = ids;
     for (int index = 0; index < constantIds.length; index++) {
-      columns[1 + index] = new long[ids.length];
-      Arrays.fill(columns[1 + index], constantIds[index]);
+      columns[1 + index] = new long[] {constantIds[index]};
     }
     int[] selected = new int[ids.length];
     byte[] outcomes = new byte[ids.length];

@@ -92,6 +92,11 @@ final class TermFunctions {
 
   /** Returns an integer that is the same for two terms if {@code =} can be true for them. */
   static Value computeEqualityKey(Value term, Value result) {
+    return result.setInteger(hashValue(term) >> (Long.SIZE - TermIds.PAYLOAD_BITS));
+  }
+
+  /** Returns the hash of which {@link #computeEqualityKey} keeps the high bits. */
+  static long hashValue(Value term) {
     long hash;
     if (term.getNumberType() != NumberType.NONE) {
       // A comparison promotes to xsd:float at worst. Adding zero removes the sign of a zero.
@@ -102,7 +107,7 @@ final class TermFunctions {
     } else {
       hash = hashBytes(SortKeys.createKey(term));
     }
-    return result.setInteger(hash >> (Long.SIZE - TermIds.PAYLOAD_BITS));
+    return hash;
   }
 
   private static long hashBytes(byte[] bytes) {

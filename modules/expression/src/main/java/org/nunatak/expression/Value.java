@@ -271,12 +271,12 @@ final class Value {
     };
   }
 
-  /** Returns the value of a number as a float, rounded once. */
+  /** Returns the value of a number as a float. */
   float getFloat() {
     return switch (getNumberType()) {
       case INTEGER -> (float) exactValue;
-      case FLOAT, DOUBLE -> (float) approximateValue;
-      default -> getDecimal().floatValue();
+      case BIG -> getDecimal().floatValue();
+      default -> (float) getDouble();
     };
   }
 

@@ -3,17 +3,25 @@ package org.nunatak.expression;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_LogicalOr;
+import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprLib;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.function.FunctionEnvBase;
 import org.apache.jena.sparql.sse.SSE;
@@ -292,6 +300,43 @@ class ExpressionTest {
             IntStream.range(0, rowCount)
                 .filter(row -> results[row] == InlineLiterals.TRUE)
                 .toArray());
+  }
+
+  @Test
+  void hashedMembershipAgreesWithComparisons() {
+    Random random = new Random(1);
+    int rowCount = samples.ids.length;
+    for (int trial = 0; trial < 2000; trial++) {
+      // Few distinct members leave many rows false, and each member is a constant or a parameter.
+      int[] choices = random.ints(1 + random.nextInt(6), 0, rowCount).toArray();
+      List<Var> variables = new ArrayList<>(VARIABLES);
+      List<long[]> columns = new ArrayList<>(List.of(samples.ids, samples.ids.clone()));
+      LongArrays.shuffle(columns.getLast(), random);
+      Expr operand = ExprUtils.parse(trial % 3 == 0 ? "STRDT(STR(?a), DATATYPE(?a))" : "?a");
+      ExprList members = new ExprList();
+      Expr chain = NodeValue.FALSE;
+      for (int index = 0; index < HashedMembership.MIN_MEMBER_COUNT; index++) {
+        int choice = choices[index % choices.length];
+        Expr member = NodeValue.makeNode(samples.nodes.get(choice));
+        if (index == 0 && trial % 5 == 0) {
+          member = new ExprVar(VARIABLES.getLast());
+        } else if (choice % 2 == trial % 2) {
+          variables.add(Var.alloc("p" + index));
+          columns.add(new long[] {samples.ids[choice]});
+          member = new ExprVar(variables.getLast());
+        }
+        members.add(member);
+        chain = new E_LogicalOr(chain, new E_Equals(operand, member));
+      }
+      long[][] inputs = columns.toArray(long[][]::new);
+      long[] expected = new long[rowCount];
+      long[] actual = new long[rowCount];
+      Expression.compile(chain, variables::indexOf)
+          .evaluate(inputs, rowCount, expected, samples.terms, true);
+      Expression.compile(new E_OneOf(operand, members), variables::indexOf)
+          .evaluate(inputs, rowCount, actual, samples.terms, true);
+      assertThat(actual).as("trial %d: %s", trial, members).isEqualTo(expected);
+    }
   }
 
   @Test

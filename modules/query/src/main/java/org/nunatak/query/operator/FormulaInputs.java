@@ -1,6 +1,5 @@
 package org.nunatak.query.operator;
 
-import java.util.Arrays;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.execution.Lane;
@@ -27,9 +26,8 @@ final class FormulaInputs {
     for (int i = 0; i < operands.length; i++) {
       if (Operands.isVariable(operands[i])) {
         columns[i] = batch.getColumn(operands[i]);
-      } else if (columns[i] == null || columns[i].length < rowCount) {
-        columns[i] = new long[rowCount];
-        Arrays.fill(columns[i], lane.getBindings().getConstant(operands[i]));
+      } else if (columns[i] == null) {
+        columns[i] = new long[] {lane.getBindings().getConstant(operands[i])};
       }
     }
     return columns;

@@ -85,7 +85,8 @@ final class ParameterLifter extends TransformCopy {
   Op liftPattern(Op source) {
     Op pattern =
         SolutionKeys.compilePattern(
-            AssignmentInliner.inlineAssignments(ChainBalancer.balanceChains(source)));
+            AssignmentInliner.inlineAssignments(
+                EqualityChains.mergeChains(ChainBalancer.balanceChains(source))));
     Op lifted = Transformer.transform(this, new ExpressionLifter(), pattern);
     liftedPatterns.add(lifted);
     return liftedMarkers.isEmpty() ? pattern : lifted;
