@@ -30,7 +30,6 @@ final class RegexTranslator {
 
   private final RegexReader reader;
   private final StringBuilder output = new StringBuilder();
-  private final String initialFlags;
   private String flags;
 
   private final List<Integer> groupNumbers = new ArrayList<>(List.of(0));
@@ -44,11 +43,11 @@ final class RegexTranslator {
 
   private final List<List<String>> requiredTexts = new ArrayList<>();
   private final StringBuilder currentText = new StringBuilder();
+  private boolean ignoresCaseInText;
   private Form form = Form.SUBSTRING;
 
   private RegexTranslator(String pattern, String flags) {
     reader = new RegexReader(pattern);
-    initialFlags = flags;
     this.flags = flags;
     addsMarkers = BACK_REFERENCE.matcher(pattern).find();
     requiredTexts.add(new ArrayList<>());
@@ -89,6 +88,7 @@ final class RegexTranslator {
         translator.output.toString(),
         translator.groupNumbers,
         translator.requiredTexts,
+        translator.ignoresCaseInText,
         translator.form);
   }
 
@@ -231,14 +231,12 @@ final class RegexTranslator {
             : RegexReader.formatCharacter(codePoint);
     if (allowsQuantifier && isBeforeQuantifier()) {
       appendAtom(atom);
-    } else if (depth > 0
-        || ignoresCase != initialFlags.contains("i")
-        || (ignoresCase && codePoint >= 0x80)
-        || Character.getType(codePoint) == Character.SURROGATE) {
+    } else if (depth > 0 || Character.getType(codePoint) == Character.SURROGATE) {
       appendOperator(atom);
     } else {
       output.append(atom);
-      currentText.appendCodePoint(ignoresCase ? Character.toLowerCase(codePoint) : codePoint);
+      currentText.appendCodePoint(codePoint);
+      ignoresCaseInText |= ignoresCase;
     }
   }
 

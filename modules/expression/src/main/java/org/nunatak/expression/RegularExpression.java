@@ -25,8 +25,8 @@ final class RegularExpression {
 
   private RegularExpression(String pattern, String flags, boolean replaces) {
     quoted = flags.contains("q");
-    ignoresCase = flags.contains("i");
     translation = RegexTranslator.translatePattern(pattern, flags, !replaces);
+    ignoresCase = translation.ignoresCase();
     matcher = Pattern.compile(translation.javaPattern()).matcher("");
     matcher.useTransparentBounds(true);
     requiredText = Text.wrapBytes(translation.findLongestText().getBytes(StandardCharsets.UTF_8));

@@ -56,32 +56,8 @@ final class Text {
 
   /** Returns the array index of the first occurrence of {@code other}, or -1. */
   int findText(Text other, Deadline deadline) {
-    int lastOffset = other.getLength() - 1;
-    if (lastOffset < 0) {
-      return start;
-    }
-    byte first = other.data[other.start];
-    byte last = other.data[other.end - 1];
-    int limit = end - lastOffset;
-    int missCount = 0;
-    // A word may extend past the text, but not past the array.
-    for (int index = start; index < limit; index += Long.BYTES) {
-      long candidates =
-          index + lastOffset + Long.BYTES > data.length
-              ? Words.HIGH_BITS
-              : Words.maskEqual(Words.readWord(data, index), first)
-                  & Words.maskEqual(Words.readWord(data, index + lastOffset), last);
-      for (; candidates != 0; candidates &= candidates - 1) {
-        int candidate = index + Words.getFirstOffset(candidates);
-        if (matchesAt(candidate, other)) {
-          return candidate;
-        }
-        if ((++missCount & 0xFFF) == 0) {
-          deadline.checkActive();
-        }
-      }
-    }
-    return -1;
+    return Words.findBytes(
+        data, start, end, other.data, other.start, other.end, deadline::checkActive);
   }
 
   /** Returns the array index that is {@code count} code points after {@code from}, or the end. */
@@ -113,12 +89,10 @@ final class Text {
         data.length >= length + Long.BYTES ? data : new byte[2 * length + Long.BYTES], 0, length);
     System.arraycopy(source.data, source.start, data, 0, length);
     Words.writeWord(data, length, 0);
-    int firstLetter = upperCase ? 'a' : 'A';
     long bits = 0;
     for (int index = 0; index < length; index += Long.BYTES) {
       long word = Words.readWord(data, index);
-      long letters = Words.maskBelow(word, firstLetter + 26) & ~Words.maskBelow(word, firstLetter);
-      Words.writeWord(data, index, word ^ (letters >>> 2));
+      Words.writeWord(data, index, Words.convertCase(word, upperCase));
       bits |= word;
     }
     return (bits & Words.HIGH_BITS) == 0;

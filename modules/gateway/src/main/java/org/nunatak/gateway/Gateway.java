@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.Submission;
+import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.Transport;
 import org.nunatak.term.TermDictionary;
 
@@ -41,6 +42,9 @@ public interface Gateway {
   RangeReader getRangeReader();
 
   ReadCopies getReadCopies();
+
+  /** Returns this node's lexicon, for derived data. Any of its shards may be incomplete. */
+  Lexicon getLocalLexicon();
 
   BulkCommits getBulkCommits();
 

@@ -8,6 +8,7 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.Submission;
+import org.nunatak.lexicon.Lexicon;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -107,6 +108,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public ReadCopies getReadCopies() {
     return copies;
+  }
+
+  @Override
+  public Lexicon getLocalLexicon() {
+    return context.replica().getLexicon();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.nunatak.query;
 
 import com.google.common.annotations.VisibleForTesting;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,11 +31,13 @@ import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.distributed.StageServer;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.planner.Statistics;
+import org.nunatak.query.planner.TextPlanner;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.ThreadClass;
@@ -56,6 +59,7 @@ public final class QueryEngine implements AutoCloseable {
   private final Statistics statistics = new Statistics();
   private final StageCoordinator coordinator;
   private final StageServer stageServer;
+  private final TextSearch textSearch;
   private volatile BiFunction<Snapshot, Deadline, QueryTerms> termsFactory;
 
   /** Creates an engine whose queries each hold at most half of {@code pool}. */
@@ -81,6 +85,7 @@ public final class QueryEngine implements AutoCloseable {
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
     ExchangePacer pacer = new ExchangePacer(scheduler::isServingShortQueries, System::nanoTime);
+    this.textSearch = new TextSearch(gateway, memoryLimits.spillDirectory());
     this.coordinator = new StageCoordinator(gateway, pacer);
     this.stageServer =
         new StageServer(
@@ -96,6 +101,10 @@ public final class QueryEngine implements AutoCloseable {
   /** Returns the coordinator of the stages that this node's queries run on other nodes. */
   public StageCoordinator getCoordinator() {
     return coordinator;
+  }
+
+  public TextSearch getTextSearch() {
+    return textSearch;
   }
 
   /** Sets the source of the dictionaries with which stages of other nodes' queries run. */
@@ -203,6 +212,16 @@ public final class QueryEngine implements AutoCloseable {
   private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
     Bindings bindings = bindRequest(query, request);
     PlannedQuery planned = planQuery(query, bindings, bindings.source().isLocal());
+    // The terms that a transaction has added may be newer than its snapshot.
+    if (request.addedQuads().length == 0
+        && TextPlanner.findCandidates(
+            planned.plan(),
+            query.getPlans(),
+            bindings,
+            textSearch,
+            request.snapshot().getTimestamp())) {
+      planned = planQuery(query, bindings, bindings.source().isLocal());
+    }
     if (!coordinator.needsPartitionedPlan(planned.plan())) {
       return planned;
     }
@@ -233,7 +252,8 @@ public final class QueryEngine implements AutoCloseable {
         request.terms(),
         query.resolveConstants(request.parameterIds(), request.terms()),
         GraphSet.of(request.dataset().defaultGraphs(), true),
-        GraphSet.of(request.dataset().namedGraphs(), false));
+        GraphSet.of(request.dataset().namedGraphs(), false),
+        new HashMap<>());
   }
 
   /** Cancels the running queries and stops the engine's threads. */
@@ -241,6 +261,7 @@ public final class QueryEngine implements AutoCloseable {
   public void close() {
     stageServer.close();
     scheduler.close();
+    textSearch.close();
     spanOperations.close();
 
     bulkReadExecutor.shutdown();

@@ -2,6 +2,7 @@ package org.nunatak.server;
 
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.text.TextSearch;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
@@ -70,6 +72,16 @@ final class DataServices implements AutoCloseable {
             budget.getPool(MemoryBudget.Share.QUERIES),
             dataDirectory.createScratchDirectory("query"));
     closer.register(queryEngine::close);
+    TextSearch textSearch = queryEngine.getTextSearch();
+    FunctionCounter.builder("nunatak.text.searches", textSearch, TextSearch::getSearchCount)
+        .description("Searches of the text index by this node's queries")
+        .register(registry);
+    Gauge.builder("nunatak.text.index.bytes", textSearch, TextSearch::getByteCount)
+        .description("Size of this node's text index")
+        .register(registry);
+    Gauge.builder("nunatak.text.unindexed.terms", textSearch, TextSearch::countUnindexedTerms)
+        .description("Terms on this node that its text index does not cover yet")
+        .register(registry);
     StageCoordinator coordinator = queryEngine.getCoordinator();
     coordinator.setMode(settings.distributedQueries);
     FunctionCounter.builder(

@@ -148,7 +148,7 @@ class DifferentialTest {
         .toArray();
   }
 
-  private static ClusterSettings createSettings(long rangeByteLimit) {
+  static ClusterSettings createSettings(long rangeByteLimit) {
     return createSettings(rangeByteLimit, 0);
   }
 

@@ -30,6 +30,7 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.text.TextSearch;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
@@ -123,6 +124,10 @@ final class TestCluster implements AutoCloseable {
         Thread.sleep(1);
       }
     }
+  }
+
+  List<TextSearch> getTextSearches() {
+    return engines.stream().map(QueryEngine::getTextSearch).toList();
   }
 
   LocalCluster getCluster() {

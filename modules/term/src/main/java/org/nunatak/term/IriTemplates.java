@@ -84,6 +84,11 @@ public final class IriTemplates {
         templateIndex << NUMBER_BITS | Digits.parseDigits(data, numberStart, end));
   }
 
+  /** Returns the least ID of the IRIs of a template, which is the end of the previous one's. */
+  public static long getFirstId(long templateIndex) {
+    return TermIds.createId(TermIds.TAG_TEMPLATED_IRI, 0) + (templateIndex << NUMBER_BITS);
+  }
+
   /** Returns the template index of the templated IRI {@code id}. */
   public static int getTemplateIndex(long id) {
     return (int) (TermIds.getPayload(id) >>> NUMBER_BITS);

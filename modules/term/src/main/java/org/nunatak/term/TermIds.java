@@ -67,7 +67,11 @@ public final class TermIds {
    * must be unique in their shard; a template's counter is its template index.
    */
   public static long createMintedId(byte typeByte, long counter, int shard) {
-    return createId(getMintedTag(TermBytes.getKind(typeByte)), counter << SHARD_BITS | shard);
+    return createMintedId(TermBytes.getKind(typeByte), counter, shard);
+  }
+
+  public static long createMintedId(TermKind kind, long counter, int shard) {
+    return createId(getMintedTag(kind), counter << SHARD_BITS | shard);
   }
 
   /** Returns the counter of a minted ID. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.CandidateIntervals;
@@ -23,7 +24,7 @@ public record ValueRanges(int position, long[] bounds) {
 
   /** Returns the ranges of the first restricted position . */
   public static @Nullable ValueRanges findRanges(
-      Pattern.Quad quad, long[] constants, QueryTerms terms) {
+      Pattern.Quad quad, long[] constants, Map<Integer, long[]> textCandidates, QueryTerms terms) {
     ValueRanges ranges = null;
     for (Restriction restriction : quad.restrictions()) {
       int position = 0;
@@ -34,6 +35,12 @@ public record ValueRanges(int position, long[] bounds) {
         continue;
       }
       long[] bounds = findBounds(restriction, constants, terms);
+      long[] candidates =
+          restriction.text() == null ? null : textCandidates.get(restriction.text().index());
+      if (candidates != null) {
+        long[] textBounds = combineBounds(candidates, Buffers.NO_LONGS, 1);
+        bounds = bounds == null ? textBounds : combineBounds(bounds, textBounds, 2);
+      }
       if (bounds != null) {
         ranges =
             new ValueRanges(
@@ -84,6 +91,9 @@ public record ValueRanges(int position, long[] bounds) {
 
   private static long @Nullable [] findBounds(
       Restriction restriction, long[] constants, QueryTerms terms) {
+    if (restriction.alternatives().isEmpty()) {
+      return null;
+    }
     LongArrayList pairs = new LongArrayList();
     for (Restriction.Bound bound : restriction.alternatives()) {
       long constant = bound.getValue(constants, terms);

@@ -35,6 +35,7 @@ import org.apache.jena.sparql.expr.ExprVars;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Expression;
+import org.nunatak.expression.TextPredicate;
 import org.nunatak.query.table.SlotSet;
 
 /** Translates expressions to formulas and conditions. */
@@ -185,7 +186,9 @@ final class ExpressionTranslator {
         Formula formula = translateFormula(expression);
         conditions.add(
             new Condition.Computed(
-                formula, findRestriction(expression), findEqualityJoin(formula)));
+                formula,
+                addTextRestriction(expression, findRestriction(expression)),
+                findEqualityJoin(formula)));
       }
     }
   }
@@ -247,6 +250,50 @@ final class ExpressionTranslator {
           function.copy(arguments.get(0), arguments.get(1), arguments.get(2));
       default -> ((ExprFunctionN) expression).copy(new ExprList(arguments));
     };
+  }
+
+  /** Returns {@code values} with the tests of text that {@code expression} is, if it is any. */
+  private @Nullable Restriction addTextRestriction(Expr expression, @Nullable Restriction values) {
+    List<TextPredicate> predicates = new ArrayList<>();
+    if (!collectTextPredicates(expression, predicates)
+        || predicates.stream().map(TextPredicate::variable).distinct().count() != 1) {
+      return values;
+    }
+    List<TextRestriction.Alternative> alternatives = new ArrayList<>();
+    for (TextPredicate predicate : predicates) {
+      alternatives.add(
+          new TextRestriction.Alternative(
+              predicate,
+              predicate.arguments().stream()
+                  .map(argument -> translateFormula(new E_Str(argument)))
+                  .toList()));
+    }
+    return new Restriction(
+        names.getSlot(predicates.getFirst().variable()),
+        values == null ? List.of() : values.alternatives(),
+        new TextRestriction(names.symbols().createTextRestrictionIndex(), alternatives));
+  }
+
+  /** Returns whether {@code expression} is a disjunction of tests of text against constants. */
+  private boolean collectTextPredicates(Expr expression, List<TextPredicate> predicates) {
+    if (expression instanceof E_LogicalOr or) {
+      return or.getArgs().stream().allMatch(side -> collectTextPredicates(side, predicates));
+    }
+    if (expression instanceof E_OneOf in) {
+      return in.getRHS().getList().stream()
+          .allMatch(member -> collectTextPredicates(new E_Equals(in.getLHS(), member), predicates));
+    }
+    TextPredicate predicate =
+        TextPredicate.fromExpr(
+            expression instanceof E_Equals equality && isConstant(equality.getArg1())
+                ? new E_Equals(equality.getArg2(), equality.getArg1())
+                : expression);
+    return predicate != null
+        && predicates.size() < TextRestriction.MAX_ALTERNATIVE_COUNT
+        && !names.symbols().isConstant(predicate.variable())
+        && predicate.arguments().stream()
+            .allMatch(argument -> isConstant(argument) && Expression.isDeterministic(argument))
+        && predicates.add(predicate);
   }
 
   private @Nullable Restriction findRestriction(Expr expression) {

@@ -118,6 +118,8 @@ final class FilterPushdown {
 
   private static Quad restrictQuad(Quad quad, Restriction restriction) {
     if (!quad.scope().certain().contains(restriction.slot())
+        || (restriction.alternatives().isEmpty()
+            && quad.operands()[Quad.OBJECT] != restriction.slot())
         || quad.restrictions().contains(restriction)) {
       return quad;
     }

@@ -1,5 +1,6 @@
 package org.nunatak.query.algebra;
 
+import java.util.Arrays;
 import java.util.List;
 import org.apache.jena.sparql.expr.Expr;
 import org.nunatak.expression.Expression;
@@ -20,4 +21,11 @@ public record Formula(
     int[] operands,
     List<PatternTest> tests,
     SlotSet slots,
-    int rowCost) {}
+    int rowCost) {
+  /** Returns the input of a formula whose operands are all constants. */
+  long[][] createConstantColumns(long[] constants) {
+    return Arrays.stream(operands)
+        .mapToObj(operand -> new long[] {Operands.getValue(operand, constants)})
+        .toArray(long[][]::new);
+  }
+}

@@ -1,13 +1,20 @@
 package org.nunatak.query.algebra;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.QueryTerms;
 
-/** A disjunction of comparisons of one variable with constants. */
-public record Restriction(int slot, List<Bound> alternatives) {
+/**
+ * What a condition requires of one variable.
+ *
+ * @param alternatives a disjunction of comparisons with constants, or empty if there is none
+ */
+public record Restriction(int slot, List<Bound> alternatives, @Nullable TextRestriction text) {
+  Restriction(int slot, List<Bound> alternatives) {
+    this(slot, alternatives, null);
+  }
+
   /**
    * The comparison {@code variable comparison value}, or {@code STR(variable) = value}.
    *
@@ -21,12 +28,10 @@ public record Restriction(int slot, List<Bound> alternatives) {
       if (formula == null) {
         return Operands.getValue(operand, constants);
       }
-      long[][] columns =
-          Arrays.stream(formula.operands())
-              .mapToObj(input -> new long[] {Operands.getValue(input, constants)})
-              .toArray(long[][]::new);
       long[] result = new long[1];
-      formula.expression().evaluate(columns, 1, result, terms, true);
+      formula
+          .expression()
+          .evaluate(formula.createConstantColumns(constants), 1, result, terms, true);
       return result[0];
     }
   }

@@ -30,6 +30,7 @@ public final class Symbols {
   private final BitSet comparedConstants = new BitSet();
   private final int parameterCount;
   private int triplePatternCount;
+  private int textRestrictionCount;
 
   Symbols(List<Var> parameters) {
     parameters.forEach(this::getTextOperand);
@@ -107,6 +108,10 @@ public final class Symbols {
     slotNames.add(name);
     useCounts.add(0);
     return slotNames.size() - 1;
+  }
+
+  int createTextRestrictionIndex() {
+    return textRestrictionCount++;
   }
 
   int createHiddenSlot() {

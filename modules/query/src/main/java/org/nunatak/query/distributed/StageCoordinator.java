@@ -307,6 +307,7 @@ public final class StageCoordinator {
         bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
         decodeGraphs(bindings.terms(), bindings.defaultGraphs()),
         decodeGraphs(bindings.terms(), bindings.namedGraphs()),
+        bindings.textCandidates(),
         execution.getProfile() != null);
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.query.distributed;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Routing;
@@ -39,6 +40,7 @@ final class StageMessages {
       TermBatch constants,
       @Nullable TermBatch defaultGraphs,
       @Nullable TermBatch namedGraphs,
+      Map<Integer, long[]> textCandidates,
       boolean isProfiled) {}
 
   /** The rows that {@code peer} holds for one node. */

@@ -144,7 +144,8 @@ final class StageSession {
         terms,
         terms.resolveTerms(context.constants()),
         resolveGraphs(terms, context.defaultGraphs(), true),
-        resolveGraphs(terms, context.namedGraphs(), false));
+        resolveGraphs(terms, context.namedGraphs(), false),
+        context.textCandidates());
   }
 
   private static GraphSet resolveGraphs(

@@ -1,21 +1,33 @@
 package org.nunatak.query.execution;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.access.ValueRanges;
 import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
 
 /**
  * The data on which one execution of a plan runs.
  *
  * @param constants the term ID of each constant operand
+ * @param textCandidates by the index of a text restriction, [start, end) pairs of the IDs that can
+ *     satisfy it. Planning fills the map, and leaves out the restrictions that are only tested
  */
 public record Bindings(
     StatementSource source,
     QueryTerms terms,
     long[] constants,
     GraphSet defaultGraphs,
-    GraphSet namedGraphs) {
+    GraphSet namedGraphs,
+    Map<Integer, long[]> textCandidates) {
+  /** Returns what {@link ValueRanges#findRanges} does in this execution. */
+  public @Nullable ValueRanges findRanges(Pattern.Quad quad) {
+    return ValueRanges.findRanges(quad, constants, textCandidates, terms);
+  }
+
   public long getConstant(int operand) {
     return Operands.getValue(operand, constants);
   }

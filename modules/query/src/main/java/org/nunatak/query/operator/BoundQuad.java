@@ -48,9 +48,7 @@ final class BoundQuad {
     }
     this.constantMask = mask;
     this.ranges =
-        variableMask != 0 || quad.restrictions().isEmpty()
-            ? null
-            : ValueRanges.findRanges(quad, bindings.constants(), bindings.terms());
+        variableMask != 0 || quad.restrictions().isEmpty() ? null : bindings.findRanges(quad);
   }
 
   boolean isConstant(int position) {
@@ -95,6 +93,14 @@ final class BoundQuad {
       return path;
     }
     AccessPath graphPath = AccessPath.getGraphPath(boundMask);
+    if (ranges != null && path.getNextPosition() == ranges.position()) {
+      long rowCount =
+          source.estimateRowCount(
+              path.order(), ValueRanges.getIntervals(ranges, path, path.createPrefix(values)));
+      if (rowCount < estimateFirstRow(graphPath, batch)) {
+        return path;
+      }
+    }
     return graphPath.prefixLength() > path.prefixLength()
             || estimateFirstRow(graphPath, batch) <= estimateFirstRow(path, batch)
         ? graphPath

@@ -271,9 +271,7 @@ public final class LookupStep extends Step {
         return true;
       }
       if (boundMask == 0 && keyInput != null) {
-        ValueRanges ranges =
-            ValueRanges.findRanges(
-                quad, lane.getBindings().constants(), lane.getBindings().terms());
+        ValueRanges ranges = lane.getBindings().findRanges(quad);
         long[] keys = ranges == null ? null : ranges.findSeekKeys(quad);
         if (ranges != null && keys != null) {
           return pushKeys(batch, quad.operands()[ranges.position()], keys, keyInput);

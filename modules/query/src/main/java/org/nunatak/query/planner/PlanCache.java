@@ -88,6 +88,11 @@ public final class PlanCache {
     }
   }
 
+  /** Returns the triple patterns, in the order of the estimates of a plan. */
+  List<Pattern.Quad> getQuads() {
+    return quads;
+  }
+
   /**
    * Returns the plan for {@code bindings}.
    *
@@ -172,7 +177,9 @@ public final class PlanCache {
     for (int i = 0; i < estimates.length; i++) {
       Pattern.Quad quad = quads.get(i);
       if (!quad.restrictions().isEmpty()
-          && (minRowCount > SELECTIVE_ROW_COUNT || hasEquality(quad))) {
+          && (minRowCount > SELECTIVE_ROW_COUNT
+              || hasEquality(quad)
+              || !bindings.textCandidates().isEmpty())) {
         estimates[i] = restrictEstimate(bindings, quad, parameterMasks[i], estimates[i]);
       }
       estimates[i] = statistics.distortEstimate(estimates[i]);
@@ -228,7 +235,8 @@ public final class PlanCache {
 
   private static boolean hasEquality(Pattern.Quad quad) {
     for (Restriction restriction : quad.restrictions()) {
-      if (restriction.alternatives().getFirst().comparison() == Comparison.EQUAL) {
+      if (!restriction.alternatives().isEmpty()
+          && restriction.alternatives().getFirst().comparison() == Comparison.EQUAL) {
         return true;
       }
     }
@@ -262,7 +270,7 @@ public final class PlanCache {
 
   private QuadEstimate restrictEstimate(
       Bindings bindings, Pattern.Quad quad, int parameterMask, QuadEstimate estimate) {
-    ValueRanges ranges = ValueRanges.findRanges(quad, bindings.constants(), bindings.terms());
+    ValueRanges ranges = bindings.findRanges(quad);
     if (ranges == null) {
       return estimate;
     }
@@ -285,7 +293,7 @@ public final class PlanCache {
         ValueRanges.getIntervals(ranges, path, path.createPrefix(pattern.getValues()));
     StatementSource source = bindings.source();
     long rowCount =
-        source.isLocal() || parameterMask != 0
+        source.isLocal() || parameterMask != 0 || !bindings.textCandidates().isEmpty()
             ? source.estimateRowCount(path.order(), intervals)
             : statistics.predictRowCount(source, pattern, path, intervals);
     return new QuadEstimate(

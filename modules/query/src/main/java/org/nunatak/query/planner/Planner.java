@@ -103,7 +103,14 @@ final class Planner {
             Batch.MAX_ROW_COUNT);
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
     return new Plan(
-        pipeline, offset, limit, plan.cost() * share, batchRowLimit, size, costs.getInputs());
+        pipeline,
+        offset,
+        limit,
+        plan.cost() * share,
+        plan.cost(),
+        batchRowLimit,
+        size,
+        costs.getInputs());
   }
 
   CostModel getCosts() {

@@ -111,7 +111,11 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
       return SUBJECT_SCAN_COST * nodeRowCount;
     }
     double rowCount =
-        scan.getEstimatedRowCount() * (quad.restrictions().isEmpty() ? 1 : KEY_RANGE_FACTOR);
+        scan.getEstimatedRowCount()
+            * (quad.restrictions().stream()
+                    .allMatch(restriction -> restriction.alternatives().isEmpty())
+                ? 1
+                : KEY_RANGE_FACTOR);
     return SUBJECT_SCAN_COST
         * Math.min(nodeRowCount, rowCount * STATEMENTS_PER_SUBJECT / countSubjectOwners(rowCount));
   }

@@ -1,0 +1,153 @@
+package org.nunatak.query.text;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * The trigram index of a prefix of each lexicon shard on this node. A shard is the same sequence of
+ * terms wherever and whenever it is stored, so an entry never becomes wrong, not even when its
+ * shard is dropped. Full segments are mapped temporary files, and each start builds them again.
+ *
+ * <p>One thread extends the index. Any thread may read its {@link State}.
+ */
+final class TextIndex {
+  /** Fewer new terms are left for each search to read. */
+  static final int MIN_SEGMENT_TERM_COUNT = 1024;
+
+  private static final int SLICE_BYTES = 16 << 10;
+
+  /** The index is expendable, so it leaves this share of the disk to the data. */
+  private static final int RESERVED_DISK_DIVISOR = 20;
+
+  /**
+   * An immutable version of the index.
+   *
+   * @param termCounts for each shard, the length of the prefix that the segments cover
+   */
+  record State(List<TextSegment> segments, long[] termCounts) {
+    static final State EMPTY = new State(List.of(), new long[TermIds.SHARD_COUNT]);
+
+    long getByteCount() {
+      return segments.stream().mapToLong(segment -> segment.memory().byteSize()).sum();
+    }
+  }
+
+  private final Lexicon lexicon;
+  private final Path directory;
+
+  /**
+   * The full segments. The current state adds small ones on the heap, which a full one replaces.
+   */
+  private State sealed = State.EMPTY;
+
+  private volatile State current = State.EMPTY;
+
+  TextIndex(Lexicon lexicon, Path directory) {
+    this.lexicon = lexicon;
+    this.directory = directory;
+  }
+
+  State getState() {
+    return current;
+  }
+
+  long countUnindexedTerms() {
+    long[] termCounts = current.termCounts;
+    return listShards()
+        .mapToLong(shard -> Math.max(0, lexicon.getTermCount(shard) - termCounts[shard]))
+        .sum();
+  }
+
+  /** Adds one segment if there are enough new terms, and returns whether it did. */
+  boolean addSegment() throws IOException {
+    long termCount = countUnindexedTerms();
+    if (termCount < MIN_SEGMENT_TERM_COUNT) {
+      return false;
+    }
+    long textByteCount = 0;
+    for (TextSegment small :
+        current.segments.subList(sealed.segments.size(), current.segments.size())) {
+      termCount += small.termCount();
+      textByteCount += small.textByteCount();
+    }
+    boolean replacesSmallSegments =
+        termCount >= TextSegment.MAX_TERM_COUNT
+            || textByteCount >= TextSegmentBuilder.FULL_TEXT_BYTES;
+    State base = replacesSmallSegments ? sealed : current;
+    long[] termCounts = base.termCounts.clone();
+    TextSegmentBuilder builder = readTerms(termCounts);
+    if (builder.isEmpty()) {
+      return false;
+    }
+    boolean isSealed = builder.isFull() && base.segments.size() == sealed.segments.size();
+    TextSegment segment = isSealed ? moveToFile(builder.buildSegment()) : builder.buildSegment();
+    current =
+        new State(
+            ImmutableList.<TextSegment>builder().addAll(base.segments).add(segment).build(),
+            termCounts);
+    sealed = isSealed ? current : sealed;
+    return true;
+  }
+
+  /** Advances the shortest prefix first, so that the unindexed terms have one interval of IDs. */
+  private TextSegmentBuilder readTerms(long[] termCounts) {
+    TextSegmentBuilder builder = new TextSegmentBuilder();
+    Queue<Integer> shards =
+        new PriorityQueue<>(Comparator.comparingLong(shard -> termCounts[shard]));
+    listShards().forEach(shards::add);
+    while (!shards.isEmpty() && !builder.isFull()) {
+      int shard = shards.remove();
+      TermBatch terms = lexicon.readTerms(shard, termCounts[shard], SLICE_BYTES);
+      if (terms.getCount() > 0) {
+        termCounts[shard] += builder.addTerms(shard, termCounts[shard], terms);
+        if (terms.getStart(terms.getCount()) >= SLICE_BYTES) {
+          shards.add(shard);
+        }
+      }
+    }
+    return builder;
+  }
+
+  /** Shard 0 holds only IRI templates, which are few. */
+  private static IntStream listShards() {
+    return IntStream.range(1, TermIds.SHARD_COUNT);
+  }
+
+  /** The mapping outlives the file's name, and ends when the segment is unreachable. */
+  private TextSegment moveToFile(TextSegment segment) throws IOException {
+    Files.createDirectories(directory);
+    if (directory.toFile().getUsableSpace()
+        < Math.min(4L << 30, directory.toFile().getTotalSpace() / RESERVED_DISK_DIVISOR)) {
+      throw new IOException("the disk of %s is nearly full".formatted(directory));
+    }
+    try (FileChannel file =
+        FileChannel.open(
+            Files.createTempFile(directory, "text-", ".tmp"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      ByteBuffer bytes = segment.memory().asByteBuffer();
+      while (bytes.hasRemaining()) {
+        // The channel copies a heap buffer to a direct one of the same size, which it keeps.
+        int length = file.write(bytes.slice().limit(Math.min(bytes.remaining(), 1 << 16)));
+        bytes.position(bytes.position() + length);
+      }
+      return segment.withMemory(
+          file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto()));
+    }
+  }
+}
