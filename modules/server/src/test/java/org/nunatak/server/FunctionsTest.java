@@ -43,9 +43,10 @@ class FunctionsTest {
     String[] parts = line.split(" => ", 2);
     String expected = parts[1].equals("error") ? "?unbound" : parts[1];
     String query = "SELECT ?v (DATATYPE(?v) AS ?type) (LANG(?v) AS ?tag) { BIND(%s AS ?v) }";
-    assertThat(selectRows(query.formatted(parts[0])))
-        .as(line)
-        .isEqualTo(selectRows(query.formatted(expected)));
+    List<String> expectedRows = selectRows(query.formatted(expected));
+    assertThat(selectRows(query.formatted(parts[0]))).as(line).isEqualTo(expectedRows);
+    // A backslash in a comment makes the constants part of the shape instead of parameters.
+    assertThat(selectRows(query.formatted(parts[0]) + " # \\t")).as(line).isEqualTo(expectedRows);
   }
 
   @Test

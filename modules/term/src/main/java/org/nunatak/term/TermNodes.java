@@ -78,14 +78,21 @@ public final class TermNodes {
   public static Node createTypedLiteral(String lexicalForm, String datatypeIri) {
     return NodeFactory.createLiteralDT(
         lexicalForm,
-        hasParsedValue(lexicalForm) || datatypeIri.equals(XsdType.NAMESPACE + "string")
-            ? NodeFactory.getType(datatypeIri)
-            : new BaseDatatype(datatypeIri));
+        isTooLongToParse(lexicalForm, datatypeIri)
+            ? new BaseDatatype(datatypeIri)
+            : NodeFactory.getType(datatypeIri));
   }
 
-  /** Returns whether Jena may compute the value of a literal with {@code lexicalForm}. */
-  public static boolean hasParsedValue(String lexicalForm) {
-    return lexicalForm.length() <= MAX_PARSED_LENGTH;
+  /** Returns whether {@code node} is a literal that must not pass through a parser of Jena. */
+  public static boolean isLongTypedLiteral(Node node) {
+    return node.isLiteral()
+        && node.getLiteralLanguage().isEmpty()
+        && isTooLongToParse(node.getLiteralLexicalForm(), node.getLiteralDatatypeURI());
+  }
+
+  private static boolean isTooLongToParse(String lexicalForm, String datatypeIri) {
+    return lexicalForm.length() > MAX_PARSED_LENGTH
+        && !datatypeIri.equals(XsdType.NAMESPACE + "string");
   }
 
   private static byte[] encodeText(String text) {

@@ -23,6 +23,7 @@ import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermNodes;
 
 /**
  * The inputs from which every node derives the same stages.
@@ -48,6 +49,9 @@ record PlanDescription(
       Plan plan,
       ClusterShape shape,
       List<Fragment> fragments) {
+    if (query.symbols().getFixedConstants().stream().anyMatch(TermNodes::isLongTypedLiteral)) {
+      return null;
+    }
     try {
 
       PlanDescription description =

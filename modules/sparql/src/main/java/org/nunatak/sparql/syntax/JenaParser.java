@@ -6,7 +6,6 @@ import java.util.HexFormat;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.irix.IRIException;
@@ -123,13 +122,13 @@ final class JenaParser extends SPARQLParser11 {
     return resolveIRI(iri, line, column);
   }
 
+  /**
+   * A constant gets no Jena value. Computing one is slow, and Jena would refuse an XPath pattern of
+   * REGEX or REPLACE that is not valid in Java.
+   */
   @Override
   protected Expr asExpr(Node node) {
-    return node.isLiteral()
-            && !TermNodes.hasParsedValue(node.getLiteralLexicalForm())
-            && !node.getLiteralDatatype().equals(XSDDatatype.XSDstring)
-        ? new NodeValueNode(node)
-        : super.asExpr(node);
+    return node.isVariable() ? super.asExpr(node) : new NodeValueNode(node);
   }
 
   @Override
