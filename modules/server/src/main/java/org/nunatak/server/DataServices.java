@@ -73,6 +73,7 @@ final class DataServices implements AutoCloseable {
             dataDirectory.createScratchDirectory("query"));
     closer.register(queryEngine::close);
     TextSearch textSearch = queryEngine.getTextSearch();
+    textSearch.setEnabled(settings.textIndex);
     FunctionCounter.builder("nunatak.text.searches", textSearch, TextSearch::getSearchCount)
         .description("Searches of the text index by this node's queries")
         .register(registry);

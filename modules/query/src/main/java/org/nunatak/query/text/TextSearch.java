@@ -55,6 +55,7 @@ public final class TextSearch implements AutoCloseable {
           ThreadClass.REQUEST.createDaemonFactory("text-search-"));
   private final RangeReader.Operation<Request, Matches> operation;
   private final LongAdder searchCount = new LongAdder();
+  private volatile boolean isEnabled = true;
   private long nextUpdateNanos = System.nanoTime();
 
   /** Keeps the index in temporary files in {@code directory}. */
@@ -69,7 +70,15 @@ public final class TextSearch implements AutoCloseable {
                 (read, spans, request) -> searchShards(read.getLexicon(), spans, request));
     var _ =
         updateExecutor.scheduleWithFixedDelay(
-            this::updateIndex, 0, UPDATE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            this::updateIndex,
+            UPDATE_INTERVAL.toMillis(),
+            UPDATE_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Sets whether this node extends its index, and whether its queries search. */
+  public void setEnabled(boolean enabled) {
+    isEnabled = enabled;
   }
 
   /**
@@ -86,7 +95,7 @@ public final class TextSearch implements AutoCloseable {
       long snapshot,
       Deadline deadline) {
     TextQuery query = TextQuery.createQuery(alternatives, appliesToAllTerms);
-    if (query == null) {
+    if (query == null || !isEnabled) {
       return null;
     }
     searchCount.increment();
@@ -142,7 +151,7 @@ public final class TextSearch implements AutoCloseable {
   private void updateIndex() {
     try {
       boolean hasAdded = System.nanoTime() - nextUpdateNanos >= 0;
-      while (hasAdded && !updateExecutor.isShutdown()) {
+      while (hasAdded && isEnabled && !updateExecutor.isShutdown()) {
         hasAdded = index.addSegment();
       }
     } catch (IOException | RuntimeException failure) {

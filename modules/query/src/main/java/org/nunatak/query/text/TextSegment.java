@@ -1,6 +1,6 @@
 package org.nunatak.query.text;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -11,14 +11,15 @@ import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
 /**
- * An immutable inverted index from hashed grams to at most 65,536 terms, which are numbered in the
+ * An immutable inverted index from hashed grams to at most 32,768 terms, which are numbered in the
  * order of the slices. Thread-safe.
  *
  * <pre>
- * offsets  int32 for each list and one for the end, in 16-bit units from the start of the lists
- * lists    one for each bucket of grams, one of the overlong terms, and one for each bit of the
- *          ordinal of a term's kind
- * list     sorted 16-bit term numbers if that is shorter than a bitmap of all terms, else the bitmap
+ * offsets  int32 for each list and one for the end
+ * lists    one for each bucket of grams, one of the overlong terms, and a bitmap for each bit of
+ *          the ordinal of a term's kind
+ * list     the gaps between its terms if that is shorter than a bitmap of all terms, else the bitmap
+ * gap      0xxxxxxx or 1xxxxxxx xxxxxxxx: the number of terms that are skipped
  * </pre>
  *
  * @param sliceStarts the number of the first term of each slice, a run of terms of one shard
@@ -31,7 +32,8 @@ record TextSegment(
     int textByteCount,
     int[] sliceStarts,
     long[] sliceKeys) {
-  static final int MAX_TERM_COUNT = 1 << Character.SIZE;
+  static final int MAX_TERM_COUNT = 1 << 15;
+  static final int SHORT_GAP_LIMIT = 1 << 7;
 
   /** The lists after those of the buckets, by their offset from the bucket count. */
   static final int OVERLONG_LIST = 0;
@@ -42,23 +44,19 @@ record TextSegment(
 
   private static final TermKind[] KINDS = TermKind.values();
 
-  /** A list this many times longer than the candidates is searched instead of read. */
-  private static final int SEARCH_RATIO = 24;
+  /** Reading this many bytes of a list takes about as long as testing the text of a candidate. */
+  private static final int LIST_BYTES_PER_CANDIDATE = 512;
 
   /** The memory that one search reuses for all segments. */
   static final class Buffers {
     private final long[] bitmap = new long[MAX_TERM_COUNT / Long.SIZE];
+    private final byte[] gaps = new byte[MAX_TERM_COUNT / Byte.SIZE];
     private char[] candidates = new char[64];
   }
 
-  /** Returns the length of a bitmap of {@code termCount} terms, in 16-bit units. */
+  /** Returns the bytes of a bitmap of {@code termCount} terms. */
   static int getBitmapLength(int termCount) {
-    return Math.ceilDiv(termCount, Long.SIZE) * (Long.SIZE / Character.SIZE);
-  }
-
-  /** Returns the byte offset at which the lists start. */
-  static long getListsOffset(int bucketBits) {
-    return ((1L << bucketBits) + EXTRA_LIST_COUNT + 1) * Integer.BYTES;
+    return Math.ceilDiv(termCount, Long.SIZE) * Long.BYTES;
   }
 
   TextSegment withMemory(MemorySegment copy) {
@@ -83,7 +81,12 @@ record TextSegment(
     } else {
       count = readList((int) listsByLength[0], buffers);
       for (int index = 1; index < listsByLength.length && count > 0; index++) {
-        count = retainMembers((int) listsByLength[index], count, buffers);
+        int list = (int) listsByLength[index];
+        if (isBitmap(list)) {
+          count = retainBitmapMembers(list, count, buffers.candidates);
+        } else if (getLength(list) <= count * LIST_BYTES_PER_CANDIDATE) {
+          count = retainListMembers(list, count, buffers);
+        }
       }
     }
     passIds(buffers.candidates, count, consumer);
@@ -98,12 +101,33 @@ record TextSegment(
   }
 
   private int readList(int list, Buffers buffers) {
-    int length = getLength(list);
+    int length = copyGaps(list, buffers.gaps);
     if (buffers.candidates.length < length) {
       buffers.candidates = new char[2 * length];
     }
-    MemorySegment.copy(memory, JAVA_CHAR_UNALIGNED, getOffset(list), buffers.candidates, 0, length);
+    int count = 0;
+    for (int index = 0, term = -1; index < length; index += getGapLength(buffers.gaps, index)) {
+      term += 1 + getGap(buffers.gaps, index);
+      buffers.candidates[count++] = (char) term;
+    }
+    return count;
+  }
+
+  /** Returns the length of the list, which is less than that of {@code gaps}. */
+  private int copyGaps(int list, byte[] gaps) {
+    int length = getLength(list);
+    MemorySegment.copy(memory, JAVA_BYTE, getOffset(list), gaps, 0, length);
     return length;
+  }
+
+  // Neither method has a branch, which would be mispredicted in a list of both lengths.
+  private static int getGapLength(byte[] gaps, int index) {
+    return 1 + (gaps[index] >>> 31);
+  }
+
+  private static int getGap(byte[] gaps, int index) {
+    int twoBytes = (gaps[index] & 0x7F) << Byte.SIZE | (gaps[index + 1] & 0xFF);
+    return twoBytes >>> (~(gaps[index] >> 31) & Byte.SIZE);
   }
 
   /** The low half of each of {@code lists} is the index of a bitmap. */
@@ -129,49 +153,40 @@ record TextSegment(
     return count;
   }
 
-  /** Keeps those of the first {@code count} candidates that are in {@code list}. */
-  private int retainMembers(int list, int count, Buffers buffers) {
-    char[] candidates = buffers.candidates;
+  private int retainBitmapMembers(int list, int count, char[] candidates) {
     long offset = getOffset(list);
-    int length = getLength(list);
     int keptCount = 0;
-    if (isBitmap(list) || length > SEARCH_RATIO * count) {
-      for (int index = 0; index < count; index++) {
-        candidates[keptCount] = candidates[index];
-        keptCount += containsTerm(offset, length, candidates[index]) ? 1 : 0;
-      }
-      return keptCount;
+    for (int index = 0; index < count; index++) {
+      candidates[keptCount] = candidates[index];
+      keptCount += getBit(offset, candidates[index]);
     }
-    // Unlike a merge, a probe of marked candidates has no unpredictable branch.
+    return keptCount;
+  }
+
+  /** Unlike a merge, a probe of marked candidates has no unpredictable branch. */
+  private int retainListMembers(int list, int count, Buffers buffers) {
+    char[] candidates = buffers.candidates;
     long[] bitmap = buffers.bitmap;
     Arrays.fill(bitmap, 0);
     for (int index = 0; index < count; index++) {
       bitmap[candidates[index] >>> 6] |= 1L << candidates[index];
     }
-    for (int index = 0; index < length && keptCount < count; index++) {
-      char term = memory.get(JAVA_CHAR_UNALIGNED, offset + (long) index * Character.BYTES);
-      candidates[keptCount] = term;
+    int lastCandidate = candidates[count - 1];
+    int length = copyGaps(list, buffers.gaps);
+    int keptCount = 0;
+    for (int index = 0, term = -1;
+        index < length && term < lastCandidate && keptCount < count;
+        index += getGapLength(buffers.gaps, index)) {
+      term += 1 + getGap(buffers.gaps, index);
+      candidates[keptCount] = (char) term;
       keptCount += (int) (bitmap[term >>> 6] >>> term) & 1;
     }
     return keptCount;
   }
 
-  private boolean containsTerm(long offset, int length, char term) {
-    if (length == getBitmapLength(termCount)) {
-      long word = memory.get(JAVA_LONG_UNALIGNED, offset + (long) (term >>> 6) * Long.BYTES);
-      return (word >>> term & 1) != 0;
-    }
-    int low = 0;
-    for (int high = length - 1; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (memory.get(JAVA_CHAR_UNALIGNED, offset + (long) middle * Character.BYTES) < term) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return length > 0
-        && memory.get(JAVA_CHAR_UNALIGNED, offset + (long) low * Character.BYTES) == term;
+  private int getBit(long bitmapOffset, char term) {
+    long word = memory.get(JAVA_LONG_UNALIGNED, bitmapOffset + (long) (term >>> 6) * Long.BYTES);
+    return (int) (word >>> term) & 1;
   }
 
   private void passIds(char[] terms, int count, LongConsumer consumer) {
@@ -183,7 +198,7 @@ record TextSegment(
       int kindOrdinal = 0;
       for (int bit = 0; bit < KIND_BIT_COUNT; bit++) {
         int list = (1 << bucketBits) + FIRST_KIND_LIST + bit;
-        kindOrdinal |= containsTerm(getOffset(list), getLength(list), term) ? 1 << bit : 0;
+        kindOrdinal |= getBit(getOffset(list), term) << bit;
       }
       consumer.accept(
           TermIds.createMintedId(
@@ -203,7 +218,6 @@ record TextSegment(
   }
 
   private long getOffset(int list) {
-    return getListsOffset(bucketBits)
-        + (long) memory.getAtIndex(JAVA_INT_UNALIGNED, list) * Character.BYTES;
+    return memory.getAtIndex(JAVA_INT_UNALIGNED, list);
   }
 }

@@ -82,14 +82,15 @@ final class TextSegmentBuilder {
             MIN_BUCKET_BITS,
             MAX_BUCKET_BITS);
     int bucketCount = 1 << bucketBits;
-    int[] counts = new int[bucketCount + TextSegment.EXTRA_LIST_COUNT];
+    int[] lengths = new int[bucketCount + TextSegment.EXTRA_LIST_COUNT];
     int[] entryEnds = new int[texts.getCount()];
-    char[] buckets = listBuckets(bucketBits, counts, entryEnds);
+    char[] buckets = listBuckets(bucketBits, lengths, entryEnds);
     for (int extra = 0; extra < extraLists.length; extra++) {
-      counts[bucketCount + extra] = extraLists[extra].cardinality();
+      boolean isOmitted = extra == TextSegment.OVERLONG_LIST && extraLists[extra].isEmpty();
+      lengths[bucketCount + extra] = isOmitted ? 0 : Integer.MAX_VALUE;
     }
 
-    ListWriter lists = new ListWriter(bucketBits, counts, texts.getCount());
+    ListWriter lists = new ListWriter(lengths, texts.getCount());
     for (int term = 0, entry = 0; term < entryEnds.length; term++) {
       for (; entry < entryEnds[term]; entry++) {
         lists.addTerm(buckets[entry], term);
@@ -108,11 +109,14 @@ final class TextSegmentBuilder {
         sliceKeys.toLongArray());
   }
 
-  /** Returns the distinct buckets of each term in turn, and fills the two arrays. */
-  private char[] listBuckets(int bucketBits, int[] counts, int[] entryEnds) {
+  /**
+   * Returns the distinct buckets of each term in turn. Fills in the end of each term's, and the
+   * length of each bucket's gaps.
+   */
+  private char[] listBuckets(int bucketBits, int[] lengths, int[] entryEnds) {
     char[] buckets = new char[texts.getSizeInBytes() / 4 * 5];
     int[] hashes = {};
-    int[] lastTerms = new int[counts.length];
+    int[] lastTerms = new int[lengths.length];
     Arrays.fill(lastTerms, -1);
     byte[] data = texts.getData();
     int entryCount = 0;
@@ -123,9 +127,10 @@ final class TextSegmentBuilder {
       buckets = CharArrays.grow(buckets, entryCount + gramCount);
       for (int index = 0; index < gramCount; index++) {
         int bucket = hashes[index] >>> -bucketBits;
-        int isNew = lastTerms[bucket] != term ? 1 : 0;
+        int gap = term - lastTerms[bucket] - 1;
+        int isNew = ~gap >>> 31;
         lastTerms[bucket] = term;
-        counts[bucket] += isNew;
+        lengths[bucket] += isNew + ((TextSegment.SHORT_GAP_LIMIT - 1 - gap) >>> 31);
         buckets[entryCount] = (char) bucket;
         entryCount += isNew;
       }
@@ -137,36 +142,40 @@ final class TextSegmentBuilder {
   private static final class ListWriter {
     final ByteBuffer output;
 
-    /** For each list the byte offset of its next number, or the complement of its bitmap's. */
+    /** For each list the offset of its next gap, or the complement of its bitmap's offset. */
     private final int[] positions;
 
-    ListWriter(int bucketBits, int[] counts, int termCount) {
+    private final int[] nextTerms;
+
+    ListWriter(int[] gapLengths, int termCount) {
       int bitmapLength = TextSegment.getBitmapLength(termCount);
-      int listsOffset = (int) TextSegment.getListsOffset(bucketBits);
-      int totalLength = Arrays.stream(counts).map(count -> Math.min(count, bitmapLength)).sum();
-      output =
-          ByteBuffer.allocate(listsOffset + totalLength * Character.BYTES)
-              .order(ByteOrder.nativeOrder());
-      positions = new int[counts.length];
-      int offset = 0;
-      for (int list = 0; list < counts.length; list++) {
+      int offset = (gapLengths.length + 1) * Integer.BYTES;
+      int listBytes = Arrays.stream(gapLengths).map(length -> Math.min(length, bitmapLength)).sum();
+      output = ByteBuffer.allocate(offset + listBytes).order(ByteOrder.nativeOrder());
+      positions = new int[gapLengths.length];
+      nextTerms = new int[gapLengths.length];
+      for (int list = 0; list < gapLengths.length; list++) {
         output.putInt(offset);
-        int position = listsOffset + offset * Character.BYTES;
-        positions[list] = counts[list] >= bitmapLength ? ~position : position;
-        offset += Math.min(counts[list], bitmapLength);
+        positions[list] = gapLengths[list] >= bitmapLength ? ~offset : offset;
+        offset += Math.min(gapLengths[list], bitmapLength);
       }
       output.putInt(offset);
     }
 
     void addTerm(int list, int term) {
       int position = positions[list];
-      if (position >= 0) {
-        output.putChar(position, (char) term);
-        positions[list] = position + Character.BYTES;
-      } else {
+      if (position < 0) {
         int wordPosition = ~position + (term >>> 6) * Long.BYTES;
         output.putLong(wordPosition, output.getLong(wordPosition) | 1L << term);
+        return;
       }
+      int gap = term - nextTerms[list];
+      int extraLength = (TextSegment.SHORT_GAP_LIMIT - 1 - gap) >>> 31;
+      // The second store overwrites the first if the gap is short.
+      output.put(position, (byte) (0x80 | gap >>> Byte.SIZE));
+      output.put(position + extraLength, (byte) gap);
+      positions[list] = position + 1 + extraLength;
+      nextTerms[list] = term + 1;
     }
   }
 }

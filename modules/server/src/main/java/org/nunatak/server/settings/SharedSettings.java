@@ -308,6 +308,14 @@ public final class SharedSettings {
   public DistributionMode distributedQueries = DistributionMode.AUTO;
 
   @Option(
+      names = "--text-index",
+      paramLabel = "BOOLEAN",
+      arity = "1",
+      defaultValue = "true",
+      description = "Whether to index the text of terms. Without it, filters on text scan.")
+  public boolean textIndex = true;
+
+  @Option(
       names = "--max-range-size",
       paramLabel = "SIZE",
       defaultValue = "256m",

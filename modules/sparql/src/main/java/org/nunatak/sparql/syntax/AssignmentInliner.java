@@ -50,8 +50,7 @@ final class AssignmentInliner extends TransformCopy {
     VarExprList assignment = extend.getVarExprList();
     Var variable = assignment.getVars().getFirst();
     Expr value = assignment.getExpr(variable);
-    // Jena rejects an invalid constant pattern when it builds REGEX, so constants stay in their
-    // BIND.
+    // Inlining a constant would save no computation.
     boolean isInlinable = !value.isConstant() && Expression.isDeterministic(value);
     ExprList lowered = new ExprList();
     ExprList kept = new ExprList();
