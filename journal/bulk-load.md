@@ -129,5 +129,4 @@ estimated at 3%.
 
 ## Not done
 
-RDF/XML with an invalid IRI is rejected, since Jena's parser has no lenient mode that I found. One RDF/XML
-or JSON-LD file is parsed by one core.
+One RDF/XML or JSON-LD file is parsed by one core.

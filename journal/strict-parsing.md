@@ -40,6 +40,13 @@ to statements is ours: a store removes duplicates anyway, so it needs no node ma
 For relative IRIs, the first idea was to expand without a base and resolve afterwards. That fails as soon as a
 context has `@base`. `JsonLdEscapes` instead hides the characters that `java.net.URI` mishandles.
 
+A document with 90,000 values of three properties now takes 1.1 s over HTTP. Two shapes stay quadratic inside
+Titanium's expansion: two `@index` and `@id` maps of 40,000 keys each, and 30,000 nodes that each have a context on top of one
+with 20,000 terms. Both took over 10 s. Expansion now lets the consumer cancel it every 50 ms, so they ended at their deadline.
+
+The five files of real data give the same 39,043 statements as before, apart from blank node labels. Saving small samples with other line
+ends, marks and encodings found no misreading.
+
 ## Compression
 
 One class, `Decompression`, serves files and HTTP bodies. Commons Compress with `decompressUntilEof` refuses

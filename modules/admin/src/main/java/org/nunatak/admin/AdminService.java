@@ -13,6 +13,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
@@ -28,6 +29,7 @@ public final class AdminService implements AutoCloseable {
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
   private final StatementReader statementReader;
+  private final TermReader termReader;
   private final ConsistencyChecker checker;
   private final BackupWriter backupWriter;
   private final ChangeFeed changeFeed;
@@ -40,10 +42,15 @@ public final class AdminService implements AutoCloseable {
     this.bulkWriters = bulkWriters;
     reads = new AdminReads(gateway);
     statementReader = new StatementReader(reads);
-    TermReader termReader = new TermReader(reads);
+    termReader = new TermReader(reads);
     checker = new ConsistencyChecker(reads, termReader);
     backupWriter = new BackupWriter(reads, statementReader, termReader);
     changeFeed = new ChangeFeed(reads, changeBufferLimit);
+  }
+
+  /** Registers a read, so every node must call it exactly once. */
+  public UndoService createUndoService(GraphScanner scanner) {
+    return new UndoService(reads, termReader, bulkWriters, scanner);
   }
 
   /** Opens the snapshot at {@code timestamp}, or the current one if it is empty. */
@@ -127,7 +134,7 @@ public final class AdminService implements AutoCloseable {
     reads.close();
   }
 
-  private static StoreException createInputError(RuntimeException failure) {
+  static StoreException createInputError(RuntimeException failure) {
     return new StoreException(
         StoreException.Code.INVALID_INPUT, String.valueOf(failure.getMessage()));
   }

@@ -4,19 +4,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.write.BulkWriter;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.TermBatch;
@@ -28,7 +24,6 @@ import org.nunatak.term.TermIds;
  * original order, which gives them their original IDs, and then commits all statements at once.
  */
 final class BackupRestorer {
-  private static final String STREAM_NAME = "the backup";
 
   /** A batch within these limits is minted as one log record, and so in order. */
   private static final int BATCH_TERM_LIMIT = 2048;
@@ -38,12 +33,12 @@ final class BackupRestorer {
 
   private final AdminReads reads;
   private final StatementReader statementReader;
-  private final long[] termCounts = new long[TermIds.SHARD_COUNT];
+
   private final List<CompletableFuture<Void>> lastMintByShard =
       new ArrayList<>(
           Collections.nCopies(TermIds.SHARD_COUNT, CompletableFuture.completedFuture(null)));
   private final Queue<CompletableFuture<Void>> pendingMints = new ArrayDeque<>();
-  private final Set<String> segmentHashes = new HashSet<>();
+
   private long statementCount;
 
   BackupRestorer(AdminReads reads, StatementReader statementReader) {
@@ -53,28 +48,18 @@ final class BackupRestorer {
 
   RestoreReport restoreBackup(InputStream input, BulkWriter writer) throws IOException {
     long baseSnapshot = checkEmpty();
-    BackupStream.readHeader(input, STREAM_NAME);
-    while (true) {
-      switch (BackupStream.readFrame(input, STREAM_NAME).frame()) {
-        case BackupFrame.Terms frame -> mintTerms(frame);
-        case BackupFrame.Statements frame -> {
-          long[] quads = StatementReader.decodeQuads(frame.segment());
-          writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
-          statementCount += quads.length / IndexOrder.COLUMN_COUNT;
-          segmentHashes.add(frame.computeHash());
-        }
-        case BackupFrame.End(BackupManifest manifest) -> {
-          pendingMints.forEach(AdminReads::waitFor);
-          if (!Arrays.equals(termCounts, manifest.termCounts())
-              || !segmentHashes.equals(Set.copyOf(manifest.segmentHashes()))) {
-            throw new CorruptDataException("the backup does not match its manifest");
-          }
-          checkEmpty();
-          return new RestoreReport(
-              writer.commit(baseSnapshot, null), statementCount, manifest.getTermCount());
-        }
-      }
-    }
+    BackupManifest manifest =
+        RestoreStream.readContents(
+            input,
+            this::mintTerms,
+            quads -> {
+              writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+              statementCount += quads.length / IndexOrder.COLUMN_COUNT;
+            });
+    pendingMints.forEach(AdminReads::waitFor);
+    checkEmpty();
+    return new RestoreReport(
+        writer.commit(baseSnapshot, null), statementCount, manifest.getTermCount());
   }
 
   /** Returns the current snapshot, or fails if it has statements. */
@@ -86,7 +71,7 @@ final class BackupRestorer {
           _ -> {
             throw new StoreException(
                 StoreException.Code.INVALID_INPUT,
-                "the cluster has statements; a backup can be restored only into a new cluster");
+                "the cluster has statements; restore a whole backup into a new cluster, or single graphs with --graph");
           });
       return snapshot.getTimestamp();
     }
@@ -94,11 +79,7 @@ final class BackupRestorer {
 
   private void mintTerms(BackupFrame.Terms frame) {
     int shard = frame.shard();
-    if (shard < 0 || shard >= termCounts.length || frame.firstIndex() != termCounts[shard]) {
-      throw new CorruptDataException(
-          "the backup lacks the terms of shard %d before index %d"
-              .formatted(shard, frame.firstIndex()));
-    }
+
     TermBatch terms = frame.terms();
     CompletableFuture<Void> result = lastMintByShard.get(shard);
     TermBatchBuilder builder = new TermBatchBuilder();
@@ -109,11 +90,10 @@ final class BackupRestorer {
           || builder.getSizeInBytes() >= BATCH_BYTE_LIMIT) {
         TermBatch batch = builder.build();
         builder.clear();
-        long firstIndex = termCounts[shard];
+        long firstIndex = frame.firstIndex() + i + 1 - batch.getCount();
         result =
             result.thenRunAsync(
                 () -> mintBatch(shard, firstIndex, batch), Thread::startVirtualThread);
-        termCounts[shard] += batch.getCount();
       }
     }
     lastMintByShard.set(shard, result);

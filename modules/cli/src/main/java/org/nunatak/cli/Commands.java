@@ -35,6 +35,7 @@ final class Commands {
     commands.put("export", ExportCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);
+    commands.put("revert", RevertCommand.class);
     commands.put("recover", RecoverCommand.class);
     commands.put("changes", ChangesCommand.class);
 

@@ -7,8 +7,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
@@ -36,26 +34,14 @@ final class ExportCommand implements Callable<Integer> {
           "Appears only when it is complete; compressed if it ends in .gz (default: standard output).")
   private @Nullable Path outputFile;
 
-  @Option(
-      names = "--graph",
-      paramLabel = "IRI",
-      description = "Exports only this named graph; may be repeated.")
-  private List<String> graphIris = new ArrayList<>();
-
-  @Option(
-      names = "--default-graph",
-      description = "Exports only the default graph and any --graph.")
-  private boolean includesDefaultGraph;
+  @Mixin private GraphOptions graphs = new GraphOptions();
 
   @Override
   public Integer call() throws IOException {
     NodeClient.Request request =
-        endpoint
-            .createClient()
-            .createRequest("GET", "/export")
-            .addParameter("snapshot", snapshot)
-            .addParameter("default", includesDefaultGraph ? "true" : null);
-    graphIris.forEach(iri -> request.addParameter("graph", iri));
+        graphs
+            .addParameters(endpoint.createClient().createRequest("GET", "/export"))
+            .addParameter("snapshot", snapshot);
     try (NodeClient.Response response = request.send()) {
       if (outputFile == null) {
         // Unlike System.out, this stream reports a full disk or a closed pipe.

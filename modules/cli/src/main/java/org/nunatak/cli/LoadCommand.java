@@ -152,9 +152,14 @@ final class LoadCommand implements Callable<Integer> {
     if (result.replacedGraphCount() > 0) {
       System.out.printf(
           Locale.ROOT,
-          "Retracted %,d statements from %,d replaced graph(s)%n",
-          result.retractedCount(),
-          result.replacedGraphCount());
+          "Replaced %,d graph(s) that had %,d statements%n",
+          result.replacedGraphCount(),
+          result.earlierStatementCount());
+      result
+          .retractedCount()
+          .ifPresent(count ->
+              System.out.printf(
+                  Locale.ROOT, "Retracted %,d statements that the input lacks%n", count));
     }
     if (result.invalidLineCount() > 0) {
       System.out.printf(

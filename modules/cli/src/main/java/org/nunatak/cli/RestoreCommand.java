@@ -15,9 +15,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Restores a backup from a local directory. */
-@Command(description = "Restores a backup into a new cluster of any size, as one atomic commit.")
+@Command(
+    description =
+        "Restores a backup into a new cluster, or graphs of it into a serving one, as one atomic commit.")
 final class RestoreCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private GraphOptions graphs = new GraphOptions();
 
   @Parameters(paramLabel = "DIRECTORY", description = "A directory that the backup command wrote.")
   private Path directoryPath = Path.of("");
@@ -37,14 +40,14 @@ final class RestoreCommand implements Callable<Integer> {
             .number();
     NodeClient client = endpoint.createClient();
     // A refusal during the upload would surface only as a broken connection.
-    client.createRequest("GET", "/restore").sendForText();
+    graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();
     RestoreReport report;
     try (ProgressLine progress = new ProgressLine()) {
       LongConsumer showProgress =
           byteCount -> progress.showText("Sent " + Units.formatSize(byteCount));
       report =
-          client
-              .createRequest("POST", "/restore")
+          graphs
+              .addParameters(client.createRequest("POST", "/restore"))
               .setBody(
                   "application/octet-stream",
                   output -> directory.writeRestoreStream(number, output, showProgress))

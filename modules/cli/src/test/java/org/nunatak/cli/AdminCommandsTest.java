@@ -53,5 +53,40 @@ class AdminCommandsTest {
         .contains("Restored backup 2: 2 statements", "OK: ");
     assertThat(program.runSuccessfully("bin/nunatak load first.nq.gz"))
         .contains("Loaded 2 statements");
+    // The restored cluster has the term IDs of the backup.
+    assertThat(program.runSuccessfully("bin/nunatak restore backups --backup 1 --graph urn:g"))
+        .contains("Restored backup 1: 1 statements");
+  }
+
+  @Test
+  void undoesAReplacementFromASnapshotOrABackup() throws Exception {
+    String listObjects = "bin/nunatak export | cut -d ' ' -f 3 | sort | xargs";
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
+        echo '<u:s> <u:p> <u:a> . <u:g> { <u:s> <u:p> <u:kept>, <u:old> }' > good.trig
+        echo '<u:s> <u:p> <u:b> . <u:g> { <u:s> <u:p> <u:kept>, <u:new> } <u:h> { <u:s> <u:p> <u:c> }' > bad.trig
+        bin/nunatak load good.trig | grep -o '[0-9]*$' > good
+        bin/nunatak backup backups
+        bin/nunatak load --replace-named-graphs bad.trig | grep -o 'snapshot [0-9]*' | cut -c 10- > bad
+        """);
+    assertThat(program.runSuccessfully("bin/nunatak changes --after $(cat good)"))
+        .contains("D <u:s> <u:p> <u:old>", "A <u:s> <u:p> <u:new>")
+        .doesNotContain("<u:kept>");
+
+    assertThat(program.runFailing("bin/nunatak revert --to $(cat good)")).contains("--all");
+    assertThat(program.runSuccessfully("bin/nunatak revert --to $(cat good) --graph u:g"))
+        .contains("added 1 and retracted 1");
+    assertThat(program.runSuccessfully(listObjects))
+        .isEqualTo("<u:a> <u:b> <u:c> <u:kept> <u:old>\n");
+    program.runSuccessfully("bin/nunatak revert --to $(cat bad) --all");
+    assertThat(program.runSuccessfully(listObjects))
+        .isEqualTo("<u:a> <u:b> <u:c> <u:kept> <u:new>\n");
+
+    assertThat(program.runFailing("bin/nunatak restore backups --graph u:h"))
+        .contains("graph u:h has no statements in the backup");
+    program.runSuccessfully(
+        "bin/nunatak restore backups --graph u:g --default-graph; bin/nunatak check");
+    assertThat(program.runSuccessfully(listObjects)).isEqualTo("<u:a> <u:c> <u:kept> <u:old>\n");
   }
 }

@@ -40,7 +40,7 @@ class LoadCommandTest {
         """
         bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
         echo '<u:s> <u:p> <u:a> . <u:g> { <u:s> <u:p> <u:b>, <u:c> } <u:h> { <u:s> <u:p> <u:d> }' > old.trig
-        echo '<u:g> { <u:s> <u:p> <u:e> }' > new.trig
+        echo '<u:g> { <u:s> <u:p> <u:c>, <u:e> }' > new.trig
         printf '<u:s> <u:p> <u:f> .\\noops\\n' > invalid.nt
         bin/nunatak load old.trig
         """);
@@ -50,8 +50,8 @@ class LoadCommandTest {
     assertThat(program.runFailing("bin/nunatak load --replace --skip-invalid invalid.nt"))
         .contains("1 invalid line(s) were skipped");
     assertThat(program.runSuccessfully("bin/nunatak load --replace-named-graphs new.trig"))
-        .contains("Retracted 2 statements from 1 replaced graph");
-    assertThat(program.runSuccessfully(listObjects)).isEqualTo("<u:a> <u:d> <u:e>\n");
+        .contains("Replaced 1 graph(s) that had 2 statements", "Retracted 1 statements");
+    assertThat(program.runSuccessfully(listObjects)).isEqualTo("<u:a> <u:c> <u:d> <u:e>\n");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.nunatak.gateway;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ChangeScope;
@@ -20,8 +21,20 @@ public interface BulkCommits {
    *
    * @param baseSnapshot the snapshot since which the retracted statements must be unchanged
    * @param scope includes the graph and predicate of every retracted statement
+   * @param isReplacement whether every retracted statement is present at {@code baseSnapshot}, so
+   *     that one that the load also adds needs no new version
    */
-  record RetractionCheck(long baseSnapshot, ChangeScope scope) {}
+  record RetractionCheck(long baseSnapshot, ChangeScope scope, boolean isReplacement) {
+    /** Returns the condition for the retractions of both. */
+    public RetractionCheck combineWith(RetractionCheck other) {
+      long[] slotBits = scope.slotBits().clone();
+      Arrays.setAll(slotBits, index -> slotBits[index] | other.scope.slotBits()[index]);
+      return new RetractionCheck(
+          Math.min(baseSnapshot, other.baseSnapshot),
+          new ChangeScope(slotBits),
+          isReplacement && other.isReplacement);
+    }
+  }
 
   /**
    * Begins a load, and pre-splits and scatters ranges for the sampled data.

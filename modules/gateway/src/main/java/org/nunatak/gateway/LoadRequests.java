@@ -83,7 +83,12 @@ final class LoadRequests {
       List<Receipt> receipts,
       @Nullable RetractionCheck check,
       @Nullable IdempotencyKey key) {
-    return new LoadSealer(staging, context.getState().getRangeMap(), loadId, receipts)
+    return new LoadSealer(
+            staging,
+            context.getState().getRangeMap(),
+            loadId,
+            receipts,
+            check != null && check.isReplacement())
         .sealLoad()
         .thenCompose(spans -> {
           LogRecord.Publish record =

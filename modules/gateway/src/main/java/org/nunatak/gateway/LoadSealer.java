@@ -10,13 +10,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
+import org.nunatak.cluster.SpanSet;
 import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.storage.Replacement;
 import org.nunatak.storage.StagedSegments;
 
 /**
@@ -36,16 +39,28 @@ final class LoadSealer {
   }
 
   private final StagingClient staging;
+  private final RangeMap rangeMap;
   private final long loadId;
   private final List<Receipt> receipts;
+  private final boolean isReplacement;
   private final Map<Span, RangeSegments> segmentsByRange = new TreeMap<>(Span.START_ORDER);
   private final Map<Long, Inventory> inventoriesByNode = new ConcurrentSkipListMap<>();
   private final LongSet segmentIds = new LongAVLTreeSet();
 
-  LoadSealer(StagingClient staging, RangeMap rangeMap, long loadId, List<Receipt> receipts) {
+  LoadSealer(
+      StagingClient staging,
+      RangeMap rangeMap,
+      long loadId,
+      List<Receipt> receipts,
+      boolean isReplacement) {
+    this.isReplacement = isReplacement;
     this.staging = staging;
     this.loadId = loadId;
     this.receipts = receipts;
+    this.rangeMap = rangeMap;
+  }
+
+  private void groupReceipts() {
     for (Receipt receipt : receipts) {
       segmentIds.add(receipt.segmentId());
       for (Range range : rangeMap.findRanges(receipt.span())) {
@@ -59,20 +74,32 @@ final class LoadSealer {
 
   /** Returns, for each range that the load changes, the nodes that have sealed all its segments. */
   CompletableFuture<List<LogRecord.StagedSpan>> sealLoad() {
+    // A large load has too many receipts to process on a thread that serves requests.
+    Executor executor = staging.getBackgroundExecutor();
+    return CompletableFuture.runAsync(this::groupReceipts, executor)
+        .thenCompose(_ -> listAllSegments())
+        .thenComposeAsync(
+            _ ->
+                Futures.collect(
+                    inventoriesByNode.keySet().stream().map(this::copyMissingSegments).toList()),
+            executor)
+        // A sealed node gives away no segments, so none is sealed while others may need them.
+        .thenComposeAsync(_ -> isStagedOnMajorities() ? sealNodes() : forgetNodes(), executor)
+        .thenApplyAsync(
+            _ ->
+                segmentsByRange.values().stream()
+                    .map(segments ->
+                        new LogRecord.StagedSpan(
+                            segments.range.span(), findCompleteNodes(segments)))
+                    .toList(),
+            executor);
+  }
+
+  private CompletableFuture<List<Void>> listAllSegments() {
     Set<Long> nodeIds = new TreeSet<>();
     receipts.forEach(receipt -> nodeIds.addAll(receipt.nodeIds()));
     segmentsByRange.values().forEach(segments -> nodeIds.addAll(segments.range.getReplicas()));
-    return Futures.collect(nodeIds.stream().map(this::listSegments).toList())
-        .thenCompose(_ ->
-            Futures.collect(
-                inventoriesByNode.keySet().stream().map(this::copyMissingSegments).toList()))
-        // A sealed node gives away no segments, so none is sealed while others may need them.
-        .thenCompose(_ -> isStagedOnMajorities() ? sealNodes() : forgetNodes())
-        .thenApply(_ ->
-            segmentsByRange.values().stream()
-                .map(segments ->
-                    new LogRecord.StagedSpan(segments.range.span(), findCompleteNodes(segments)))
-                .toList());
+    return Futures.collect(nodeIds.stream().map(this::listSegments).toList());
   }
 
   private CompletableFuture<Void> listSegments(long nodeId) {
@@ -162,7 +189,10 @@ final class LoadSealer {
       if (sealedIds.length > 0) {
         seals.add(
             staging
-                .sealLoad(nodeId, new ReplicaMethods.Seal(loadId, sealedIds))
+                .sealLoad(
+                    nodeId,
+                    new ReplicaMethods.Seal(
+                        loadId, sealedIds, isReplacement ? describeReplacement(inventory) : null))
                 .thenAccept(isSealed -> {
                   if (!isSealed) {
                     inventoriesByNode.remove(nodeId);
@@ -171,6 +201,21 @@ final class LoadSealer {
       }
     });
     return Futures.collect(seals).thenAccept(_ -> {});
+  }
+
+  /** Depends only on the node's segments, so that every attempt describes it alike. */
+  private Replacement describeReplacement(Inventory inventory) {
+    List<Span> heldSpans = new ArrayList<>();
+    List<Span> missingSpans = new ArrayList<>();
+    for (Receipt receipt : receipts) {
+      (inventory.segmentIds.contains(receipt.segmentId()) ? heldSpans : missingSpans)
+          .add(receipt.span());
+    }
+    return new Replacement(
+        SpanSet.of(heldSpans).intersect(SpanSet.of(missingSpans)).stream()
+            .map(
+                span -> new Replacement.IncompleteKeys(span.keyspace().getOrder(), span.interval()))
+            .toList());
   }
 
   /** The leader then refuses the publication, or answers that it has already happened. */

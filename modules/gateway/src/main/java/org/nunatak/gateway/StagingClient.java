@@ -3,6 +3,7 @@ package org.nunatak.gateway;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.replica.ReplicaMethods;
@@ -28,6 +29,10 @@ final class StagingClient {
 
   StagingClient(GatewayContext context) {
     this.context = context;
+  }
+
+  Executor getBackgroundExecutor() {
+    return context.environment().getBackgroundExecutor();
   }
 
   /** Returns whether the node has stored the segment. Fails if the load is not open. */

@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Gap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.TransactionId;
@@ -8,6 +9,7 @@ import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Replacement;
 import org.nunatak.storage.StagedSegments;
 import org.nunatak.storage.StoreView;
 import org.nunatak.term.TermBatch;
@@ -20,7 +22,7 @@ public final class ReplicaMethods {
   public record SegmentName(long loadId, long segmentId) {}
 
   /** The segments of a load that the receiver has. */
-  public record Seal(long loadId, long[] segmentIds) {}
+  public record Seal(long loadId, long[] segmentIds, @Nullable Replacement replacement) {}
 
   /**
    * Terms that a later {@link LogRecord.InternStaged} refers to.

@@ -6,10 +6,14 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.BackupManifest;
 import org.nunatak.admin.GraphExporter;
+import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.RestoreReport;
+import org.nunatak.admin.UndoReport;
+import org.nunatak.admin.UndoService;
 import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.server.http.Exchange;
@@ -18,9 +22,10 @@ import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
 
-/** The consistency check, export, backup, restore and the change feed. */
+/** The consistency check, export, backup, restore, undo and the change feed. */
 record AdminRoutes(
     AdminService service,
+    UndoService undoService,
     GraphExporter graphExporter,
     RunningRequests runningRequests,
     int bodyByteLimit) {
@@ -59,12 +64,25 @@ record AdminRoutes(
         "GET",
         "/restore",
         Role.ADMIN,
-        createHandler("restore", SCAN_BYTES, (exchange, _) -> checkRestorable(exchange)));
+        createHandler("restore", SCAN_BYTES, (exchange, _) -> checkRestorable(exchange)),
+        "graph",
+        "default");
     routes.add(
         "POST",
         "/restore",
         Role.ADMIN,
-        createHandler("restore", BULK_OPERATION_BYTES, (exchange, _) -> restoreBackup(exchange)));
+        createHandler("restore", BULK_OPERATION_BYTES, (exchange, _) -> restoreBackup(exchange)),
+        "graph",
+        "default");
+    routes.add(
+        "POST",
+        "/revert",
+        Role.WRITE,
+        createHandler("revert", BULK_OPERATION_BYTES, this::revertToSnapshot),
+        "to",
+        "graph",
+        "default",
+        "all");
     routes.add(
         "GET",
         "/changes",
@@ -103,15 +121,22 @@ record AdminRoutes(
     }
   }
 
-  private void exportStatements(Exchange exchange) {
+  /** Returns null if the request has no parameter that selects graphs. */
+  private static @Nullable GraphSelection findGraphSelection(Exchange exchange) {
     List<String> graphIris = exchange.getParameters().getAll("graph");
-    boolean includesDefaultGraph = exchange.getParameters().getFlag("default");
+    return exchange.getParameters().get("default") == null && graphIris.isEmpty()
+        ? null
+        : new GraphSelection(exchange.getParameters().getFlag("default"), graphIris);
+  }
+
+  private void exportStatements(Exchange exchange) {
+    GraphSelection graphs = findGraphSelection(exchange);
     try (Snapshot snapshot = openSnapshot(exchange)) {
       OutputStream body = exchange.openResponseBody("application/n-quads");
-      if (exchange.getParameters().get("default") == null && graphIris.isEmpty()) {
+      if (graphs == null) {
         service.exportStatements(snapshot, body);
       } else {
-        graphExporter.exportGraphs(snapshot, includesDefaultGraph, graphIris, body);
+        graphExporter.exportGraphs(snapshot, graphs, body);
       }
     }
   }
@@ -125,12 +150,37 @@ record AdminRoutes(
   }
 
   private void checkRestorable(Exchange exchange) {
-    service.checkRestorable();
+    GraphSelection graphs = findGraphSelection(exchange);
+    if (graphs == null) {
+      service.checkRestorable();
+    } else {
+      undoService.checkRestorable(graphs);
+    }
     exchange.setStatus(204);
   }
 
   private void restoreBackup(Exchange exchange) throws IOException {
-    RestoreReport report = service.restoreBackup(exchange.openRequestBody());
+    GraphSelection graphs = findGraphSelection(exchange);
+    RestoreReport report =
+        graphs == null
+            ? service.restoreBackup(exchange.openRequestBody())
+            : undoService.restoreGraphs(graphs, exchange.openRequestBody());
+    exchange.setSnapshot(report.timestamp());
+    exchange.sendJson(report);
+  }
+
+  private void revertToSnapshot(Exchange exchange, Deadline deadline) throws IOException {
+    exchange.requireEmptyBody();
+    GraphSelection graphs = findGraphSelection(exchange);
+    if (exchange.getParameters().getFlag("all") != (graphs == null)) {
+      throw new HttpException(400, "expected either ?all, or ?graph=IRI or ?default");
+    }
+    if (exchange.getIdempotencyKey() != null) {
+      throw new HttpException(400, "/revert takes no Idempotency-Key");
+    }
+    UndoReport report =
+        undoService.revertToSnapshot(
+            exchange.getParameters().getRequiredLong("to"), graphs, deadline::checkActive);
     exchange.setSnapshot(report.timestamp());
     exchange.sendJson(report);
   }

@@ -121,6 +121,7 @@ final class DataServices implements AutoCloseable {
     AdminRoutes adminRoutes =
         new AdminRoutes(
             adminService,
+            adminService.createUndoService(graphScanner),
             new GraphExporter(gateway.getDictionary(), graphScanner),
             runningRequests,
             bodyByteLimit);

@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.jena.datatypes.TypeMapper;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Transaction;
 
 /** Each upload is applied whole and unchanged, or refused with its cause. */
 @Timeout(120)
@@ -163,6 +166,30 @@ class DocumentInputTest {
     assertThat(TypeMapper.getInstance().listTypes())
         .toIterable()
         .noneMatch(type -> type.getURI().startsWith("u:"));
+  }
+
+  @Test
+  void aLargePutWritesOnlyTheDifference() throws Exception {
+    String kept =
+        IntStream.range(0, Transaction.QUAD_LIMIT)
+            .mapToObj("<u:s> <u:p> %d .\n"::formatted)
+            .collect(Collectors.joining());
+    String before =
+        putGraph("u:large", "text/turtle", kept + "<u:s> <u:p> <u:old> .")
+            .headers()
+            .firstValue("Nunatak-Snapshot")
+            .orElseThrow();
+    putGraph("u:large", "text/turtle", kept + "<u:s> <u:p> <u:new> .");
+    assertThat(
+            CLUSTER
+                .createClient(2)
+                .sendRequest("GET", "/changes?after=" + before)
+                .body()
+                .lines()
+                .filter(line -> line.contains("<u:large>")))
+        .containsExactlyInAnyOrder(
+            "D <u:s> <u:p> <u:old> <u:large> .", "A <u:s> <u:p> <u:new> <u:large> .");
+    assertThat(readGraph("u:large")).hasSize(Transaction.QUAD_LIMIT + 1);
   }
 
   @Test

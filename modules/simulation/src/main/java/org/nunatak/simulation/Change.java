@@ -16,15 +16,22 @@ import org.nunatak.term.TermBatch;
  * @param isBaseExact false if the cluster chooses the base, which is then at least {@code
  *     baseSnapshot}
  * @param terms the objects of further added quads, whose IDs only the log reveals
+ * @param isReplacement whether it is a load whose retractions are all present at its base
  */
 record Change(
     long baseSnapshot,
     List<Key> adds,
     List<Key> retractions,
     boolean isBaseExact,
-    TermBatch terms) {
+    TermBatch terms,
+    boolean isReplacement) {
   Change(long baseSnapshot, List<Key> adds, List<Key> retractions) {
-    this(baseSnapshot, adds, retractions, true, TermBatch.EMPTY);
+    this(baseSnapshot, adds, retractions, true, TermBatch.EMPTY, false);
+  }
+
+  /** Returns whether a replacement leaves {@code quad} without a new version. */
+  boolean keepsQuad(Key quad) {
+    return isReplacement && retractions.contains(quad) && adds.contains(quad);
   }
 
   /**

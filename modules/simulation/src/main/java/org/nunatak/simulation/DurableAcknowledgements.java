@@ -86,7 +86,9 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     if (timestamp <= status.metadata().watermark()) {
       return;
     }
-    List<Probe> probes = createProbes(Choices.pick(context.getRandom(), change.adds()), timestamp);
+    List<Key> writtenQuads =
+        change.adds().stream().filter(quad -> !change.keepsQuad(quad)).toList();
+    List<Probe> probes = createProbes(Choices.pick(context.getRandom(), writtenQuads), timestamp);
     // A leader that was paused acknowledges late, when the ranges may have moved on without it.
     History history = context.history();
     long lastPosition = Math.max(status.committedPosition(), history.getPosition());

@@ -91,10 +91,14 @@ final class History {
       changeListeners.forEach(listener -> listener.onChange(change, recordPosition));
       positionsByMarker.put(change.getMarker(), recordPosition);
       // A quad that a change both retracts and adds is present afterwards.
-      change.retractions().forEach(quad -> addVersion(quad, recordPosition, false));
+      change.retractions().stream()
+          .filter(quad -> !change.keepsQuad(quad))
+          .forEach(quad -> addVersion(quad, recordPosition, false));
       long[] termIds = change.findTermIds(record);
       termListeners.forEach(listener -> listener.accept(change.terms(), termIds));
-      change.listAllAdds(termIds).forEach(quad -> addVersion(quad, recordPosition, true));
+      change.listAllAdds(termIds).stream()
+          .filter(quad -> !change.keepsQuad(quad))
+          .forEach(quad -> addVersion(quad, recordPosition, true));
     }
     ClusterState previous = getState();
     ClusterState next = previous.apply(record, recordPosition);

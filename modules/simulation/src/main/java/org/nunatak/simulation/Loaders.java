@@ -54,12 +54,31 @@ final class Loaders {
   CompletableFuture<Void> runLoad(Session session, int retractionCount, boolean isPublished) {
     return writers
         .createChange(session, 20 + random.nextInt(100), retractionCount)
-        .thenCompose(change -> beginLoad(session, change))
+        .thenCompose(
+            change -> beginLoad(session, random.nextBoolean() ? toReplacement(change) : change))
         .thenCompose(load ->
             stageChange(pickSession(session), load.loadId, load.change)
                 .thenCompose(receipts -> isPublished ? publishLoad(load, receipts) : endLoad(load))
                 .whenComplete(
                     (_, _) -> load.session.call("release load", _ -> releaseLoad(load.commit))));
+  }
+
+  /** Retracts only present statements, and adds about half of them again. */
+  private Change toReplacement(Change draft) {
+    History history = context.history();
+    if (history.getPosition() < draft.baseSnapshot()) {
+      return draft;
+    }
+    List<Key> retractions =
+        draft.retractions().stream()
+            .filter(quad ->
+                !history.listKeys(Span.ofKey(Keyspace.SPO, quad), draft.baseSnapshot()).isEmpty())
+            .toList();
+    List<Key> adds =
+        Stream.concat(draft.adds().stream(), retractions.stream().filter(_ -> random.nextBoolean()))
+            .distinct()
+            .toList();
+    return new Change(draft.baseSnapshot(), adds, retractions, true, draft.terms(), true);
   }
 
   private static CompletableFuture<Void> releaseLoad(BulkCommit commit) {
@@ -144,7 +163,7 @@ final class Loaders {
     BulkCommits.RetractionCheck check =
         change.retractions().isEmpty()
             ? null
-            : new BulkCommits.RetractionCheck(change.baseSnapshot(), scope);
+            : new BulkCommits.RetractionCheck(change.baseSnapshot(), scope, change.isReplacement());
     IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
     return writers
         .submitChange(

@@ -101,7 +101,8 @@ final class Writers {
             draft.adds(),
             draft.retractions(),
             isBaseExact,
-            vocabulary.drawTerms());
+            vocabulary.drawTerms(),
+            false);
     long[] placeholders =
         IntStream.range(0, change.terms().getCount()).mapToLong(Placeholders::create).toArray();
     context.history().registerCommit(change);

@@ -9,27 +9,38 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the staged segments of a load into one run per index order. A segment that overlaps no
- * other is only verified, which also warms it. The others are merged in short background steps.
+ * other is only verified, which also warms it. The others are merged in short background steps. Of
+ * a {@link Replacement}, it sets aside the statements that do not change.
  */
 final class LoadMerger {
   private static final int SEGMENTS_PER_STEP = 4;
   private static final int SAMPLES_PER_SEGMENT = 64;
 
-  /** One background task, which adds its files in key order to {@code output}. */
+  /** One background task, and its files in key order. */
   private record Step(
-      IndexOrder order, Supplier<List<SegmentFile>> task, List<SegmentFile> output) {}
+      IndexOrder order,
+      Consumer<Step> task,
+      List<SegmentFile> output,
+      List<SegmentFile> unchanged) {
+    Step(IndexOrder order, Consumer<Step> task) {
+      this(order, task, new ArrayList<>(), new ArrayList<>());
+    }
+  }
 
   private final SegmentDirectory directory;
   private final int segmentRowCount;
+  private final @Nullable Replacement replacement;
   private final List<Step> steps = new ArrayList<>();
 
-  LoadMerger(SegmentDirectory directory, int segmentRowCount) {
+  LoadMerger(SegmentDirectory directory, int segmentRowCount, @Nullable Replacement replacement) {
+    this.replacement = replacement;
     this.directory = directory;
     this.segmentRowCount = segmentRowCount;
   }
@@ -49,18 +60,24 @@ final class LoadMerger {
         bounds = bounds.span(slices.get(limit).getBounds());
       }
       List<Slice> group = slices.subList(first, limit);
-      if (group.size() == 1) {
-        steps.add(new Step(order, () -> keepSegment(group.getFirst()), new ArrayList<>()));
+      if (group.size() == 1 && isPublishedAsStaged(order, group.getFirst())) {
+        steps.add(new Step(order, step -> step.output.add(keepSegment(group.getFirst()))));
       } else {
         for (KeyInterval interval : splitGroup(group, bounds)) {
-          steps.add(new Step(order, () -> mergeGroup(group, interval), new ArrayList<>()));
+          steps.add(new Step(order, step -> mergeGroup(group, interval, step)));
         }
       }
     }
   }
 
+  private boolean isPublishedAsStaged(IndexOrder order, Slice slice) {
+    return replacement == null
+        || (slice.getSegment().getRetractionCount() == 0
+            && replacement.findIncompleteIntervals(order, slice.getBounds()).isEmpty());
+  }
+
   /**
-   * Returns the runs by order ordinal. The caller owns one reference to each file.
+   * Returns the runs of a {@link SealedLoad}. The caller owns one reference to each file.
    *
    * @param threadLimit gives the number of steps that may run at a time; it may fall
    */
@@ -69,7 +86,11 @@ final class LoadMerger {
     CompletableFuture<?>[] chains = new CompletableFuture<?>[threadLimit.getAsInt()];
     Arrays.setAll(chains, chain -> runSteps(pendingSteps, () -> chain < threadLimit.getAsInt()));
     return CompletableFuture.allOf(chains)
-        .thenApply(_ -> Stream.of(IndexOrder.values()).map(this::collectRun).toList());
+        .thenApply(_ ->
+            Stream.concat(
+                    Stream.of(IndexOrder.values()).map(this::collectRun),
+                    Stream.of(steps.stream().flatMap(step -> step.unchanged.stream()).toList()))
+                .toList());
   }
 
   private CompletableFuture<Void> runSteps(Queue<Step> pendingSteps, BooleanSupplier mayRun) {
@@ -86,7 +107,7 @@ final class LoadMerger {
       return;
     }
     directory
-        .runTask(() -> step.output().addAll(step.task().get()))
+        .runTask(() -> step.task.accept(step))
         .whenComplete((_, failure) -> {
           if (failure == null) {
             runNextStep(pendingSteps, mayRun, result);
@@ -123,23 +144,60 @@ final class LoadMerger {
     return intervals;
   }
 
-  private static List<SegmentFile> keepSegment(Slice slice) {
+  private static SegmentFile keepSegment(Slice slice) {
     slice.getSegment().verifyBlocks();
     slice.file().retain();
-    return List.of(slice.file());
+    return slice.file();
   }
 
-  private List<SegmentFile> mergeGroup(List<Slice> group, KeyInterval interval) {
+  private void mergeGroup(List<Slice> group, KeyInterval interval, Step step) {
     List<Segment> segments =
         group.stream()
             .filter(slice -> slice.getBounds().overlaps(interval))
             .map(Slice::getSegment)
             .toList();
     VersionCursor cursor = VersionCursor.mergeSegments(segments, interval);
+    RunWriter writer = createWriter();
+    if (replacement == null) {
+      writer.addVersions(cursor);
+    } else {
+      writeDifference(
+          cursor, replacement.findIncompleteIntervals(step.order, interval), writer, step);
+    }
+    step.output.addAll(writer.finish());
+  }
+
+  /** The add of a key precedes its retraction, so each add is held back for one row. */
+  private void writeDifference(
+      VersionCursor cursor, List<KeyInterval> incompleteIntervals, RunWriter writer, Step step) {
+    RunWriter unchangedWriter = createWriter();
+    long[] pendingAdd = new long[Rows.WIDTH];
+    boolean hasPendingAdd = false;
+    while (cursor.advance()) {
+      if (!incompleteIntervals.isEmpty()
+          && incompleteIntervals.stream().anyMatch(keys -> keys.contains(Key.of(cursor.row, 0)))) {
+        continue;
+      }
+      if (hasPendingAdd && cursor.isNewKey()) {
+        writer.addVersion(pendingAdd, pendingAdd[Rows.VERSION_COLUMN]);
+      }
+      hasPendingAdd = !Rows.isRetraction(cursor.getVersion());
+      if (hasPendingAdd) {
+        System.arraycopy(cursor.row, 0, pendingAdd, 0, Rows.WIDTH);
+      } else if (cursor.isNewKey()) {
+        writer.addVersion(cursor.row, cursor.getVersion());
+      } else if (step.order == IndexOrder.SPO) {
+        unchangedWriter.addVersion(cursor.row, cursor.getVersion());
+      }
+    }
+    if (hasPendingAdd) {
+      writer.addVersion(pendingAdd, pendingAdd[Rows.VERSION_COLUMN]);
+    }
+    step.unchanged.addAll(unchangedWriter.finish());
+  }
+
+  private RunWriter createWriter() {
     // The slack avoids a tiny last segment when the samples underestimate the interval.
-    RunWriter writer =
-        new RunWriter(directory, "merged", segmentRowCount + segmentRowCount / 8, false);
-    writer.addVersions(cursor);
-    return writer.finish();
+    return new RunWriter(directory, "merged", segmentRowCount + segmentRowCount / 8, false);
   }
 }

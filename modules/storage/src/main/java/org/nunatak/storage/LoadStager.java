@@ -15,9 +15,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DiskFile;
@@ -163,7 +163,8 @@ final class LoadStager {
     }
   }
 
-  synchronized CompletableFuture<Void> sealLoad(long loadId, long[] listedSegmentIds) {
+  synchronized CompletableFuture<Void> sealLoad(
+      long loadId, long[] listedSegmentIds, @Nullable Replacement replacement) {
     long[] segmentIds = Arrays.stream(listedSegmentIds).sorted().distinct().toArray();
     SealedLoad published = publishedLoads.get(loadId);
     if (published != null && Arrays.equals(segmentIds, published.segmentIds())) {
@@ -186,7 +187,7 @@ final class LoadStager {
     List<StagedSegment> allSegments = List.copyOf(load.stagedSegments.values());
     load.stagedSegments.clear();
     load.sealedSegmentIds = segmentIds;
-    LoadMerger merger = new LoadMerger(directory, segmentRowCount);
+    LoadMerger merger = new LoadMerger(directory, segmentRowCount, replacement);
     load.sealResult =
         directory
             .runTask(() -> planMerge(merger, segments))
@@ -196,15 +197,15 @@ final class LoadStager {
     return load.sealResult.copy();
   }
 
-  /** Returns the files of a sealed load that satisfy {@code filter}, with a reference to each. */
+  /** Returns the files of a sealed load that {@code selector} picks, with a reference to each. */
   synchronized List<SegmentFile> retainSealedFiles(
-      long loadId, IndexOrder order, Predicate<SegmentFile> filter) {
+      long loadId, Function<SealedLoad, List<SegmentFile>> selector) {
     Load load = loads.get(loadId);
     if (load == null || load.sealed == null) {
       throw new StoreException(
           StoreException.Code.WRONG_NODE, "load %d is not sealed here".formatted(loadId));
     }
-    List<SegmentFile> files = load.sealed.getRun(order).stream().filter(filter).toList();
+    List<SegmentFile> files = selector.apply(load.sealed);
     files.forEach(SegmentFile::retain);
     return files;
   }

@@ -233,16 +233,15 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
-  public CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds) {
-    return loads.sealLoad(loadId, segmentIds);
+  public CompletableFuture<Void> sealLoad(
+      long loadId, long[] segmentIds, @Nullable Replacement replacement) {
+    return loads.sealLoad(loadId, segmentIds, replacement);
   }
 
   @Override
   public @Nullable Key findCollision(
       long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
-    List<SegmentFile> files =
-        loads.retainSealedFiles(
-            loadId, IndexOrder.SPO, file -> file.getSegment().getRetractionCount() > 0);
+    List<SegmentFile> files = loads.retainSealedFiles(loadId, SealedLoad::listRetractionFiles);
     if (files.isEmpty()) {
       return null;
     }
@@ -283,7 +282,11 @@ public final class LsmStore implements StatementStore {
       long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
     List<SegmentFile> files =
         loads.retainSealedFiles(
-            loadId, order, file -> Slice.of(file, 0).getBounds().overlaps(interval));
+            loadId,
+            sealed ->
+                sealed.getRun(order).stream()
+                    .filter(file -> Slice.of(file, 0).getBounds().overlaps(interval))
+                    .toList());
     try {
       return VersionCursor.mergeSegments(Lists.transform(files, SegmentFile::getSegment), interval)
           .encodeChunk(interval.end(), byteLimit, 0);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -14,7 +15,9 @@ import org.nunatak.runtime.FileFormat;
  * The durable, merged segments of a load. It owns one reference to each file.
  *
  * @param segmentIds the sorted IDs of the segments that were merged
- * @param runs for each {@link IndexOrder} by ordinal, non-overlapping files in key order
+ * @param runs for each {@link IndexOrder} by ordinal, non-overlapping files in key order. A further
+ *     run, if any, is not published: it has the SPO retractions of the statements that a {@link
+ *     Replacement} leaves as they are
  */
 record SealedLoad(long loadId, long[] segmentIds, List<List<SegmentFile>> runs) {
   static final String FILE_SUFFIX = ".load";
@@ -47,6 +50,15 @@ record SealedLoad(long loadId, long[] segmentIds, List<List<SegmentFile>> runs) 
 
   List<SegmentFile> getRun(IndexOrder order) {
     return runs.get(order.ordinal());
+  }
+
+  /** Returns the SPO files with which a concurrent commit can collide. */
+  List<SegmentFile> listRetractionFiles() {
+    return Stream.concat(
+            getRun(IndexOrder.SPO).stream(),
+            runs.stream().skip(IndexOrder.values().length).flatMap(List::stream))
+        .filter(file -> file.getSegment().getRetractionCount() > 0)
+        .toList();
   }
 
   boolean usesAnyFile(Set<String> fileNames) {

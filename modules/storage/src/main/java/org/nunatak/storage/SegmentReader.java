@@ -31,6 +31,10 @@ public final class SegmentReader {
     return cursor.row[keyColumn];
   }
 
+  public Key getKey() {
+    return Key.of(cursor.row, 0);
+  }
+
   public boolean isRetraction() {
     return Rows.isRetraction(cursor.getVersion());
   }

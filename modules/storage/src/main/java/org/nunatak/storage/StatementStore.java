@@ -86,7 +86,12 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    * Merges and warms exactly the listed segments of a load, discards its others and makes the
    * result durable regardless of checkpoints. Fails if one is missing. Idempotent and thread-safe.
    */
-  CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds);
+  CompletableFuture<Void> sealLoad(
+      long loadId, long[] segmentIds, @Nullable Replacement replacement);
+
+  default CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds) {
+    return sealLoad(loadId, segmentIds, null);
+  }
 
   /**
    * Returns an SPO key in {@code interval} that the sealed load retracts and that has a version in

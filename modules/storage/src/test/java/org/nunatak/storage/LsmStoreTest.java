@@ -252,6 +252,31 @@ class LsmStoreTest {
   }
 
   @Test
+  void aReplacementWritesOnlyTheDifferenceAndNothingWhereItIsIncomplete() {
+    loadKeys(1, createKeys(0, 300));
+    simulation.await(
+        store.stageSegment(2, 0, ORDER, StoreReads.encodeLoadSegment(createKeys(0, 300), true)));
+    // Two sessions may stage the same add. The adds from 200 on are in a segment that is missing.
+    for (int segmentId = 1; segmentId <= 2; segmentId++) {
+      simulation.await(
+          store.stageSegment(
+              2, segmentId, ORDER, StoreReads.encodeLoadSegment(createKeys(100, 200), false)));
+    }
+    KeyInterval incomplete = new KeyInterval(createKeys(200, 201).getFirst(), Key.MAX);
+    simulation.await(
+        store.sealLoad(
+            2,
+            new long[] {0, 1, 2},
+            new Replacement(List.of(new Replacement.IncompleteKeys(ORDER, incomplete)))));
+    assertThat(store.publishLoad(2, 2)).isTrue();
+
+    assertThat(readKeys(2)).isEqualTo(createKeys(100, 300));
+    try (StoreView view = store.openView()) {
+      assertThat(createKeys(100, 300)).allMatch(key -> view.getLastChange(ORDER, key, 2) == 1);
+    }
+  }
+
+  @Test
   void aCheckpointIsDurableOnlyAfterItsPrerequisite() {
     store.addVersions(
         StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 10)), 1, false));

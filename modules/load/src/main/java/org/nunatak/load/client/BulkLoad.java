@@ -1,13 +1,16 @@
 package org.nunatak.load.client;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.gateway.BulkCommits.RetractionCheck;
 import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GraphName;
@@ -43,13 +47,17 @@ public final class BulkLoad implements AutoCloseable {
   private static final int MAX_READER_COUNT = 16;
   private static final int MAX_PART_COUNT = 64;
 
+  private static final int COUNT_ATTEMPT_LIMIT = 3;
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
   private static final int RETRACTION_GRAPH_COUNT = 1 << 16;
 
   /**
    * The outcome of a load. The counts cover only this loader.
    *
    * @param statementCount includes duplicates
-   * @param retractedCount the earlier statements of the replaced graphs
+   * @param earlierStatementCount the statements that the replaced graphs had
+   * @param retractedCount what the whole commit has retracted, if it replaced a graph and a node
+   *     could tell
    */
   public record Result(
       long timestamp,
@@ -57,7 +65,8 @@ public final class BulkLoad implements AutoCloseable {
       long invalidLineCount,
       int documentCount,
       int replacedGraphCount,
-      long retractedCount) {}
+      long earlierStatementCount,
+      OptionalLong retractedCount) {}
 
   private final LoadOptions options;
   private final List<InputDocument> documents;
@@ -68,7 +77,8 @@ public final class BulkLoad implements AutoCloseable {
   private volatile @Nullable RemoteSession retractingSession;
   private final AtomicLong earlyLoadId = new AtomicLong();
   private int replacedGraphCount;
-  private long retractedCount;
+  private long earlierStatementCount;
+  private final List<LoadConnection> preferredNodes;
   private volatile Phase phase = Phase.PARSING;
 
   /**
@@ -94,7 +104,7 @@ public final class BulkLoad implements AutoCloseable {
                     ? endpoint
                     : endpoint.connectTo(nodeList.urls().get(index)))
             .toList();
-    List<LoadConnection> preferredNodes = new ArrayList<>(nodes);
+    preferredNodes = new ArrayList<>(nodes);
     preferredNodes.remove(endpoint);
     Collections.shuffle(preferredNodes);
     preferredNodes.addFirst(endpoint);
@@ -131,13 +141,29 @@ public final class BulkLoad implements AutoCloseable {
       throw failure;
     }
     phase = Phase.COMMITTING;
+    long timestamp = group.awaitCommit(stagedData);
     return new Result(
-        group.awaitCommit(stagedData),
+        timestamp,
         totals.getQuadCount(),
         totals.getInvalidLineCount(),
         documents.size(),
         replacedGraphCount,
-        retractedCount);
+        earlierStatementCount,
+        replacedGraphCount == 0 ? OptionalLong.empty() : countRetractions(timestamp));
+  }
+
+  private OptionalLong countRetractions(long timestamp) {
+    if (earlierStatementCount == 0 && options.getLoaderCount() == 1) {
+      return OptionalLong.of(0);
+    }
+    for (LoadConnection node : Iterables.limit(preferredNodes, COUNT_ATTEMPT_LIMIT)) {
+      try {
+        return OptionalLong.of(node.call(LoadMethods.COUNT_RETRACTIONS, timestamp, COUNT_TIMEOUT));
+      } catch (StoreException _) {
+        // The load is committed, so the lack of a count must not fail it.
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Aborts the load from another thread, unless its commit has begun. */
@@ -219,12 +245,12 @@ public final class BulkLoad implements AutoCloseable {
     RemoteSession session = sessions.acquireSession(0);
     retractingSession = session;
     replacedGraphCount = graphIds.length;
-    retractedCount = 0;
+    earlierStatementCount = 0;
     for (int start = 0; start < graphIds.length; start += RETRACTION_GRAPH_COUNT) {
       long[] batch =
           Arrays.copyOfRange(
               graphIds, start, Math.min(graphIds.length, start + RETRACTION_GRAPH_COUNT));
-      retractedCount +=
+      earlierStatementCount +=
           Objects.requireNonNullElse(
               callSession(
                   session,
@@ -256,7 +282,11 @@ public final class BulkLoad implements AutoCloseable {
             .toList();
     return new StagedData(
         parts.stream().flatMap(part -> part.receipts().stream()).toList(),
-        parts.stream().map(StagedData::check).filter(Objects::nonNull).findAny().orElse(null));
+        parts.stream()
+            .map(StagedData::check)
+            .filter(Objects::nonNull)
+            .reduce(RetractionCheck::combineWith)
+            .orElse(null));
   }
 
   private boolean isComplete() {

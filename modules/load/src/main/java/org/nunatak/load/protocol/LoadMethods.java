@@ -43,6 +43,10 @@ public final class LoadMethods {
   public static final RpcMethod<GraphRetraction, Long> RETRACT_GRAPHS =
       RpcMethod.of("retract", GraphRetraction.class, Long.class);
 
+  /** Takes the timestamp of a commit. */
+  public static final RpcMethod<Long, Long> COUNT_RETRACTIONS =
+      RpcMethod.of("count", Long.class, Long.class);
+
   public static final RpcMethod<Long, Samples> SORT_SESSION =
       RpcMethod.of("sort", Long.class, Samples.class);
   public static final RpcMethod<Staging, StagedData> STAGE_SESSION =

@@ -3,7 +3,6 @@ package org.nunatak.load.service;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.cluster.ChangeScope;
 import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits;
 import org.nunatak.gateway.BulkCommits.Receipt;
@@ -221,15 +219,8 @@ final class LoadGroup {
     List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedData::check).filter(Objects::nonNull).toList();
-    RetractionCheck check = checks.stream().reduce(LoadGroup::combineChecks).orElse(null);
+    RetractionCheck check = checks.stream().reduce(RetractionCheck::combineWith).orElse(null);
     commit.publishLoad(receipts, check, null);
-  }
-
-  private static RetractionCheck combineChecks(RetractionCheck first, RetractionCheck second) {
-    long[] slotBits = first.scope().slotBits().clone();
-    Arrays.setAll(slotBits, index -> slotBits[index] | second.scope().slotBits()[index]);
-    return new RetractionCheck(
-        Math.min(first.baseSnapshot(), second.baseSnapshot()), new ChangeScope(slotBits));
   }
 
   private void startAbort(StoreException cause) {

@@ -28,6 +28,7 @@ import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.write.RetractionCounter;
 import org.nunatak.load.write.Retries;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
@@ -62,6 +63,7 @@ public final class LoadService implements AutoCloseable {
   private final BooleanSupplier isNodeReady;
 
   private final GraphScanner graphScanner;
+  private final RetractionCounter retractionCounter;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("load-timer").daemon().factory());
@@ -86,6 +88,7 @@ public final class LoadService implements AutoCloseable {
     this.graphScanner = graphScanner;
     this.timeout = timeout;
     gateway = writers.getGateway();
+    retractionCounter = new RetractionCounter(gateway);
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -101,6 +104,9 @@ public final class LoadService implements AutoCloseable {
         LoadMethods.RETRACT_GRAPHS,
         (request, _) ->
             getSession(request.sessionId()).retractGraphs(request.graphIds(), graphScanner));
+    bind(
+        LoadMethods.COUNT_RETRACTIONS,
+        (timestamp, _) -> retractionCounter.countRetractions(timestamp));
     bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
     bind(
         LoadMethods.STAGE_SESSION,
@@ -237,6 +243,7 @@ public final class LoadService implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    retractionCounter.close();
     groups.values().forEach(LoadGroup::releaseLoad);
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }

@@ -105,6 +105,7 @@ final class LoadSession implements AutoCloseable {
     if (getBaseSnapshot() == 0) {
       keepSnapshot(Retries.awaitWithRetries(() -> gateway.openSnapshot(SNAPSHOT_TIMEOUT)));
     }
+    writer.markReplacement();
     LongAdder retractedCount = new LongAdder();
     scanner.scanGraphs(
         graphIds,

@@ -47,6 +47,7 @@ public final class BulkWriter implements AutoCloseable {
   private final PendingQuads retractions = new PendingQuads(true);
   private final List<CompletableFuture<Void>> sorts = new ArrayList<>();
   private @Nullable ChangeScope retractionScope;
+  private boolean isReplacement;
 
   BulkWriter(BulkWriters node, RunFile file) {
     this.node = node;
@@ -72,6 +73,14 @@ public final class BulkWriter implements AutoCloseable {
       }
     }
     appendQuads(retractions, quads, quadCount);
+  }
+
+  /**
+   * Promises that every retracted quad is present at the base snapshot. A quad that is also added
+   * then gets no new version.
+   */
+  public synchronized void markReplacement() {
+    isReplacement = true;
   }
 
   private void checkOpen() {
@@ -129,7 +138,9 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Returns the condition for publishing the retractions, or null if there are none. */
   public synchronized @Nullable RetractionCheck getRetractionCheck(long baseSnapshot) {
-    return retractionScope == null ? null : new RetractionCheck(baseSnapshot, retractionScope);
+    return retractionScope == null
+        ? null
+        : new RetractionCheck(baseSnapshot, retractionScope, isReplacement);
   }
 
   /**

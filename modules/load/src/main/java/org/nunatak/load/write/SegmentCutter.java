@@ -21,7 +21,7 @@ final class SegmentCutter {
     SegmentEncoder encoder = new SegmentEncoder();
     boolean hasRow = reader.next();
     while (hasRow) {
-      Key firstKey = getKey(reader);
+      Key firstKey = reader.getKey();
       Key boundary = findBoundary.apply(firstKey);
       long first;
       long second;
@@ -39,7 +39,7 @@ final class SegmentCutter {
         isSameKey =
             hasRow
                 && reader.isRetraction()
-                && getKey(reader).equals(new Key(first, second, third, fourth));
+                && reader.getKey().equals(new Key(first, second, third, fourth));
       } while (isSameKey
           || (hasRow
               && encoder.getRowCount() < SegmentEncoder.TARGET_ROW_COUNT
@@ -51,11 +51,6 @@ final class SegmentCutter {
   }
 
   private static boolean isBefore(SegmentReader reader, Key boundary) {
-    return reader.getColumn(0) < boundary.first() || getKey(reader).compareTo(boundary) < 0;
-  }
-
-  private static Key getKey(SegmentReader reader) {
-    return new Key(
-        reader.getColumn(0), reader.getColumn(1), reader.getColumn(2), reader.getColumn(3));
+    return reader.getColumn(0) < boundary.first() || reader.getKey().compareTo(boundary) < 0;
   }
 }

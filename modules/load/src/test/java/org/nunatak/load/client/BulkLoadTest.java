@@ -188,7 +188,14 @@ class BulkLoadTest {
     loadText(
         createOptions(false, null, null),
         toDocument(createStatements(0, 40_000)) + "<u:s> <u:p> <u:o> <u:other> .");
-    loadText(createOptions(true, null, null), toDocument(createStatements(39_000, 41_000)));
+    BulkLoad.Result result =
+        loadText(createOptions(true, null, null), toDocument(createStatements(39_000, 41_000)));
+    assertThat(result.earlierStatementCount()).isEqualTo(40_000);
+    assertThat(result.retractedCount()).hasValue(39_000);
+    assertThat(
+            loadText(createOptions(true, null, null), toDocument(createStatements(39_000, 41_000)))
+                .retractedCount())
+        .hasValue(0);
     assertGraphEquals(1, createStatements(39_000, 41_000));
     assertThatThrownBy(() -> loadText(createOptions(true, null, null), ""))
         .hasMessageContaining("no statements");
@@ -210,7 +217,7 @@ class BulkLoadTest {
     loadText(options, createQuads.apply(1) + "<u:s> <u:p> <u:o> <u:other> .\n<u:s> <u:p> <u:o> .");
     BulkLoad.Result result = loadText(options, createQuads.apply(2) + "<u:s> <u:p> <u:added> .");
     assertThat(result.replacedGraphCount()).isEqualTo(5000);
-    assertThat(result.retractedCount()).isEqualTo(5000);
+    assertThat(result.retractedCount()).hasValue(5000);
     assertThat(cluster.readGraph(1, "u:g4999")).containsExactly("<u:s> <u:p> <u:v2>");
     assertThat(cluster.readGraph(1, "u:other")).hasSize(1);
     assertThatThrownBy(() -> loadText(options, "<u:s> <u:p> <u:o> ."))

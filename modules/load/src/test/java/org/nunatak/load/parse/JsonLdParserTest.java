@@ -3,6 +3,9 @@ package org.nunatak.load.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.riot.Lang;
@@ -92,6 +95,26 @@ class JsonLdParserTest {
         IntStream.range(0, 300_000).mapToObj(String::valueOf).collect(Collectors.joining(","));
     assertThat(ParsedQuads.parse(RdfFormat.JSON_LD, toJson(template.formatted(values))).size())
         .isGreaterThanOrEqualTo(300_000);
+  }
+
+  @Test
+  void letsTheConsumerCancelALongExpansion() {
+    String terms =
+        IntStream.range(0, 20_000)
+            .mapToObj("'t%d': 'u:p'"::formatted)
+            .collect(Collectors.joining(","));
+    String nodes = "{'@context': {}, 't1': 1},".repeat(100_000);
+    byte[] document =
+        toJson("{'@context': {%s}, '@graph': [%s {}]}".formatted(terms, nodes))
+            .getBytes(StandardCharsets.UTF_8);
+    assertThatThrownBy(() ->
+            RdfParser.parseDocument(
+                new ByteArrayInputStream(document),
+                RdfSource.of("input", RdfFormat.JSON_LD, null, null),
+                batch -> {
+                  throw new CancellationException(batch.getCount() + " terms");
+                }))
+        .hasMessage("0 terms");
   }
 
   @Test

@@ -63,6 +63,7 @@ final class ChangeSet implements AutoCloseable {
   private @Nullable BulkWriter bulkWriter;
   private long reservedCount;
   private int operationIndex;
+  private boolean isReplacement;
   private boolean retainsAdds;
   private boolean retainsRetractions;
 
@@ -81,6 +82,11 @@ final class ChangeSet implements AutoCloseable {
   /** Returns whether a later operation may look up the terms that this one adds. */
   boolean retainsAdds() {
     return retainsAdds;
+  }
+
+  /** Promises that only statements that are present at the base snapshot are retracted. */
+  void markReplacement() {
+    isReplacement = true;
   }
 
   void addQuads(long[] ids, int quadCount) {
@@ -144,6 +150,9 @@ final class ChangeSet implements AutoCloseable {
       return bulkWriters.getGateway().commit(transaction, deadline.getRemaining());
     }
     BulkWriter writer = getBulkWriter();
+    if (isReplacement) {
+      writer.markReplacement();
+    }
     writer.addQuads(
         Placeholders.resolve(addedIds, bulkWriters.getGateway().getDictionary().internTerms(terms)),
         addCount);

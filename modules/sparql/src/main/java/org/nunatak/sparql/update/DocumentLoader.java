@@ -15,13 +15,14 @@ import org.nunatak.expression.Deadline;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.RemoteClient;
 
 /**
  * Applies LOAD. The document is downloaded first, so that LOAD SILENT adds all of it or nothing.
  */
-record DocumentLoader(RemoteClient client) {
+record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
   private static final long BYTE_LIMIT = 1L << 30;
   private static final String ACCEPTED_TYPES =
       Stream.of(RdfFormat.values())
@@ -60,7 +61,8 @@ record DocumentLoader(RemoteClient client) {
               deadline);
       String graphIri = load.getDest() == null ? null : load.getDest().getURI();
       RdfSource source =
-          RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri);
+          encoder.addNodeContexts(
+              RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri));
       if (load.isSilent()) {
         try (InputStream content = Files.newInputStream(file)) {
           RdfParser.parseDocument(content, source, _ -> deadline.checkActive());

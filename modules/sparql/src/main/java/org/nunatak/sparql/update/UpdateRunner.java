@@ -45,7 +45,7 @@ public final class UpdateRunner {
     this.prefixes = prefixes;
     this.runner = runner;
     this.bulkWriters = bulkWriters;
-    DocumentLoader loader = new DocumentLoader(remoteClient);
+    DocumentLoader loader = new DocumentLoader(remoteClient, bulkWriters.getDocumentEncoder());
     conditionCache =
         ShapeCache.createForQueries(
             prefixes,

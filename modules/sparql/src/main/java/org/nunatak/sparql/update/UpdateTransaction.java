@@ -163,6 +163,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Clears {@code graph}, which has statements, for the documents that are added next. */
   void prepareReplacement(Node graph) {
+    changes.markReplacement();
     clearGraph(graph);
     replacementCheck =
         new ReplacementCheck(

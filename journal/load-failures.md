@@ -1,0 +1,54 @@
+# One load state machine, and progress while nodes fail
+
+## Problem
+
+The sequence begin, keep alive, prepare, stage, publish, abort was written in `LoadGroup`, in `BulkWriter` and in the simulation's
+`Loaders`, each with its own retries. The simulation therefore tested a sequence that no user ran. Two kinds of failure also
+ended loads that had lost no data:
+
+1. A range needed a majority of replicas with *all* its segments. If A missed one segment during a restart and B another, the load was
+   refused at its very end.
+2. A node's death loses the parts that it has sorted. If every node fails once in the time that the load takes, the load never ends.
+   With three nodes killed in turn, one about every 9 s, a load of 36 million statements gave up after 25 kills and 222 s.
+
+## The state machine
+
+`BulkCommit` in the gateway has no threads of its own, so the simulation runs it. An abort always ends by asking the leader whether
+the load was published, which only `LoadGroup` did before. That question now carries the last position at which the load was known to be
+open: without it, a leader that has forgotten the outcome would answer "not published".
+
+The first 200 seeds found one bug: a node that had restarted and had no range map threw from a step, on the gateway's loop, and halted.
+
+## Missed segments
+
+| Option | Verdict |
+|---|---|
+| Stage again under a new load ID | Repeats a quarter of the load, keeps all run files until the commit, and can fail the same way again |
+| Stage the affected range again from the runs | The session that had the runs may be gone |
+| Copy from a replica that has the segment, before the seal | Chosen. Needs one surviving copy and no loader |
+
+The sealer asks the nodes what they have instead of trusting receipts, so any node can repeat it, and a staged file that a disk has lost
+is copied too. Since missed segments are now cheap, staging no longer waits 5 s for a suspected node.
+
+Still fatal: a replica that was down at the seal cannot be filled from a sealed one. If one of the two others is then lost for good before the
+publication, the load fails, and says so.
+
+## Lost sessions
+
+Staging a session makes its work durable, but the ranges must be split first, and samples of the start of the input split them badly
+([bulk-load.md](bulk-load.md)). So it must not happen in a healthy load. My first rule, "after the second failure", would have fired on the
+loss of one zone, which costs only a third of the work. `SessionLosses` starts once more parts were lost than kept. A session then takes an
+eighth of the parts between two failures. Counting parts instead of seconds needs no timer and makes the rule testable.
+
+## Result
+
+Three nodes on a shared machine, killed in turn with SIGKILL and restarted, one run each. `check` passed after all.
+
+| Build | Statements | Kills | Outcome |
+|---|---|---|---|
+| Before | 36 million | 25 | Gave up after 222 s |
+| After | 36 million | 3 | Loaded in 26 s |
+| After | 96 million | 6 | Loaded in 45 s |
+
+The input repeated one file of 12 million statements. A load that is shorter than a few failures does not show the difference: 12 million
+statements loaded in 37 s before and 29 s after.

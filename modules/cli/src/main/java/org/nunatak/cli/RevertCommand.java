@@ -1,0 +1,47 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.nunatak.admin.UndoReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Undoes the commits after a snapshot. */
+@Command(description = "Returns graphs, or the store, to a retained snapshot as a new commit.")
+final class RevertCommand implements Callable<Integer> {
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private GraphOptions graphs = new GraphOptions();
+
+  @Option(
+      names = "--to",
+      paramLabel = "T",
+      required = true,
+      description = "The snapshot to return to. To undo the commit at snapshot N, give N - 1.")
+  private long targetSnapshot;
+
+  @Option(names = "--all", description = "All graphs.")
+  private boolean includesAllGraphs;
+
+  @Override
+  public Integer call() throws IOException {
+    if (includesAllGraphs != graphs.isEmpty()) {
+      throw new CommandException("expected either --all, or --graph or --default-graph");
+    }
+    UndoReport report =
+        graphs
+            .addParameters(endpoint.createClient().createRequest("POST", "/revert"))
+            .addParameter("to", targetSnapshot)
+            .addParameter("all", includesAllGraphs ? "true" : null)
+            .sendForJson(UndoReport.class);
+    System.out.printf(
+        Locale.ROOT,
+        "Reverted to snapshot %d: added %,d and retracted %,d statements at snapshot %d%n",
+        targetSnapshot,
+        report.addedCount(),
+        report.retractedCount(),
+        report.timestamp());
+    return 0;
+  }
+}
