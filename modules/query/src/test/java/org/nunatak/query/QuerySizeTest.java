@@ -108,4 +108,57 @@ class QuerySizeTest {
   void readsFewRows(String query) {
     assertThat(cluster.analyzeQuery(query)).doesNotContainPattern(", rows \\d{4}");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?a :age ?x . ?b :age ?y FILTER (?y > ?x + 86 && ?y <= ?x + 88)",
+        "?a :age ?x BIND (?x + 86 AS ?low) BIND (?x + 88 AS ?high) ?b :age ?y FILTER (?low < ?y && ?high >= ?y)",
+        "?a :age ?x ; :livesIn ?c . ?b :age ?y ; :livesIn ?c FILTER (?y > ?x + 86 && ?y <= ?x + 88)"
+      })
+  void joinsOnIntervalWithoutCrossProduct(String pattern) {
+    assertThat(cluster.analyzeQuery("SELECT * { " + pattern + " }"))
+        .contains("IntervalJoin")
+        .doesNotContainPattern(", rows \\d{6}");
+    String sameCity = pattern.contains(":livesIn") ? "?a :livesIn ?c . ?b :livesIn ?c" : "";
+    assertThat(countRows(pattern))
+        .isPositive()
+        .isEqualTo(
+            countRows(
+                "?a :age ?x FILTER (?x < 3) ?b :age ?y FILTER (?y > 86) FILTER (?y - ?x IN (87, 88)) "
+                    + sameCity));
+  }
+
+  @Test
+  void boundsOnDifferentVariablesAreNoInterval() {
+    assertThat(
+            cluster.analyzeQuery(
+                "SELECT * { ?a :age ?x ; :livesIn :city1 . ?b :age ?y ; :name ?n FILTER (?y > ?x + 86 && ?n <= STR(?x)) }"))
+        .doesNotContain("IntervalJoin");
+  }
+
+  @Test
+  void joinsMaximumBackOnItsGroupKey() {
+    String maximum = "{ SELECT ?c (MAX(?y) AS ?x) { ?b :livesIn ?c ; :age ?y } GROUP BY ?c }";
+    assertThat(cluster.analyzeQuery("SELECT * { " + maximum + " ?a :livesIn ?c ; :age ?x }"))
+        .doesNotContainPattern(", rows ([2-9]\\d{4}|\\d{6})");
+  }
+
+  @Test
+  void cycleSearchEndsForEachStartNodeThatIsDecided() {
+    assertThat(cluster.analyzeQuery("SELECT * { ?a :knows+ ?a } LIMIT 10"))
+        .contains("Result rows 10")
+        .doesNotContainPattern(", rows \\d{6}");
+  }
+
+  @Test
+  void joinsWithOnePredicateShareTheirHashTable() {
+    String plan =
+        cluster.analyzeQuery(
+            "SELECT * { ?a :knows ?b . ?b :knows ?c OPTIONAL { ?a :name ?n } OPTIONAL { ?c :name ?m } }");
+    assertThat(plan.lines().filter(line -> line.contains("Scan") && line.contains("name>")))
+        .hasSize(2)
+        .filteredOn(line -> line.contains(", rows " + SocialGraph.PERSON_COUNT))
+        .hasSize(1);
+  }
 }

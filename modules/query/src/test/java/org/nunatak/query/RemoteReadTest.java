@@ -52,6 +52,12 @@ class RemoteReadTest {
         quads.add(createQuad(index, "next", createItem(index + 1)));
       }
     }
+    // The default graph has every 700th of these, and the others come first in their runs.
+    for (int index = 0; index < ITEM_COUNT; index++) {
+      Quad quad = createQuad(index, "class", createItem(index % 17));
+      quads.add(index % 700 == 699 ? quad : Quad.create(createItem(index % 3), quad.asTriple()));
+      quads.add(createQuad(index, "type", createItem(index % 17)));
+    }
     quads.forEach(EXPECTED::add);
     cluster = new EngineCluster(directory, 6, 64 << 20, 1L << 30);
     cluster.insertQuads(quads);
@@ -88,6 +94,31 @@ class RemoteReadTest {
       assertThat(matcher.find() ? Integer.parseInt(matcher.group(1)) : 0)
           .as(analysis)
           .isLessThan(20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ?c { ?s :type ?c }",
+        "SELECT DISTINCT ?c { ?s :class ?c }",
+        "SELECT DISTINCT ?c { GRAPH ?g { ?s :class ?c } }",
+        "SELECT DISTINCT ?c { GRAPH :item1 { ?s :class ?c } }",
+        "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT DISTINCT ?o { ?s :parent ?o }",
+        "SELECT DISTINCT ?s { ?s ?p ?o }",
+        "SELECT DISTINCT ?p ?o { ?s ?p ?o }"
+      })
+  void distinctValuesAgreeWithJena(String query) {
+    assertAgreesWithJena(query);
+  }
+
+  @Test
+  void replicasSkipRunsOfEqualValues() {
+    for (String predicate : List.of(":type", ":class")) {
+      String query = "SELECT DISTINCT ?c { ?s " + predicate + " ?c }";
+      assertAgreesWithJena(query);
+      assertThat(cluster.analyzeQuery(query)).containsPattern("Result rows 17.*messages [0-4],");
     }
   }
 

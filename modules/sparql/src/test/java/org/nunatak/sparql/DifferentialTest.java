@@ -111,7 +111,7 @@ class DifferentialTest {
         RandomAnalytics generator = new RandomAnalytics(seed);
         String update = "DROP ALL ; INSERT DATA { " + generator.generateTriples() + " }";
         DatasetGraph expected = DatasetGraphFactory.create();
-        UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
+        UpdateExec.dataset(expected).update(JenaOracle.translateRequest(update)).execute();
         long snapshot = cluster.runUpdate(update);
         for (int index = 0; index < 10; index++) {
           String query = generator.generateQuery();
@@ -183,7 +183,7 @@ class DifferentialTest {
     long snapshot = 0;
     for (String update : updates) {
       snapshot = cluster.runUpdate(update);
-      UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
+      UpdateExec.dataset(expected).update(JenaOracle.translateRequest(update)).execute();
     }
     compareQuery(cluster, ALL_QUADS, expected, snapshot);
     // Versions newer than the snapshot must stay invisible.
@@ -262,7 +262,7 @@ class DifferentialTest {
         RandomSparql generator = new RandomSparql(seed, false);
         String update = "DROP ALL ; INSERT DATA { " + generator.generateQuads(60) + " }";
         DatasetGraph expected = DatasetGraphFactory.create();
-        UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
+        UpdateExec.dataset(expected).update(JenaOracle.translateRequest(update)).execute();
         long snapshot = cluster.runUpdate(update);
         for (int index = 0; index < 150; index++) {
           compareQuery(cluster, generator.generatePathQuery(), expected, snapshot);

@@ -49,15 +49,23 @@ final class JenaOracle {
     this.text = text;
     query =
         QueryFactory.create(
-            TestCluster.PREFIXES + text,
-            TestCluster.createOptions().baseIri(),
-            Syntax.syntaxSPARQL_11);
+            translateRequest(text), TestCluster.createOptions().baseIri(), Syntax.syntaxSPARQL_11);
     DatasetGraph dataset =
         query.hasDatasetDescription()
             ? DynamicDatasets.dynamicDataset(query.getDatasetDescription(), stored, false)
             : stored;
     Op pattern = Transformer.transform(new Corrections(), Algebra.compile(query));
     expected = formatRows(executePattern(pattern, dataset), query.getProjectVars());
+  }
+
+  /**
+   * Returns a request as Jena must get it. Jena takes the types derived from xsd:string for
+   * strings, and SPARQL does not, so they get names that it does not know.
+   */
+  static String translateRequest(String text) {
+    return TestCluster.PREFIXES
+        + text.replace("xsd:token", "xsd:tokeN")
+            .replace("xsd:normalizedString", "xsd:normalizedStrinG");
   }
 
   /** Returns a description of how {@code actualRows} differ from Jena's, or an empty string. */
@@ -99,7 +107,12 @@ final class JenaOracle {
   }
 
   private static String formatNode(Node node) {
-    return node.isBlank() ? "_:" : NodeFmtLib.strTTL(node).replace("http://example.org/", "");
+    return node.isBlank()
+        ? "_:"
+        : NodeFmtLib.strTTL(node)
+            .replace("http://example.org/", "")
+            .replace("#tokeN", "#token")
+            .replace("#normalizedStrinG", "#normalizedString");
   }
 
   /** Avoids the cases in which the reference engine departs from the specification. */

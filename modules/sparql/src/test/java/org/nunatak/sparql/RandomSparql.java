@@ -260,7 +260,8 @@ final class RandomSparql {
   }
 
   private String generateElement(int depth) {
-    return switch (random.nextInt(connected ? 14 : 15)) {
+    return switch (random.nextInt(connected ? 14 : 16)) {
+      case 15 -> generateIntervalJoin();
       case 14 -> generateEqualityJoin();
       case 0, 1 -> "OPTIONAL " + generateGroup(depth);
       case 2 -> "OPTIONAL { " + generateTriples() + " FILTER(" + generateCondition(1) + ") }";
@@ -301,6 +302,21 @@ final class RandomSparql {
                     choose(PREDICATES),
                     function.formatted(choose(VARIABLES)),
                     choose(function, "%s").formatted(value)));
+  }
+
+  /** Returns two patterns that an interval connects, and sometimes also a variable. */
+  private String generateIntervalJoin() {
+    String point = "?j" + freshCount++;
+    String bounds =
+        choose(
+            "%1$s >= %1$sb - 1 && %1$s <= %1$sb * 2",
+            "%1$sb <= %1$s && %1$sc > %1$s",
+            "%1$s > %1$sl && %1$sh > %1$s",
+            "%1$s >= %1$sb && %1$s <= %1$sh");
+    return ("{ %1$ss %2$s %1$sb, %1$sc BIND(%1$sb / 2 AS %1$sl) BIND(%1$sb + 1.5 AS %1$sh) %3$s %4$s %1$s FILTER("
+            + bounds
+            + ") }")
+        .formatted(point, choose(":v", ":w"), point + choose("s", "t", "t"), choose(":v", ":w"));
   }
 
   /** MINUS, BIND and subqueries inside EXISTS have no agreed meaning, so they are left out. */

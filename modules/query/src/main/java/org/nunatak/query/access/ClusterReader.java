@@ -39,6 +39,7 @@ final class ClusterReader implements RowReader {
   private final Star star;
   private final IdentityHashMap<LocalData.Store, RowReader> localReaders = new IdentityHashMap<>(2);
   private @Nullable Long filterHint;
+  private @Nullable RunFilter runFilter;
   private @Nullable RowReader delegate;
   private ArrayDeque<Piece> pieces = new ArrayDeque<>();
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
@@ -84,6 +85,12 @@ final class ClusterReader implements RowReader {
       reader.setFilterHint(filterHint);
     }
     return reader;
+  }
+
+  @Override
+  public boolean setRunFilter(RunFilter filter) {
+    runFilter = filter;
+    return true;
   }
 
   @Override
@@ -187,7 +194,9 @@ final class ClusterReader implements RowReader {
         isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
         SpanHandlers::readPages,
         spans,
-        group -> Request.create(probes, group, columnMask, limit, requestedStar),
+        group ->
+            Request.create(probes, group, columnMask, limit, requestedStar)
+                .withRunFilter(probes.count() == 1 ? runFilter : null),
         reply -> {
           source.getOperations().rowTerms.acceptAttachment(reply.terms());
           reply.levels().forEach(levelConsumer);

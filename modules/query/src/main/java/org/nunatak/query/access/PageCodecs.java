@@ -3,6 +3,7 @@ package org.nunatak.query.access;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.RowTerms;
 import org.nunatak.query.access.SpanMessages.Level;
 import org.nunatak.query.access.SpanMessages.Page;
@@ -52,6 +53,7 @@ final class PageCodecs {
     output.writeVarLong(request.columnMask());
     output.writeVarLong(request.limit());
     writeStar(request.star(), output);
+    writeRunFilter(request.runFilter(), output);
     output.writeVarLong(request.probes().size());
     for (Probe probe : request.probes()) {
       Prefixes prefixes = probe.prefixes();
@@ -70,6 +72,7 @@ final class PageCodecs {
     int columnMask = (int) input.readVarLong();
     int limit = (int) input.readVarLong();
     Star star = readStar(input);
+    RunFilter runFilter = readRunFilter(input);
     Probe[] probes = new Probe[input.readCount(1)];
     for (int index = 0; index < probes.length; index++) {
       int firstIndex = (int) input.readVarLong();
@@ -85,7 +88,30 @@ final class PageCodecs {
       }
       probes[index] = new Probe(firstIndex, new Prefixes(columns, length, count));
     }
-    return new Request(Arrays.asList(probes), columnMask, limit, star);
+    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter);
+  }
+
+  private static void writeRunFilter(@Nullable RunFilter filter, ByteWriter output) {
+    output.writeByte(filter == null ? 0 : filter.columnCount());
+    if (filter != null) {
+      long[] graphIds = filter.graphs().graphIds();
+      output.writeByte(filter.graphs().includesDefaultGraph() ? 1 : 0);
+      output.writeByte(graphIds == null ? 0 : 1);
+      if (graphIds != null) {
+        output.writeLongs(graphIds);
+      }
+    }
+  }
+
+  private static @Nullable RunFilter readRunFilter(ByteReader input) {
+    int columnCount = input.readByte();
+    if (columnCount == 0) {
+      return null;
+    }
+    boolean includesDefaultGraph = input.readByte() != 0;
+    return new RunFilter(
+        columnCount,
+        new GraphSet(input.readByte() == 0 ? null : input.readLongs(), includesDefaultGraph));
   }
 
   private static void writeStar(Star star, ByteWriter output) {

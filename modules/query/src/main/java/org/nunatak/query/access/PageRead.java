@@ -55,7 +55,13 @@ final class PageRead {
     List<Page> pages = new ArrayList<>(spans.size());
     int remainingRowCount = request.limit();
     for (int i = 0; i < spans.size(); i++) {
-      Page page = readPage(request.probes().get(i), spans.get(i).interval(), remainingRowCount);
+      KeyInterval interval = spans.get(i).interval();
+      RunFilter runFilter = request.runFilter();
+      Page page =
+          runFilter == null
+              ? readPage(request.probes().get(i), interval, remainingRowCount)
+              : RunPageBuilder.readPage(
+                  cursor, interval, runFilter, request.columnMask(), remainingRowCount);
       remainingRowCount -= page.rowCount();
       pages.add(page);
     }

@@ -27,6 +27,14 @@ public interface RowReader {
   /** Lets all later reads omit rows whose second key column is not {@code value}. */
   default void setFilterHint(long value) {}
 
+  /**
+   * Lets all later reads of intervals or of one prefix omit the rows that {@code filter} does not
+   * need. Returns false if this reader returns them anyway.
+   */
+  default boolean setRunFilter(RunFilter filter) {
+    return false;
+  }
+
   /** Announces that later reads are long and run to their end, so that pages start large. */
   default void expectManyRows() {}
 }

@@ -42,6 +42,11 @@ record SampledReader(RowReader reader, Consumer<Key> keyListener) implements Row
   }
 
   @Override
+  public boolean setRunFilter(RunFilter filter) {
+    return reader.setRunFilter(filter);
+  }
+
+  @Override
   public void expectManyRows() {
     reader.expectManyRows();
   }

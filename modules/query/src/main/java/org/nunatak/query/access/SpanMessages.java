@@ -25,8 +25,18 @@ final class SpanMessages {
    *
    * @param columnMask the bit set of the key columns to return
    * @param limit the most rows in all pages together, or the most sample keys per span
+   * @param runFilter lets the pages of a read with one prefix omit rows
    */
-  record Request(List<Probe> probes, int columnMask, int limit, Star star) {
+  record Request(
+      List<Probe> probes, int columnMask, int limit, Star star, @Nullable RunFilter runFilter) {
+    Request(List<Probe> probes, int columnMask, int limit, Star star) {
+      this(probes, columnMask, limit, star, null);
+    }
+
+    Request withRunFilter(@Nullable RunFilter filter) {
+      return filter == null ? this : new Request(probes, columnMask, limit, star, filter);
+    }
+
     static Request create(
         Prefixes prefixes, List<Span> spans, int columnMask, int limit, Star star) {
       List<Probe> probes = new ArrayList<>(spans.size());

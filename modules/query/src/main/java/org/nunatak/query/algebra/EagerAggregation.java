@@ -3,6 +3,7 @@ package org.nunatak.query.algebra;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,7 +67,8 @@ public final class EagerAggregation {
 
   /**
    * Returns the parts that can be aggregated first, as sets of indexes of the join's items. A part
-   * is connected to the other items through one variable, and has variables of its own.
+   * is connected to the other items through one variable, and has variables of its own. Those that
+   * divide the join most evenly come first, because the planner may have time for only a few.
    */
   public static List<SlotSet> findParts(Pattern.Group group) {
     Pattern.Join join = findJoin(group);
@@ -90,7 +92,9 @@ public final class EagerAggregation {
         }
       }
     }
-    return List.copyOf(parts);
+    return parts.stream()
+        .sorted(Comparator.comparingInt(part -> Math.abs(2 * part.toArray().length - items.size())))
+        .toList();
   }
 
   /** Returns a pattern that equals {@code group} and aggregates {@code part} first. */

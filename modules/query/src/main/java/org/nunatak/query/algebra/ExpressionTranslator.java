@@ -3,7 +3,6 @@ package org.nunatak.query.algebra;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,7 +30,6 @@ import org.apache.jena.sparql.expr.ExprFunctionN;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprVar;
-import org.apache.jena.sparql.expr.ExprVars;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Expression;
@@ -115,9 +113,7 @@ final class ExpressionTranslator {
   Formula translateFormula(Expr expression) {
     Map<Var, PatternTest> tests = new LinkedHashMap<>();
     Expr source = extractTests(expression, tests);
-    Set<Var> mentioned = new LinkedHashSet<>();
-    ExprVars.varsMentioned(mentioned, source);
-    List<Var> variables = List.copyOf(mentioned);
+    List<Var> variables = Formula.listVariables(source);
     int[] operands = new int[variables.size()];
     SlotSet slots = SlotSet.EMPTY;
     for (int i = 0; i < operands.length; i++) {

@@ -1,8 +1,12 @@
 package org.nunatak.query.algebra;
 
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprVars;
 import org.nunatak.expression.Expression;
 import org.nunatak.query.table.SlotSet;
 
@@ -27,5 +31,27 @@ public record Formula(
     return Arrays.stream(operands)
         .mapToObj(operand -> new long[] {Operands.getValue(operand, constants)})
         .toArray(long[][]::new);
+  }
+
+  /** Returns the formula of {@code operand}, which is a part of a source without tests. */
+  Formula extractOperand(Expr operand) {
+    List<Var> allVariables = listVariables(source);
+    List<Var> variables = listVariables(operand);
+    int[] inputs =
+        variables.stream().mapToInt(variable -> operands[allVariables.indexOf(variable)]).toArray();
+    return new Formula(
+        operand,
+        Expression.compile(operand, variables::indexOf),
+        inputs,
+        List.of(),
+        SlotSet.of(inputs),
+        rowCost);
+  }
+
+  /** Returns the variables of {@code expression}, in the order of the operands of its formula. */
+  static List<Var> listVariables(Expr expression) {
+    Set<Var> variables = new LinkedHashSet<>();
+    ExprVars.varsMentioned(variables, expression);
+    return List.copyOf(variables);
   }
 }

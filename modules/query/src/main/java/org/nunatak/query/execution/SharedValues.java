@@ -1,7 +1,8 @@
 package org.nunatak.query.execution;
 
 import com.google.common.base.Suppliers;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,16 +10,21 @@ import org.jspecify.annotations.Nullable;
  * Values that the threads of a query share, one per step or other part of its plan. Thread-safe.
  */
 public final class SharedValues {
-  private @Nullable IdentityHashMap<Object, Supplier<?>> suppliers;
+  private @Nullable Map<Object, Supplier<?>> suppliers;
 
   /** Returns the value of {@code owner}. The first caller creates it while the others wait. */
   public <T> T getValue(Object owner, Class<T> type, Supplier<T> factory) {
     return type.cast(getSupplier(owner, factory).get());
   }
 
+  /** Returns whether the value of {@code owner} exists or is being created. */
+  public synchronized boolean hasValue(Object owner) {
+    return suppliers != null && suppliers.containsKey(owner);
+  }
+
   private synchronized Supplier<?> getSupplier(Object owner, Supplier<?> factory) {
     if (suppliers == null) {
-      suppliers = new IdentityHashMap<>(4);
+      suppliers = new HashMap<>(4);
     }
     return suppliers.computeIfAbsent(owner, _ -> Suppliers.memoize(factory::get));
   }

@@ -59,6 +59,11 @@ final class BoundQuad {
     return (variableMask >> position & 1) != 0;
   }
 
+  /** Returns the graphs in which the pattern can match. */
+  GraphSet getMatchedGraphs() {
+    return isConstant(Quad.GRAPH) ? GraphSet.of(new long[] {values[Quad.GRAPH]}, false) : graphs;
+  }
+
   /** Returns whether the default graph is the merge of several, which may repeat a triple. */
   boolean mergesGraphs() {
     return operands[Quad.GRAPH] == Operands.NONE && !isConstant(Quad.GRAPH);

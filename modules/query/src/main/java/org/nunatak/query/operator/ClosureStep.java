@@ -16,21 +16,11 @@ import org.nunatak.query.execution.PairWriter;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
-import org.nunatak.query.table.Buffers;
-import org.nunatak.query.table.KeyGroups;
 import org.nunatak.query.table.RowStore;
-import org.nunatak.query.table.RowTable;
 import org.nunatak.query.table.SlotSet;
 
-/**
- * Joins rows with a property path under {@code *}, {@code +} or {@code ?}. With both ends bound it
- * searches from both, and finishes with the search that ends first.
- */
+/** Joins rows with a property path under {@code *}, {@code +} or {@code ?}. */
 public final class ClosureStep extends Step {
-  /** The search that the planner prefers may do this many times the work of the other. */
-  private static final int PREFERENCE_FACTOR = 4;
-
-  private static final int HEAD_START_WORK = 256;
 
   private final Pattern.Closure closure;
   private final Pipeline forwardEdges;
@@ -156,52 +146,12 @@ public final class ClosureStep extends Step {
     }
 
     private boolean testPairs(Batch batch) {
-      FrontierSearch preferred = startSearch(batch, prefersForward);
-      FrontierSearch other = null;
-      int[] rows = new int[batch.getRowCount()];
-      long nextCheckWork = HEAD_START_WORK;
-      while (!preferred.isExhausted()) {
-        if (preferred.getWork() >= nextCheckWork) {
-          nextCheckWork = 2 * preferred.getWork();
-          if (selectConnectedRows(batch, preferred, prefersForward, rows) == rows.length) {
-            break;
-          }
-          other = other == null ? startSearch(batch, !prefersForward) : other;
-          while (!other.isExhausted()
-              && other.getWork() * PREFERENCE_FACTOR < preferred.getWork()) {
-            other.expandFrontier();
-          }
-          if (other.isExhausted()) {
-            return writer.pushRows(
-                batch, rows, selectConnectedRows(batch, other, !prefersForward, rows));
-          }
-        }
-        preferred.expandFrontier();
-      }
-      return writer.pushRows(
-          batch, rows, selectConnectedRows(batch, preferred, prefersForward, rows));
-    }
-
-    /** Selects the rows whose other end the search has reached, and returns their number. */
-    private int selectConnectedRows(
-        Batch batch, FrontierSearch search, boolean isForward, int[] selectedRows) {
-      int rowCount = batch.getRowCount();
-      KeyGroups sources = search.getSources();
-      long[] sourceNumbers = new long[rowCount];
-      for (int group = 0; group < sources.getGroupCount(); group++) {
-        for (int i = sources.getGroupStart(group); i < sources.getGroupEnd(group); i++) {
-          sourceNumbers[sources.getSortedRows()[i]] = group + 1L;
-        }
-      }
-      long[][] pairs = {sourceNumbers, getNodes(batch, !isForward)};
-      long[] hashes = RowTable.hashRows(pairs, rowCount, Buffers.NO_LONGS);
-      int count = 0;
-      for (int row = 0; row < rowCount; row++) {
-        if (search.getVisited().findRow(pairs, row, hashes[row]) != RowTable.ABSENT) {
-          selectedRows[count++] = row;
-        }
-      }
-      return count;
+      return new ConnectionSearch(lane.getWorker(), batch, writer, closure.allowsRepetition())
+          .pushConnectedRows(
+              startSearch(batch, prefersForward),
+              getNodes(batch, prefersForward),
+              () -> startSearch(batch, !prefersForward),
+              getNodes(batch, !prefersForward));
     }
 
     private FrontierSearch startSearch(Batch batch, boolean isForward) {

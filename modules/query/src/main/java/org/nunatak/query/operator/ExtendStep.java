@@ -43,7 +43,7 @@ public final class ExtendStep extends Step {
 
   @Override
   protected Operator createOperator(Lane lane, Operator next) {
-    FormulaInputs inputs = new FormulaInputs(formula, lane);
+    FormulaInputs inputs = new FormulaInputs(formula, lane.getWorker());
     BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
     Batch results = lane.getExecution().createBatch();
     return batch -> {

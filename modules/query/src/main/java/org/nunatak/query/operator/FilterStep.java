@@ -52,7 +52,7 @@ public final class FilterStep extends Step {
 
   @Override
   protected Operator createOperator(Lane lane, Operator next) {
-    FormulaInputs inputs = new FormulaInputs(formula, lane);
+    FormulaInputs inputs = new FormulaInputs(formula, lane.getWorker());
     BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
     return new Operator() {
       private int[] selectedRows = Buffers.NO_INTS;

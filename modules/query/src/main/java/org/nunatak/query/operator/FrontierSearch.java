@@ -1,6 +1,7 @@
 package org.nunatak.query.operator;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -33,6 +34,9 @@ final class FrontierSearch {
 
   /** The source nodes, until their edges have been followed. */
   private long @Nullable [] pendingSources;
+
+  /** The sources, by group, whose nodes need not be expanded any more. */
+  private final BitSet retiredSources = new BitSet();
 
   private int expandedCount;
   private long work;
@@ -75,6 +79,7 @@ final class FrontierSearch {
       visited = new RowTable(lane.getExecution().getMemory(), 2);
     }
     expandedCount = 0;
+    retiredSources.clear();
     work = count;
     if (hasGraphVariable) {
       sourceGraphs = Buffers.ensureLength(sourceGraphs, count);
@@ -106,7 +111,51 @@ final class FrontierSearch {
     int count = Math.min(Batch.MAX_ROW_COUNT, visited.getRowCount() - expandedCount);
     visited.getRows().readRows(expandedCount, count, visitedColumns);
     expandedCount += count;
-    followEdges(visitedColumns[0], visitedColumns[1], count);
+    int activeCount = retiredSources.isEmpty() ? count : removeRetiredPairs(count);
+    if (activeCount > 0) {
+      followEdges(visitedColumns[0], visitedColumns[1], activeCount);
+    }
+  }
+
+  private int removeRetiredPairs(int count) {
+    int activeCount = 0;
+    for (int row = 0; row < count; row++) {
+      visitedColumns[0][activeCount] = visitedColumns[0][row];
+      visitedColumns[1][activeCount] = visitedColumns[1][row];
+      activeCount += retiredSources.get((int) visitedColumns[0][row] - 1) ? 0 : 1;
+    }
+    return activeCount;
+  }
+
+  /** Stops the search from each source that has none of {@code openRows}. */
+  void retireSources(BitSet openRows) {
+    int[] groupsByRow = getGroupsByRow();
+    retiredSources.set(0, sources.getGroupCount());
+    openRows.stream().forEach(row -> retiredSources.clear(groupsByRow[row]));
+  }
+
+  /** Returns the group of the source of each input row. */
+  int[] getGroupsByRow() {
+    int[] groupsByRow = new int[sources.getGroupEnd(sources.getGroupCount() - 1)];
+    for (int group = 0; group < sources.getGroupCount(); group++) {
+      for (int i = sources.getGroupStart(group); i < sources.getGroupEnd(group); i++) {
+        groupsByRow[sources.getSortedRows()[i]] = group;
+      }
+    }
+    return groupsByRow;
+  }
+
+  /** Returns the groups of the sources that have a node left to expand. */
+  BitSet findUnfinishedSources() {
+    BitSet groups = new BitSet();
+    if (pendingSources != null) {
+      groups.set(0, sources.getGroupCount());
+    } else if (closure.allowsRepetition()) {
+      for (int row = expandedCount; row < visited.getRowCount(); row++) {
+        groups.set((int) visited.getRows().getValue(row, 0) - 1);
+      }
+    }
+    return groups;
   }
 
   private void followEdges(long[] sourceNumbers, long[] nodes, int count) {

@@ -1,9 +1,15 @@
 package org.nunatak.query.operator;
 
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.IntervalCondition;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Execution;
@@ -21,10 +27,19 @@ import org.nunatak.query.table.SlotSet;
 public final class HashJoinStep extends Step {
   private static final int MAX_PREALLOCATED_ROW_COUNT = 1 << 24;
 
+  /** What the table of a plain scan holds, with each variable replaced by its first position. */
+  private record ScanTable(
+      IntList operands,
+      IntList columns,
+      int sharedCount,
+      boolean ignoresDuplicates,
+      boolean isOverlapTested) {}
+
   private final Pipeline pipeline;
   private final SlotSet sharedSlots;
   private final SlotSet outputSlots;
   private final @Nullable SlotSet overlapSlots;
+  private final @Nullable IntervalCondition interval;
   private int[] tableSlots = Buffers.NO_INTS;
   private boolean ignoresDuplicates;
 
@@ -37,6 +52,17 @@ public final class HashJoinStep extends Step {
    */
   public HashJoinStep(
       Pipeline pipeline, SlotSet outputSlots, SlotSet sharedSlots, @Nullable SlotSet overlapSlots) {
+    this(pipeline, outputSlots, sharedSlots, overlapSlots, null);
+  }
+
+  /** With {@code interval}, whose point is in the table, the step omits most pairs outside it. */
+  public HashJoinStep(
+      Pipeline pipeline,
+      SlotSet outputSlots,
+      SlotSet sharedSlots,
+      @Nullable SlotSet overlapSlots,
+      @Nullable IntervalCondition interval) {
+    this.interval = interval;
     this.pipeline = pipeline;
     this.outputSlots = outputSlots;
     this.sharedSlots = sharedSlots;
@@ -52,7 +78,7 @@ public final class HashJoinStep extends Step {
    * table from {@code source}.
    */
   public HashJoinStep copyStep(Pipeline source, int[] slots) {
-    HashJoinStep copy = new HashJoinStep(source, outputSlots, sharedSlots, overlapSlots);
+    HashJoinStep copy = new HashJoinStep(source, outputSlots, sharedSlots, overlapSlots, interval);
     new Pipeline(List.of(copy)).applyDemand(Demand.of(SlotSet.of(slots), ignoresDuplicates));
     return copy;
   }
@@ -62,14 +88,27 @@ public final class HashJoinStep extends Step {
     SlotSet liveOutput = demand.slots().intersect(outputSlots);
     tableSlots = Ints.concat(sharedSlots.toArray(), liveOutput.subtract(sharedSlots).toArray());
     ignoresDuplicates = demand.ignoresDuplicates() && liveOutput.isEmpty();
-    pipeline.applyDemand(Demand.of(SlotSet.of(tableSlots), demand.ignoresDuplicates()));
+    SlotSet pointSlots = interval == null ? SlotSet.EMPTY : interval.point().slots();
+    SlotSet boundSlots = interval == null ? SlotSet.EMPTY : interval.getBoundSlots();
+    pipeline.applyDemand(Demand.of(pointSlots.add(tableSlots), demand.ignoresDuplicates()));
     return new Demand(
-        demand.slots().union(sharedSlots), demand.ignoresDuplicates(), demand.sortSlot(), true);
+        demand.slots().union(sharedSlots).union(boundSlots),
+        demand.ignoresDuplicates(),
+        demand.sortSlot(),
+        true);
   }
 
   @Override
   public String describeStep(IntFunction<String> formatOperand) {
-    return "HashJoin on " + formatOperands(sharedSlots.toArray(), formatOperand);
+    String keys = formatOperands(sharedSlots.toArray(), formatOperand);
+    return interval == null
+        ? "HashJoin on " + keys
+        : "IntervalJoin on %s%s from %s to %s"
+            .formatted(
+                keys.isEmpty() ? "" : keys + " and ",
+                interval.point().source(),
+                interval.low().source(),
+                interval.high().source());
   }
 
   @Override
@@ -81,12 +120,16 @@ public final class HashJoinStep extends Step {
   protected Operator createOperator(Lane lane, Operator next) {
     BatchWriter writer = new BatchWriter(lane, getLiveSlots(), next);
     return new Operator() {
-      private @Nullable JoinProbe probe;
+      private @Nullable Operator probe;
 
       @Override
       public boolean pushBatch(Batch batch) {
         if (probe == null) {
-          probe = new JoinProbe(lane, getTable(lane), writer, overlapSlots, ignoresDuplicates);
+          probe =
+              interval == null
+                  ? new JoinProbe(
+                      lane, getTable(lane), tableSlots, writer, overlapSlots, ignoresDuplicates)
+                  : getIntervalTable(lane, interval).createProbe(lane, writer);
         }
         return probe.pushBatch(batch);
       }
@@ -97,12 +140,64 @@ public final class HashJoinStep extends Step {
   JoinTable getTable(Lane lane) {
     return lane.getExecution()
         .getSharedValues()
-        .getValue(this, JoinTable.class, () -> buildTable(lane));
+        .getValue(getTableOwner(lane), JoinTable.class, () -> buildTable(lane));
+  }
+
+  /** Returns whether this or another step has begun to build the table. */
+  boolean hasTable(Lane lane) {
+    return lane.getExecution().getSharedValues().hasValue(getTableOwner(lane));
+  }
+
+  /** Joins with all matches of equal patterns, such as those for labels, share one table. */
+  private Object getTableOwner(Lane lane) {
+    List<Step> steps = pipeline.steps();
+    if (steps.size() != 1
+        || !(steps.getFirst() instanceof LookupStep scan)
+        || !scan.getQuad().restrictions().isEmpty()
+        || lane.getExecution().getPlanPart().scanKeys().containsKey(scan)) {
+      return this;
+    }
+    int[] operands = scan.getQuad().operands();
+    IntUnaryOperator normalizeOperand =
+        operand -> Operands.isVariable(operand) ? Ints.indexOf(operands, operand) : operand;
+    return new ScanTable(
+        IntArrayList.toList(Arrays.stream(operands).map(normalizeOperand)),
+        IntArrayList.toList(Arrays.stream(tableSlots).map(normalizeOperand)),
+        sharedSlots.toArray().length,
+        scan.ignoresDuplicates(),
+        overlapSlots != null);
+  }
+
+  private IntervalTable getIntervalTable(Lane lane, IntervalCondition condition) {
+    Execution execution = lane.getExecution();
+    return execution
+        .getSharedValues()
+        .getValue(
+            this,
+            IntervalTable.class,
+            () -> {
+              IntervalTable table =
+                  new IntervalTable(
+                      execution.getMemory(), condition, tableSlots, sharedSlots.toArray().length);
+              PipelineRun.runPipeline(
+                  pipeline,
+                  execution.createUnitBatch(),
+                  lane.getWorker(),
+                  Long.MAX_VALUE,
+                  table::createWriter);
+              table.sortRows(lane.getWorker());
+              return table;
+            });
+  }
+
+  /** Returns the sorted, distinct values of a shared slot, or null if a row does not bind it. */
+  long @Nullable [] findKeys(Lane lane, int slot) {
+    return getTable(lane).findKeys(Ints.indexOf(tableSlots, slot));
   }
 
   /** Returns the variables on which every output row agrees with a row of the table. */
   SlotSet getKeySlots() {
-    return overlapSlots == null ? sharedSlots : SlotSet.EMPTY;
+    return overlapSlots == null && interval == null ? sharedSlots : SlotSet.EMPTY;
   }
 
   /** The table is built once, whatever the input. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.RunFilter;
 import org.nunatak.query.access.ValueRanges;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
@@ -49,6 +50,10 @@ final class IndexJoin {
   private final @Nullable RunCollapser collapser;
 
   private final boolean ignoresDuplicates;
+
+  /** Whether replicas return one row per run, so that one message reads a large pattern. */
+  private final boolean skipsRunsRemotely;
+
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
   private int[] prefixIndexes = Buffers.NO_INTS;
   private @Nullable PairWriter pairs;
@@ -94,6 +99,13 @@ final class IndexJoin {
             && !filter.dependsOnInput();
     boolean acceptsRuns = ignoresDuplicates || demand.slots().contains(Batch.WEIGHT_SLOT);
     this.collapser = hasRuns && acceptsRuns ? new RunCollapser(mask) : null;
+    this.skipsRunsRemotely =
+        hasRuns
+            && ignoresDuplicates
+            && mask != 0
+            && quad.variableMask == 0
+            && filter.checksOnlyGraph()
+            && reader.setRunFilter(new RunFilter(runLength, quad.getMatchedGraphs()));
   }
 
   AccessPath getPath() {
@@ -107,7 +119,10 @@ final class IndexJoin {
 
   /** Returns whether the input has one key whose matches can be read in separate parts. */
   boolean isSplittable() {
-    return prefixes.count() == 1 && !testsExistence && !quad.isUnsatisfiable();
+    return prefixes.count() == 1
+        && !testsExistence
+        && !skipsRunsRemotely
+        && !quad.isUnsatisfiable();
   }
 
   /** Returns the seeks for the input. Sorted input that merges reads the pattern once at most. */
@@ -170,8 +185,8 @@ final class IndexJoin {
       } else {
         limit *= 4;
         count = collapseRuns(input, count);
-        if (ignoresDuplicates && count == 1 && !isLast && collapser != null) {
-          skipRun();
+        if (ignoresDuplicates && count == 1 && !isLast && collapser != null && skipRun()) {
+          limit = MIN_COLLAPSED_ROW_COUNT;
         }
       }
       if (!writeMatches(input, count, isLast)) {
@@ -196,13 +211,18 @@ final class IndexJoin {
     return runCount;
   }
 
-  /** Continues a scan after the rows that have the same first output column as the first row. */
-  private void skipRun() {
-    if (prefixes.count() == 1 && Integer.bitCount(outputColumnMask) == 1) {
-      KeyInterval rest = prefixes.getInterval(columns[path.prefixLength()][0] + 1, Long.MAX_VALUE);
-      List<KeyInterval> scanned = intervals == null ? getIntervals() : intervals;
-      reader.seekIntervals(scanned.stream().filter(rest::overlaps).map(rest::intersect).toList());
+  /**
+   * Continues a scan after the rows that have the same first output column as the first row, and
+   * returns whether it could.
+   */
+  private boolean skipRun() {
+    if (prefixes.count() != 1 || Integer.bitCount(outputColumnMask) != 1) {
+      return false;
     }
+    KeyInterval rest = prefixes.getInterval(columns[path.prefixLength()][0] + 1, Long.MAX_VALUE);
+    List<KeyInterval> scanned = intervals == null ? getIntervals() : intervals;
+    reader.seekIntervals(scanned.stream().filter(rest::overlaps).map(rest::intersect).toList());
+    return true;
   }
 
   private void reserveRows(int count) {

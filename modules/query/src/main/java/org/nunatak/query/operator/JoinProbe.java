@@ -14,6 +14,7 @@ import org.nunatak.query.table.SlotSet;
 final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private final Lane lane;
   private final JoinTable table;
+  private final int[] slots;
   private final BatchWriter writer;
   private final int[] keySlots;
   private final @Nullable SlotSet overlapSlots;
@@ -30,21 +31,25 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private int[] inputRows = Buffers.NO_INTS;
   private int[] tableRows = Buffers.NO_INTS;
 
-  /** If {@code overlapSlots} is not null, both rows of a match must bind one of those slots. */
+  /**
+   * {@code slots} has the slot of each column of {@code table}. If {@code overlapSlots} is not
+   * null, both rows of a match must bind one of those slots.
+   */
   JoinProbe(
       Lane lane,
       JoinTable table,
+      int[] slots,
       BatchWriter writer,
       @Nullable SlotSet overlapSlots,
       boolean stopsAtFirstMatch) {
     this.lane = lane;
     this.table = table;
+    this.slots = slots;
     this.writer = writer;
-    this.keySlots =
-        Arrays.copyOf(table.getSlots(), Math.min(table.getSharedCount(), JoinTable.MAX_KEY_COUNT));
+    this.keySlots = Arrays.copyOf(slots, Math.min(table.getSharedCount(), JoinTable.MAX_KEY_COUNT));
     this.overlapSlots = overlapSlots;
     this.stopsAtFirstMatch = stopsAtFirstMatch;
-    this.inputColumns = new long[table.getSlots().length][];
+    this.inputColumns = new long[slots.length][];
     this.matches = lane.getExecution().createBatch();
   }
 
@@ -60,7 +65,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
       indexBoundMask = boundMask;
     }
     int rowCount = batch.getRowCount();
-    batch.getColumns(table.getSlots(), inputColumns);
+    batch.getColumns(slots, inputColumns);
     positions = index.getKeyPositions().computePositions(inputColumns, rowCount, positions);
     foundRows = Buffers.ensureLength(foundRows, rowCount);
     ranks = Buffers.ensureLength(ranks, rowCount);
@@ -147,7 +152,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
         return false;
       }
       if (overlapSlots != null && value != 0 && tableValue != 0) {
-        overlaps |= overlapSlots.contains(table.getSlots()[column]);
+        overlaps |= overlapSlots.contains(slots[column]);
       }
     }
     return overlaps;
@@ -160,7 +165,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
 
   /** Reads the table's columns apart from those in {@code boundMask}, which the input has. */
   private void gatherMatches(RowStore rows, int[] rowIndexes, int count, int boundMask) {
-    int[] slots = table.getSlots();
+
     for (int column = 0; column < slots.length; column++) {
       long[] values = null;
       if (column >= keySlots.length || (boundMask >> column & 1) == 0) {

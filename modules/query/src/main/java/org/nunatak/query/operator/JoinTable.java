@@ -1,6 +1,5 @@
 package org.nunatak.query.operator;
 
-import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -50,10 +49,6 @@ final class JoinTable implements AutoCloseable {
     rows.reserveRows(expectedRowCount);
   }
 
-  int[] getSlots() {
-    return slots;
-  }
-
   int getSharedCount() {
     return sharedCount;
   }
@@ -62,9 +57,8 @@ final class JoinTable implements AutoCloseable {
     return rows.getRowCount();
   }
 
-  /** Returns the sorted, distinct values of a shared slot, or null if a row does not bind it. */
-  long @Nullable [] findKeys(int slot) {
-    int column = Ints.indexOf(slots, slot);
+  /** Returns the sorted, distinct values of a shared column, or null if a row does not bind it. */
+  long @Nullable [] findKeys(int column) {
     long[][] columns = new long[slots.length][];
     rows.readColumn(column, 0, rows.getRowCount(), columns);
     long[] keys = columns[column];

@@ -49,9 +49,8 @@ public final class KeyedScan {
     if (!lane.getExecution().getPlanPart().equals(PlanPart.WHOLE_PLAN)) {
       return null;
     }
-    JoinTable table = join.getTable(lane);
-    return table.getRowCount() * SEEK_COST < scan.getEstimatedRowCount()
-        ? table.findKeys(slot)
+    return join.getTable(lane).getRowCount() * SEEK_COST < scan.getEstimatedRowCount()
+        ? join.findKeys(lane, slot)
         : null;
   }
 

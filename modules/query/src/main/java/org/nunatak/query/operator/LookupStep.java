@@ -122,6 +122,10 @@ public final class LookupStep extends Step {
         path, ValueRanges.getIntervals(bound.ranges, path, path.createPrefix(bound.values)));
   }
 
+  boolean ignoresDuplicates() {
+    return demand.ignoresDuplicates();
+  }
+
   /** Returns whether {@code position} is expected to be known and the predicate is a constant. */
   boolean hasPrefix(int position) {
     int operand = quad.operands()[position];
@@ -254,7 +258,11 @@ public final class LookupStep extends Step {
                 .getSharedValues()
                 .getValue(LookupStep.this, AtomicLong.class, AtomicLong::new);
       }
-      return seekCount.addAndGet(count) > getSeekLimit(target);
+      // A table that another step has built costs nothing more.
+      boolean hasTable =
+          count > 0 && ((HashJoinStep) target.pipeline.steps().getFirst()).hasTable(lane);
+      return seekCount.addAndGet(hasTable ? getSeekLimit(target) + 1 : count)
+          > getSeekLimit(target);
     }
 
     @Override

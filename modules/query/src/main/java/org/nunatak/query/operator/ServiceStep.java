@@ -158,7 +158,7 @@ public final class ServiceStep extends Step {
       table.addRows(results);
     }
     try (table) {
-      return new JoinProbe(lane, table, writer, null, false).pushBatch(batch);
+      return new JoinProbe(lane, table, slots, writer, null, false).pushBatch(batch);
     }
   }
 

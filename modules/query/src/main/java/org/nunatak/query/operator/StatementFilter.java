@@ -62,6 +62,14 @@ final class StatementFilter {
         || (quad.isBoundVariable(Quad.GRAPH) && quad.graphs.graphIds() != null);
   }
 
+  /** Returns whether only the last key column, the graph, decides that a statement matches. */
+  boolean checksOnlyGraph() {
+    return path.order().getQuadColumn(Quad.GRAPH) == Quad.GRAPH
+        && (constantColumns & ~(1 << Quad.GRAPH)) == 0
+        && repeatedColumns == 0
+        && !dependsOnInput();
+  }
+
   void startRead() {
     if (previousRow != null) {
       previousRow[IndexOrder.COLUMN_COUNT - 1] = -1;

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.query.access.Keys;
+import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Pipeline;
@@ -48,6 +49,17 @@ final class CostModel {
 
   /** A pattern that closes a cycle keeps at least this share, as its variables are correlated. */
   private static final double MIN_CYCLE_SELECTIVITY = 0.05;
+
+  /** The share of all pairs that an interval is assumed to hold. */
+  private static final double INTERVAL_SELECTIVITY = 0.02;
+
+  private static final double MIN_VALUE_COUNTING_ROW_COUNT = 10_000;
+
+  /** A count of distinct values from a sample can be wrong by this factor. */
+  private static final double VALUE_COUNT_ERROR_FACTOR = 2;
+
+  private static final double INTERVAL_SORT_COST = 60;
+  private static final double INTERVAL_SEARCH_COST = 40;
 
   private record JoinKey(
       @Nullable TriplePattern origin, int originPosition, TriplePattern target, int position) {}
@@ -142,21 +154,44 @@ final class CostModel {
                 ? (double) estimate.rowCount()
                 : Math.min((double) estimate.rowCount(), input.rowCount()),
             quad.operands()[Pattern.Quad.SUBJECT]);
-    return routed
-        .addStep(
-            () ->
-                new LookupStep(
-                    quad,
-                    boundSlots,
-                    fanout >= LARGE_SCAN_ROW_COUNT,
-                    Double.isFinite(switchRowCount)
-                        ? new LookupStep.HashSwitch(
-                            buildHashJoin(quad, boundSlots), (long) switchRowCount, expectsSwitch)
-                        : null),
-            rowCount,
-            cost + seekCost)
-        .bindSlots(quad.scope())
-        .addOrigins(origins);
+    PartialPlan plan =
+        routed
+            .addStep(
+                () ->
+                    new LookupStep(
+                        quad,
+                        boundSlots,
+                        fanout >= LARGE_SCAN_ROW_COUNT,
+                        Double.isFinite(switchRowCount)
+                            ? new LookupStep.HashSwitch(
+                                buildHashJoin(quad, boundSlots),
+                                (long) switchRowCount,
+                                expectsSwitch)
+                            : null),
+                rowCount,
+                cost + seekCost)
+            .bindSlots(quad.scope());
+    return addOrigins(plan, origins);
+  }
+
+  /**
+   * The values of a joined variable are in all its patterns, so the one with the fewest values
+   * describes them best. Counting those takes messages, which only a large join repays.
+   */
+  private PartialPlan addOrigins(PartialPlan plan, @Nullable Origin[] candidates) {
+    return plan.rowCount() < MIN_VALUE_COUNTING_ROW_COUNT
+        ? plan.addOrigins(candidates)
+        : plan.addOrigins(
+            candidates,
+            (candidate, current) ->
+                VALUE_COUNT_ERROR_FACTOR * estimateValueCount(candidate)
+                    < estimateValueCount(current));
+  }
+
+  private double estimateValueCount(Origin origin) {
+    return Math.min(
+        (double) origin.estimate().rowCount(),
+        1 / getSelectivity(null, origin.estimate(), origin.position()));
   }
 
   private Pipeline buildHashJoin(Pattern.Quad quad, SlotSet boundSlots) {
@@ -205,29 +240,64 @@ final class CostModel {
   PartialPlan addHashJoin(
       PartialPlan input, PartialPlan build, SlotSet outputSlots, @Nullable SlotSet overlapSlots) {
     SlotSet sharedSlots = outputSlots.intersect(input.possible());
-    double selectivity = 1;
-    for (int slot : sharedSlots.toArray()) {
-      Origin origin = build.origins()[slot];
-      selectivity =
-          Math.min(
-              selectivity,
-              origin == null
-                  ? 1 / build.rowCount()
-                  : getSelectivity(input.origins()[slot], origin.estimate(), origin.position()));
-    }
-    double rowCount = input.rowCount() * build.rowCount() * selectivity;
+    double rowCount = estimateJoinRowCount(input, build, sharedSlots);
     double cost =
         build.cost()
             + build.rowCount() * HASH_BUILD_COST
             + input.rowCount() * HASH_PROBE_COST
             + rowCount * OUTPUT_ROW_COST;
+    PartialPlan plan =
+        addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot())
+            .addStep(
+                () ->
+                    new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
+                rowCount,
+                cost)
+            .bindSlots(build.certain().intersect(outputSlots), outputSlots);
+    return addOrigins(plan, build.origins());
+  }
+
+  /** Joins as {@link #addHashJoin} does, but skips the pairs that are outside {@code interval}. */
+  PartialPlan addIntervalJoin(PartialPlan input, PartialPlan build, IntervalCondition interval) {
+    SlotSet outputSlots = build.possible();
+    SlotSet sharedSlots = outputSlots.intersect(input.possible());
+    double rowCount = estimateJoinRowCount(input, build, sharedSlots) * INTERVAL_SELECTIVITY;
+    double cost =
+        build.cost()
+            + build.rowCount() * (INTERVAL_SORT_COST + interval.point().rowCost())
+            + input.rowCount()
+                * (INTERVAL_SEARCH_COST + interval.low().rowCost() + interval.high().rowCost())
+            + rowCount * OUTPUT_ROW_COST;
     return addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot())
         .addStep(
-            () -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, overlapSlots),
+            () -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, null, interval),
             rowCount,
             cost)
-        .bindSlots(build.certain().intersect(outputSlots), outputSlots)
+        .bindSlots(build.certain(), outputSlots)
         .addOrigins(build);
+  }
+
+  private double estimateJoinRowCount(PartialPlan input, PartialPlan build, SlotSet sharedSlots) {
+    double selectivity = 1;
+    for (int slot : sharedSlots.toArray()) {
+      selectivity =
+          Math.min(
+              selectivity,
+              getKeySelectivity(input.origins()[slot], build.origins()[slot], build.rowCount()));
+    }
+    return input.rowCount() * build.rowCount() * selectivity;
+  }
+
+  private double getKeySelectivity(
+      @Nullable Origin input, @Nullable Origin build, double buildRowCount) {
+    if (build == null) {
+      // Computed values, such as counts, may all be among a few values of the input.
+      return Math.max(
+          1 / buildRowCount,
+          input == null ? 0 : getSelectivity(null, input.estimate(), input.position()));
+    }
+    double selectivity = getSelectivity(input, build.estimate(), build.position());
+    return build.isDistinct() ? Math.min(selectivity, 1 / buildRowCount) : selectivity;
   }
 
   private PartialPlan addExchange(
@@ -253,18 +323,21 @@ final class CostModel {
     double count = 1;
     for (int slot : slots) {
       Origin origin = plan.origins()[slot];
-      count *=
-          origin == null
-              ? plan.rowCount()
-              : Math.min(
-                  (double) origin.estimate().rowCount(),
-                  1 / getSelectivity(null, origin.estimate(), origin.position()));
+      count *= origin == null ? plan.rowCount() : estimateValueCount(origin);
     }
     return Math.min(count, plan.rowCount());
   }
 
   /** Returns the share of the rows of {@code target} that match one value from {@code origin}. */
   private double getSelectivity(@Nullable Origin origin, QuadEstimate target, int position) {
+    double selectivity = measureSelectivity(origin, target, position);
+    // The sample has frequent values more often than a grouping has.
+    return origin != null && origin.isDistinct()
+        ? Math.min(selectivity, measureSelectivity(null, target, position))
+        : selectivity;
+  }
+
+  private double measureSelectivity(@Nullable Origin origin, QuadEstimate target, int position) {
     JoinKey key =
         origin == null || position == Pattern.Quad.GRAPH
             ? new JoinKey(null, 0, target.sampledPattern(), position)

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Restriction;
@@ -40,7 +41,7 @@ final class JoinEnumerator {
   private static final double MIN_BUSHY_COST = 200_000;
   private static final int TRANSITION_BUDGET = 8000;
   private static final int MAX_BEAM_WIDTH = 128;
-  private static final int MAX_BUSHY_ITEM_COUNT = 20;
+  private static final int MAX_BUSHY_ITEM_COUNT = 32;
   private static final int CHEAP_CONDITION_COST = 10;
 
   /** In a join with more patterns, a plan is extended only by this many of the smallest ones. */
@@ -72,6 +73,8 @@ final class JoinEnumerator {
   /** The pairs of operands that a condition requires to be equal, in both orders. */
   private final List<int[]> equalities = new ArrayList<>();
 
+  private final List<IntervalCondition> intervals;
+
   private final int itemCount;
 
   /** The indexes of the items, in the order in which they are tried. */
@@ -80,6 +83,7 @@ final class JoinEnumerator {
   JoinEnumerator(Planner planner, Pattern.Join join) {
     this.planner = planner;
     this.patterns = join.items();
+    this.intervals = IntervalCondition.findIntervals(join.conditions());
     join.conditions().forEach(this::collectEquality);
     join.conditions().stream().filter(c -> !isCheap(c)).forEach(conditions::add);
     this.itemCount = patterns.size() + conditions.size();
@@ -263,8 +267,14 @@ final class JoinEnumerator {
 
   /** Offers the hash join of two plans of disjoint items, with the smaller as the build side. */
   private void combineCandidates(Candidate first, Candidate second, Consumer<Candidate> collector) {
-    if (first.done.intersects(second.done)
-        || !first.plan.possible().intersects(second.plan.possible())) {
+    if (first.done.intersects(second.done)) {
+      return;
+    }
+    for (IntervalCondition interval : intervals) {
+      combineOnInterval(first, second, interval, collector);
+      combineOnInterval(second, first, interval, collector);
+    }
+    if (!first.plan.possible().intersects(second.plan.possible())) {
       return;
     }
     boolean buildsFirst = first.plan.rowCount() <= second.plan.rowCount();
@@ -275,6 +285,35 @@ final class JoinEnumerator {
             planner.getCosts().addHashJoin(probe, build, build.possible(), null),
             first.done.union(second.done),
             first.itemCount + second.itemCount));
+  }
+
+  /**
+   * Offers the join of the bounds of {@code interval} in {@code probe} with its points in {@code
+   * build}.
+   */
+  private void combineOnInterval(
+      Candidate probe, Candidate build, IntervalCondition interval, Consumer<Candidate> collector) {
+    SlotSet sharedSlots = probe.plan.possible().intersect(build.plan.possible());
+    if (hasFinalValues(probe, interval.getBoundSlots())
+        && hasFinalValues(build, interval.point().slots())
+        && probe.plan.certain().intersect(build.plan.certain()).containsAll(sharedSlots)) {
+      collector.accept(
+          new Candidate(
+              planner.getCosts().addIntervalJoin(probe.plan, build.plan, interval),
+              probe.done.union(build.done),
+              probe.itemCount + build.itemCount));
+    }
+  }
+
+  /** Returns whether no pattern outside {@code candidate} can change one of {@code slots}. */
+  private boolean hasFinalValues(Candidate candidate, SlotSet slots) {
+    SlotSet openSlots = slots.subtract(candidate.plan.certain());
+    for (int i = 0; i < patterns.size() && !openSlots.isEmpty(); i++) {
+      if (!candidate.done.contains(i) && patterns.get(i).scope().possible().intersects(openSlots)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -349,15 +388,9 @@ final class JoinEnumerator {
 
   /** Returns whether no remaining pattern can change what {@code condition} reads. */
   private boolean isReady(Candidate candidate, Condition condition) {
-    SlotSet openSlots = condition.getSlots().subtract(candidate.plan.certain());
-    for (int i = 0; i < patterns.size(); i++) {
-      if (!candidate.done.contains(i)
-          && (!condition.isDeterministic()
-              || patterns.get(i).scope().possible().intersects(openSlots))) {
-        return false;
-      }
-    }
-    return true;
+    return condition.isDeterministic()
+        ? hasFinalValues(candidate, condition.getSlots())
+        : IntStream.range(0, patterns.size()).allMatch(candidate.done::contains);
   }
 
   private Condition getCondition(int index) {

@@ -2,6 +2,7 @@ package org.nunatak.query.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -146,17 +147,42 @@ record PartialPlan(
   }
 
   PartialPlan addOrigins(@Nullable Origin[] candidates) {
+    return addOrigins(
+        candidates,
+        (candidate, current) -> candidate.estimate().rowCount() < current.estimate().rowCount());
+  }
+
+  /**
+   * Adopts each of {@code candidates} whose slot has no origin, or one to which {@code isBetter}
+   * prefers it.
+   */
+  PartialPlan addOrigins(@Nullable Origin[] candidates, BiPredicate<Origin, Origin> isBetter) {
     @Nullable Origin[] merged = origins.clone();
     for (int slot = 0; slot < merged.length; slot++) {
       Origin current = merged[slot];
       Origin candidate = candidates[slot];
-      if (candidate != null
-          && (current == null || candidate.estimate().rowCount() < current.estimate().rowCount())) {
+      if (candidate != null && (current == null || isBetter.test(candidate, current))) {
         merged[slot] = candidate;
       }
     }
     return new PartialPlan(
         stepAdder, rowCount, cost, certain, possible, substituted, merged, isUnit, partitionSlot);
+  }
+
+  /** Takes the values of {@code slot} to be a sample of those of {@code sourceSlot}. */
+  PartialPlan copyOrigin(int sourceSlot, int slot) {
+    @Nullable Origin[] candidates = new Origin[origins.length];
+    candidates[slot] = origins[sourceSlot];
+    return addOrigins(candidates);
+  }
+
+  /** Records that each value of {@code slot} is in one row. */
+  PartialPlan markDistinct(int slot) {
+    @Nullable Origin[] marked = origins.clone();
+    Origin origin = origins[slot];
+    marked[slot] = origin == null ? null : new Origin(origin.estimate(), origin.position(), true);
+    return new PartialPlan(
+        stepAdder, rowCount, cost, certain, possible, substituted, marked, isUnit, partitionSlot);
   }
 
   /** Returns the substituted variables that {@code pattern} mentions. */

@@ -7,10 +7,13 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -48,6 +51,8 @@ final class Planner {
   private static final long SMALL_LIMIT = 10_000;
   private static final int THREAD_BUFFER_BYTES = 4 << 20;
   private static final int MIN_BATCH_ROW_LIMIT = 8;
+  private static final Set<Aggregate.Kind> SELECTING_AGGREGATES =
+      Set.of(Aggregate.Kind.MIN, Aggregate.Kind.MAX, Aggregate.Kind.SAMPLE);
 
   /** The heap that a remembered plan of a pattern takes for each of its items, apart from slots. */
   private static final int BRANCH_ITEM_BYTES = 512;
@@ -233,7 +238,12 @@ final class Planner {
     return switch (pattern) {
       case Pattern.Quad quad -> costs.addLookup(quad, input);
       case Pattern.Join join ->
-          new JoinEnumerator(this, equalities.connectJoin(join)).findPlan(input);
+          // Only the unit row certainly binds no variable that an inner condition must not see.
+          new JoinEnumerator(
+                  this,
+                  equalities.connectJoin(
+                      input.isUnit() ? IntervalCondition.pushBindsDown(join) : join))
+              .findPlan(input);
       case Pattern.LeftJoin join -> {
         Pattern.LeftJoin connected = equalities.connectOptional(join);
         yield addOptional(joinPattern(input, connected.left()), connected);
@@ -302,12 +312,16 @@ final class Planner {
 
   private PartialPlan addExtend(PartialPlan input, Pattern.Extend extend) {
     Formula formula = extend.formula();
-    return conditions
-        .addTests(input, formula)
-        .addStep(
-            () -> new ExtendStep(extend.slot(), formula, symbols.needsStoreIds(extend.slot())),
-            input.rowCount(),
-            input.rowCount() * formula.rowCost());
+    PartialPlan plan =
+        conditions
+            .addTests(input, formula)
+            .addStep(
+                () -> new ExtendStep(extend.slot(), formula, symbols.needsStoreIds(extend.slot())),
+                input.rowCount(),
+                input.rowCount() * formula.rowCost());
+    return formula.source().isVariable() && Operands.isVariable(formula.operands()[0])
+        ? plan.copyOrigin(formula.operands()[0], extend.slot())
+        : plan;
   }
 
   /**
@@ -364,7 +378,19 @@ final class Planner {
                   Math.min(inner.rowCount(), input.rowCount() * slice.limit()),
                   cost);
         };
-    return result.addOrigins(inner);
+    return result.addOrigins(
+        modifier instanceof Pattern.Group group ? deriveOrigins(inner, group) : inner);
+  }
+
+  /** The result of MIN, MAX or SAMPLE is one of its arguments, and so is as frequent in a join. */
+  private static PartialPlan deriveOrigins(PartialPlan inner, Pattern.Group group) {
+    PartialPlan plan = inner;
+    for (Pattern.AggregateCall call : group.calls()) {
+      if (call.function() != null && SELECTING_AGGREGATES.contains(call.function().kind())) {
+        plan = plan.copyOrigin(call.argumentSlots()[0], call.resultSlot());
+      }
+    }
+    return group.keySlots().length == 1 ? plan.markDistinct(group.keySlots()[0]) : plan;
   }
 
   private double estimateGroupCount(PartialPlan input, PartialPlan inner, int[] keySlots) {

@@ -1,0 +1,72 @@
+package org.nunatak.expression;
+
+import net.sf.saxon.value.CalendarValue;
+import org.nunatak.term.InlineDates;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
+
+/**
+ * Maps terms to integers that follow the order of {@code <}. If {@code a <= b} is true, the key of
+ * {@code a} exceeds that of {@code b} by at most {@link #TOLERANCE}. Numbers and dates have
+ * distinct keys; all other terms share one.
+ */
+public final class OrderKeys {
+  /** A comparison rounds a number to xsd:float once, and its key is rounded twice. */
+  public static final long TOLERANCE = 2;
+
+  /** Keeps the tolerance from overflowing. */
+  private static final long MAX_KEY = Long.MAX_VALUE / 2;
+
+  private OrderKeys() {}
+
+  /** Writes the key of each of the first {@code count} IDs. That of an unbound ID is arbitrary. */
+  public static void computeKeys(long[] ids, int count, long[] keys, QueryTerms terms) {
+    long[] decodedIds = new long[count];
+    int decodedCount = 0;
+    for (int row = 0; row < count; row++) {
+      if (needsText(ids[row])) {
+        decodedIds[decodedCount++] = ids[row];
+      }
+    }
+    TermBatch decoded =
+        decodedCount == 0 ? TermBatch.EMPTY : terms.getTerms(decodedIds, decodedCount);
+    Value value = new Value();
+    for (int row = 0, decodedIndex = 0; row < count; row++) {
+      long id = ids[row];
+      if (needsText(id)) {
+        keys[row] = computeKey(value.setTerm(id, decoded, decodedIndex++));
+      } else {
+        keys[row] = hasOrderedKind(id) ? computeKey(value.setId(id)) : 0;
+      }
+    }
+  }
+
+  private static boolean needsText(long id) {
+    return hasOrderedKind(id) && !Value.isSelfContained(id);
+  }
+
+  private static boolean hasOrderedKind(long id) {
+    return id != TermIds.UNBOUND
+        && switch (TermIds.getKind(id)) {
+          case NUMERIC, TEMPORAL, OTHER -> true;
+          default -> false;
+        };
+  }
+
+  private static long computeKey(Value value) {
+    if (value.getNumberType() != NumberType.NONE) {
+      int bits = Float.floatToIntBits((float) value.getDouble());
+      return bits < 0 ? -(bits & Integer.MAX_VALUE) : bits;
+    }
+    if (value.getKind() == TermKind.TEMPORAL && TermIds.isInline(value.getId())) {
+      return InlineDates.getEpochMillis(value.getId());
+    }
+    return value.getXsdValue() instanceof CalendarValue time
+        ? Math.clamp(
+            (long) TemporalValues.getEpochSeconds(time).movePointRight(3).doubleValue(),
+            -MAX_KEY,
+            MAX_KEY)
+        : 0;
+  }
+}
