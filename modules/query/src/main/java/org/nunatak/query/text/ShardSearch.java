@@ -2,9 +2,12 @@ package org.nunatak.query.text;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import java.util.function.LongConsumer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.query.text.TextSegment.TermSet;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -29,8 +32,13 @@ final class ShardSearch {
   private final BitSet shards;
   private final TextQuery query;
   private final int matchLimit;
+  private final long candidateLimit;
   private final TermBatchBuilder buffer = new TermBatchBuilder(0, 256);
+  private final TextSegment.Buffers buffers = new TextSegment.Buffers();
   private final LongArrayList bounds = new LongArrayList();
+
+  /** For each candidate, the index of its segment and its number there. */
+  private final LongArrayList candidates = new LongArrayList();
 
   ShardSearch(
       Lexicon lexicon, TextIndex.State index, BitSet shards, TextQuery query, int matchLimit) {
@@ -39,6 +47,12 @@ final class ShardSearch {
     this.shards = shards;
     this.query = query;
     this.matchLimit = matchLimit;
+    // The candidates come from all shards of the node, also those that other replicas search.
+    long indexedShardCount = LongStream.of(index.termCounts()).filter(count -> count > 0).count();
+    candidateLimit =
+        (long) CANDIDATES_PER_MATCH
+            * matchLimit
+            * Math.max(1, Math.ceilDiv(indexedShardCount, Math.max(1, shards.cardinality())));
   }
 
   /**
@@ -46,9 +60,18 @@ final class ShardSearch {
    * null if there are too many.
    */
   long @Nullable [] findMatches() {
-    LongArrayList candidates = findCandidates();
-    if (candidates == null || !verifyCandidates(candidates)) {
+    if (!findCandidates(
+            query.appliesToAllTerms() ? TermSet.IRIS_AND_LITERALS : TermSet.STRINGS,
+            query.hashGrams())
+        || !verifyCandidates()) {
       return null;
+    }
+    findCandidates(TermSet.OVERLONG_TERMS, new int[][] {{}});
+    for (int position = 0; position < candidates.size(); position++) {
+      long id = getCandidateId(position);
+      if (id != TermIds.UNBOUND) {
+        addMatch(id);
+      }
     }
     addUnindexedTerms();
     if (bounds.size() / 2 > matchLimit) {
@@ -60,49 +83,49 @@ final class ShardSearch {
     return bounds.toLongArray();
   }
 
-  /** Returns null if there are too many. */
-  private @Nullable LongArrayList findCandidates() {
-    LongArrayList candidates = new LongArrayList();
-    LongConsumer candidateCollector = filterIds(candidates::add);
-    LongConsumer matchCollector = filterIds(this::addMatch);
-    TextSegment.Buffers buffers = new TextSegment.Buffers();
-    int[][] alternatives = query.hashGrams();
-    for (TextSegment segment : index.segments()) {
-      segment.findOverlongTerms(buffers, matchCollector);
+  /** Replaces the candidates. Returns false if it stops because there are too many. */
+  private boolean findCandidates(TermSet terms, int[][] alternatives) {
+    candidates.clear();
+    List<TextSegment> segments = index.segments();
+    for (int segment = 0; segment < segments.size(); segment++) {
+      long segmentBits = (long) segment << Integer.SIZE;
       for (int[] gramHashes : alternatives) {
-        segment.findCandidates(gramHashes, buffers, candidateCollector);
-        if (candidates.size() > (long) CANDIDATES_PER_MATCH * matchLimit) {
-          return null;
+        segments
+            .get(segment)
+            .findCandidates(terms, gramHashes, buffers, term -> candidates.add(segmentBits | term));
+        if (candidates.size() > candidateLimit && terms != TermSet.OVERLONG_TERMS) {
+          return false;
         }
       }
     }
-    return candidates;
+    return true;
   }
 
-  private LongConsumer filterIds(LongConsumer consumer) {
-    return id -> {
-      if (shards.get(TermIds.getShard(id)) && query.appliesToKind(TermIds.getKind(id))) {
-        consumer.accept(id);
-      }
-    };
+  /** Returns the ID of a candidate, or 0 if it is in another shard or of another kind. */
+  private long getCandidateId(int position) {
+    long candidate = candidates.getLong(position);
+    long id = index.segments().get((int) (candidate >>> Integer.SIZE)).getId((int) candidate);
+    return shards.get(TermIds.getShard(id)) && query.appliesToKind(TermIds.getKind(id))
+        ? id
+        : TermIds.UNBOUND;
   }
 
   /**
    * Adds the candidates that match. It takes them in evenly spread groups, and returns false once
    * these show that too many will.
    */
-  private boolean verifyCandidates(LongArrayList candidates) {
+  private boolean verifyCandidates() {
     int groupCount = Math.ceilDiv(candidates.size(), DECODED_TERM_COUNT);
     long[] ids = new long[DECODED_TERM_COUNT];
     long matchCount = 0;
     for (int group = 0; group < groupCount; group++) {
       int count = 0;
       for (int position = group; position < candidates.size(); position += groupCount) {
-        ids[count++] = candidates.getLong(position);
+        ids[count++] = getCandidateId(position);
       }
       TermBatch terms = lexicon.getTerms(ids, count);
       for (int element = 0; element < count; element++) {
-        // A term is absent only if its shard was just dropped, which fails the whole read.
+        // A term with an ID is absent only if its shard was just dropped, which fails the read.
         if (!terms.isUnbound(element) && query.matchesTerm(terms, element, buffer)) {
           addMatch(ids[element]);
           matchCount++;
@@ -120,21 +143,15 @@ final class ShardSearch {
     long[] indexedCounts = index.termCounts();
     int[] newShards =
         shards.stream()
-            .filter(shard ->
-                shard != TEMPLATE_SHARD && lexicon.getTermCount(shard) > indexedCounts[shard])
+            .filter(shard -> shard != TEMPLATE_SHARD && countUnindexedTerms(shard) > 0)
             .toArray();
-    long unindexedCount = 0;
-    long firstCounter = Long.MAX_VALUE;
-    for (int shard : newShards) {
-      unindexedCount += lexicon.getTermCount(shard) - indexedCounts[shard];
-      firstCounter = Math.min(firstCounter, indexedCounts[shard]);
-    }
-    if (unindexedCount <= MAX_UNINDEXED_TERM_COUNT) {
-      for (int shard : newShards) {
-        scanShard(shard, indexedCounts[shard], this::addMatch);
-      }
+    if (IntStream.of(newShards).mapToLong(this::countUnindexedTerms).sum()
+        <= MAX_UNINDEXED_TERM_COUNT) {
+      IntStream.of(newShards).forEach(this::scanUnindexedTerms);
       return;
     }
+    long firstCounter =
+        IntStream.of(newShards).mapToLong(shard -> indexedCounts[shard]).min().orElseThrow();
     for (TermKind kind : TermKind.values()) {
       if (query.appliesToKind(kind)) {
         addInterval(
@@ -144,26 +161,25 @@ final class ShardSearch {
     }
   }
 
+  /** If too many templates match, all templated IRIs are candidates. */
   private void addTemplatedIris() {
-    if (lexicon.getTermCount(TEMPLATE_SHARD) > MAX_UNINDEXED_TERM_COUNT) {
+    if (countUnindexedTerms(TEMPLATE_SHARD) <= MAX_UNINDEXED_TERM_COUNT
+        && findCandidates(TermSet.TEMPLATES, query.hashTemplateGrams())
+        && verifyCandidates()) {
+      scanUnindexedTerms(TEMPLATE_SHARD);
+    } else {
       addInterval(
           IriTemplates.getFirstId(0), IriTemplates.getFirstId(IriTemplates.MAX_TEMPLATE_COUNT));
-      return;
     }
-    scanShard(
-        TEMPLATE_SHARD,
-        0,
-        id -> {
-          long templateIndex = TermIds.getCounter(id);
-          addInterval(
-              IriTemplates.getFirstId(templateIndex), IriTemplates.getFirstId(templateIndex + 1));
-        });
   }
 
-  /** Passes the ID of each match from {@code firstCounter} to the shard's present end. */
-  private void scanShard(int shard, long firstCounter, LongConsumer consumer) {
+  private long countUnindexedTerms(int shard) {
+    return lexicon.getTermCount(shard) - index.termCounts()[shard];
+  }
+
+  private void scanUnindexedTerms(int shard) {
     long endCounter = lexicon.getTermCount(shard);
-    for (long counter = firstCounter; counter < endCounter; ) {
+    for (long counter = index.termCounts()[shard]; counter < endCounter; ) {
       TermBatch terms = lexicon.readTerms(shard, counter, READ_BYTES);
       if (terms.getCount() == 0) {
         return;
@@ -173,14 +189,20 @@ final class ShardSearch {
         if (query.appliesToKind(kind)
             && (TextSegmentBuilder.isOverlong(terms, element)
                 || query.matchesTerm(terms, element, buffer))) {
-          consumer.accept(TermIds.createMintedId(kind, counter, shard));
+          addMatch(TermIds.createMintedId(kind, counter, shard));
         }
       }
     }
   }
 
   private void addMatch(long id) {
-    addInterval(id, id + 1);
+    if (TermIds.getKind(id) == TermKind.TEMPLATE) {
+      long templateIndex = TermIds.getCounter(id);
+      addInterval(
+          IriTemplates.getFirstId(templateIndex), IriTemplates.getFirstId(templateIndex + 1));
+    } else {
+      addInterval(id, id + 1);
+    }
   }
 
   private void addInterval(long start, long end) {

@@ -122,9 +122,8 @@ final class TextIndex {
     return builder;
   }
 
-  /** Shard 0 holds only IRI templates, which are few. */
   private static IntStream listShards() {
-    return IntStream.range(1, TermIds.SHARD_COUNT);
+    return IntStream.range(0, TermIds.SHARD_COUNT);
   }
 
   /** The mapping outlives the file's name, and ends when the segment is unreachable. */

@@ -72,6 +72,15 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
     return alternatives.stream().map(TextQuery::hashGrams).toArray(int[][]::new);
   }
 
+  /** Like {@link #hashGrams}, for the templates of its IRIs. An alternative may have no gram. */
+  int[][] hashTemplateGrams() {
+    return alternatives.stream()
+        .map(
+            fragments -> fragments.stream().map(text -> Arrays.copyOf(text, findNumberStart(text))))
+        .map(prefixes -> hashGrams(prefixes.toList()))
+        .toArray(int[][]::new);
+  }
+
   private static int[] hashGrams(List<byte[]> fragments) {
     int[] buffer = new int[2 * MAX_FRAGMENT_LENGTH];
     int[] hashes =
@@ -80,7 +89,7 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
             .flatMapToInt(Arrays::stream)
             .distinct()
             .toArray();
-    int stride = Math.ceilDiv(hashes.length, MAX_GRAM_COUNT);
+    int stride = Math.max(1, Math.ceilDiv(hashes.length, MAX_GRAM_COUNT));
     return IntStream.range(0, Math.ceilDiv(hashes.length, stride))
         .map(index -> hashes[index * stride])
         .toArray();

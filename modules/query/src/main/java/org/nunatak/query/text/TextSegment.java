@@ -6,7 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import java.util.function.IntConsumer;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
@@ -16,8 +16,8 @@ import org.nunatak.term.TermKind;
  *
  * <pre>
  * offsets  int32 for each list and one for the end
- * lists    one for each bucket of grams, one of the overlong terms, and a bitmap for each bit of
- *          the ordinal of a term's kind
+ * lists    one for each bucket of grams, one for each TermSet, and a bitmap for each bit of the
+ *          ordinal of a term's kind
  * list     the gaps between its terms if that is shorter than a bitmap of all terms, else the bitmap
  * gap      0xxxxxxx or 1xxxxxxx xxxxxxxx: the number of terms that are skipped
  * </pre>
@@ -35,10 +35,19 @@ record TextSegment(
   static final int MAX_TERM_COUNT = 1 << 15;
   static final int SHORT_GAP_LIMIT = 1 << 7;
 
-  /** The lists after those of the buckets, by their offset from the bucket count. */
-  static final int OVERLONG_LIST = 0;
+  /** The terms among which a search looks. Their lists follow those of the buckets. */
+  enum TermSet {
+    STRINGS,
+    TEMPLATES,
+    /** All but blank nodes and templates. */
+    IRIS_AND_LITERALS,
+    /** The terms that are too long to index. */
+    OVERLONG_TERMS
+  }
 
-  static final int FIRST_KIND_LIST = 1;
+  /** The offset of the first list of a kind's bit from the bucket count. */
+  static final int FIRST_KIND_LIST = TermSet.values().length;
+
   static final int KIND_BIT_COUNT = 3;
   static final int EXTRA_LIST_COUNT = FIRST_KIND_LIST + KIND_BIT_COUNT;
 
@@ -63,11 +72,15 @@ record TextSegment(
     return new TextSegment(copy, bucketBits, termCount, textByteCount, sliceStarts, sliceKeys);
   }
 
-  /** Passes the IDs of all indexed terms that have every one of the grams, and some more. */
-  void findCandidates(int[] gramHashes, Buffers buffers, LongConsumer consumer) {
-    long[] listsByLength = new long[gramHashes.length];
-    for (int index = 0; index < gramHashes.length; index++) {
-      int list = gramHashes[index] >>> -bucketBits;
+  /**
+   * Passes the numbers of all members of {@code terms} that have every one of the grams, and of
+   * some other members.
+   */
+  void findCandidates(TermSet terms, int[] gramHashes, Buffers buffers, IntConsumer consumer) {
+    long[] listsByLength = new long[1 + gramHashes.length];
+    for (int index = 0; index < listsByLength.length; index++) {
+      int list =
+          index == 0 ? (1 << bucketBits) + terms.ordinal() : gramHashes[index - 1] >>> -bucketBits;
       int length = getLength(list);
       if (length == 0) {
         return;
@@ -89,15 +102,23 @@ record TextSegment(
         }
       }
     }
-    passIds(buffers.candidates, count, consumer);
+    for (int index = 0; index < count; index++) {
+      consumer.accept(buffers.candidates[index]);
+    }
   }
 
-  /** Passes the IDs of the terms that are too long to index. */
-  void findOverlongTerms(Buffers buffers, LongConsumer consumer) {
-    int list = (1 << bucketBits) + OVERLONG_LIST;
-    int count =
-        isBitmap(list) ? intersectBitmaps(new long[] {list}, buffers) : readList(list, buffers);
-    passIds(buffers.candidates, count, consumer);
+  /** Returns the ID of the term with the number {@code term}. */
+  long getId(int term) {
+    int slice = Arrays.binarySearch(sliceStarts, term);
+    slice = slice >= 0 ? slice : -slice - 2;
+    int kindOrdinal = 0;
+    for (int bit = 0; bit < KIND_BIT_COUNT; bit++) {
+      kindOrdinal |= getBit(getOffset((1 << bucketBits) + FIRST_KIND_LIST + bit), term) << bit;
+    }
+    return TermIds.createMintedId(
+        KINDS[kindOrdinal],
+        TermIds.getCounter(sliceKeys[slice]) + term - sliceStarts[slice],
+        TermIds.getShard(sliceKeys[slice]));
   }
 
   private int readList(int list, Buffers buffers) {
@@ -184,28 +205,9 @@ record TextSegment(
     return keptCount;
   }
 
-  private int getBit(long bitmapOffset, char term) {
+  private int getBit(long bitmapOffset, int term) {
     long word = memory.get(JAVA_LONG_UNALIGNED, bitmapOffset + (long) (term >>> 6) * Long.BYTES);
     return (int) (word >>> term) & 1;
-  }
-
-  private void passIds(char[] terms, int count, LongConsumer consumer) {
-    for (int index = 0, slice = 0; index < count; index++) {
-      char term = terms[index];
-      while (slice + 1 < sliceStarts.length && sliceStarts[slice + 1] <= term) {
-        slice++;
-      }
-      int kindOrdinal = 0;
-      for (int bit = 0; bit < KIND_BIT_COUNT; bit++) {
-        int list = (1 << bucketBits) + FIRST_KIND_LIST + bit;
-        kindOrdinal |= getBit(getOffset(list), term) << bit;
-      }
-      consumer.accept(
-          TermIds.createMintedId(
-              KINDS[kindOrdinal],
-              TermIds.getCounter(sliceKeys[slice]) + term - sliceStarts[slice],
-              TermIds.getShard(sliceKeys[slice])));
-    }
   }
 
   private boolean isBitmap(int list) {

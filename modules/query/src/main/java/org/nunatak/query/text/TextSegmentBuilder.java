@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.nunatak.query.text.TextSegment.TermSet;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -64,13 +65,21 @@ final class TextSegmentBuilder {
             texts.getCount(), (kind.ordinal() >> bit & 1) != 0);
       }
       if (isOverlong(terms, index)) {
-        extraLists[TextSegment.OVERLONG_LIST].set(texts.getCount());
+        addToSet(TermSet.OVERLONG_TERMS);
       } else if (kind != TermKind.BLANK) {
         FoldedText.appendTerm(terms, index, texts);
+        addToSet(kind == TermKind.TEMPLATE ? TermSet.TEMPLATES : TermSet.IRIS_AND_LITERALS);
+        if (kind == TermKind.STRING || kind == TermKind.LANGUAGE_STRING) {
+          addToSet(TermSet.STRINGS);
+        }
       }
       texts.finishTerm();
     }
     return index;
+  }
+
+  private void addToSet(TermSet set) {
+    extraLists[set.ordinal()].set(texts.getCount());
   }
 
   /** Returns a segment on the heap. */
@@ -86,7 +95,7 @@ final class TextSegmentBuilder {
     int[] entryEnds = new int[texts.getCount()];
     char[] buckets = listBuckets(bucketBits, lengths, entryEnds);
     for (int extra = 0; extra < extraLists.length; extra++) {
-      boolean isOmitted = extra == TextSegment.OVERLONG_LIST && extraLists[extra].isEmpty();
+      boolean isOmitted = extra < TextSegment.FIRST_KIND_LIST && extraLists[extra].isEmpty();
       lengths[bucketCount + extra] = isOmitted ? 0 : Integer.MAX_VALUE;
     }
 

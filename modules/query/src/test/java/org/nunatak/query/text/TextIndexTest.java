@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -28,8 +29,11 @@ import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermNodes;
 
 /** Compares searches with a scan of a list, at every stage of building the index. */
 class TextIndexTest {
@@ -98,6 +102,29 @@ class TextIndexTest {
     do {
       assertThat(searchShards(new Fragment("zzz", false, false), selectAllShards(), 10))
           .containsExactly(id, id + 1);
+    } while (index.addSegment());
+  }
+
+  @Test
+  void findsTemplatesWhoseIrisCanMatch() throws IOException {
+    TermBatchBuilder templates = new TermBatchBuilder();
+    for (String iri : List.of("urn:gene:GENE12", "urn:go:GO_007")) {
+      byte[] term = TermNodes.toBytes(NodeFactory.createURI(iri));
+      int numberStart = IriTemplates.findNumberStart(term, 0, term.length);
+      IriTemplates.addTemplate(templates, term, 0, numberStart, term.length);
+    }
+    lexicon.intern(templates.build());
+    addTerms(2000);
+    long[] starts = LongStream.range(0, 3).map(IriTemplates::getFirstId).toArray();
+    do {
+      assertThat(searchShards(new Fragment("o_09", false, true), selectAllShards(), 10))
+          .containsExactly(starts[1], starts[2]);
+      assertThat(searchShards(new Fragment("URN:GE", true, false), selectAllShards(), 10))
+          .containsExactly(starts[0], starts[1]);
+      assertThat(searchShards(new Fragment("909", false, false), selectAllShards(), 10))
+          .containsExactly(starts[0], starts[1], starts[1], starts[2]);
+      assertThat(searchShards(new Fragment("gene9x", false, false), selectAllShards(), 10))
+          .isEmpty();
     } while (index.addSegment());
   }
 
