@@ -6,7 +6,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Gateway;
@@ -117,10 +117,11 @@ public final class AdminService implements AutoCloseable {
   /**
    * Writes the commits after {@code after} and up to {@code through} as RDF Patch.
    *
-   * @param memoryReserver receives the bytes by which the buffer of changes is about to grow
+   * @param memoryReserver is asked for the bytes by which the buffer of changes would grow beyond
+   *     its first 1.3 MB; a smaller buffer needs more scans
    */
   public void writeChanges(
-      Snapshot after, Snapshot through, OutputStream output, LongConsumer memoryReserver) {
+      Snapshot after, Snapshot through, OutputStream output, LongPredicate memoryReserver) {
     PatchWriter writer = new PatchWriter(reads.getGateway().getDictionary(), output);
     changeFeed.readChanges(
         new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp()),

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
@@ -24,7 +24,7 @@ import org.nunatak.storage.StoreView;
 final class ChangeFeed {
   private static final int READ_BYTE_LIMIT = 1 << 20;
   private static final int BYTES_PER_CHANGE = 80;
-  private static final int RESERVATION_STEP = 4096;
+  private static final int RESERVATION_STEP = 1 << 14;
 
   /** One version of a statement. */
   record Change(long timestamp, Key quad, boolean isRetraction) {}
@@ -47,7 +47,7 @@ final class ChangeFeed {
   }
 
   /** Passes the changes of {@code window}, whose start must be pinned, to {@code consumer}. */
-  void readChanges(Window window, Consumer<Change> consumer, LongConsumer memoryReserver) {
+  void readChanges(Window window, Consumer<Change> consumer, LongPredicate memoryReserver) {
     WindowBuffer buffer = new WindowBuffer(window, memoryReserver);
     for (long after = window.after(); after < window.through(); ) {
       buffer.changes.clear();
@@ -111,11 +111,11 @@ final class ChangeFeed {
 
   private final class WindowBuffer {
     final List<Change> changes = new ArrayList<>();
-    final LongConsumer memoryReserver;
+    final LongPredicate memoryReserver;
     Window window;
-    int reservedCount;
+    int reservedCount = RESERVATION_STEP;
 
-    WindowBuffer(Window window, LongConsumer memoryReserver) {
+    WindowBuffer(Window window, LongPredicate memoryReserver) {
       this.memoryReserver = memoryReserver;
       this.window = window;
     }
@@ -126,13 +126,13 @@ final class ChangeFeed {
 
     void addChange(Change change) {
       if (change.timestamp() <= window.through()) {
-        if (changes.size() == reservedCount) {
-          memoryReserver.accept((long) RESERVATION_STEP * BYTES_PER_CHANGE);
-          reservedCount += RESERVATION_STEP;
-        }
         changes.add(change);
       }
-      if (changes.size() > bufferLimit) {
+      if (changes.size() > reservedCount
+          && memoryReserver.test((long) RESERVATION_STEP * BYTES_PER_CHANGE)) {
+        reservedCount += RESERVATION_STEP;
+      }
+      if (changes.size() > Math.min(bufferLimit, reservedCount)) {
         changes.sort(Comparator.comparingLong(Change::timestamp));
         window = new Window(window.after(), changes.get(changes.size() / 2).timestamp() - 1);
         changes.removeIf(buffered -> buffered.timestamp() > window.through());

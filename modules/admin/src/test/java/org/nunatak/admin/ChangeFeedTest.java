@@ -77,7 +77,7 @@ class ChangeFeedTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Snapshot after = cluster.getService().openSnapshot(OptionalLong.of(afterTimestamp));
         Snapshot through = cluster.getService().openSnapshot(OptionalLong.of(throughTimestamp))) {
-      cluster.getService().writeChanges(after, through, output, _ -> {});
+      cluster.getService().writeChanges(after, through, output, _ -> false);
     }
     return output.toString(StandardCharsets.UTF_8);
   }

@@ -37,8 +37,8 @@ record AdminRoutes(
   /** Several scans at once, or the frames and sorted runs of a backup. */
   private static final int BULK_OPERATION_BYTES = 24 << 20;
 
-  /** One read of versions and the terms of a batch; buffered changes are reserved as they come. */
-  private static final int CHANGE_READ_BYTES = 2 << 20;
+  /** One read of versions, the terms of a batch, and the smallest buffer of changes. */
+  private static final int CHANGE_READ_BYTES = 3 << 20;
 
   @FunctionalInterface
   private interface Operation {
@@ -198,7 +198,7 @@ record AdminRoutes(
           after,
           through,
           exchange.openResponseBody("application/rdf-patch"),
-          exchange::reserveMemory);
+          exchange::tryReserveMemory);
     }
   }
 

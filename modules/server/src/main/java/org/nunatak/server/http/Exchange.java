@@ -235,6 +235,11 @@ public final class Exchange {
     reservation.grow(byteCount);
   }
 
+  /** Reserves memory that the handler can do without, if the node has plenty. Never blocks. */
+  public boolean tryReserveMemory(long byteCount) {
+    return reservation.tryGrowOptionally(byteCount);
+  }
+
   /** Makes {@code deadline} bound the reads of the request and the writes of the response. */
   public void setDeadline(Deadline deadline) {
     requestBody.setDeadline(deadline);
