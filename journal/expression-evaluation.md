@@ -77,3 +77,23 @@ common forms held one for every row for no reason. A computed result column now 
 (`Projection`). A filter on a `BIND` now runs before it (`AssignmentInliner`): on 20 million rows with 1 GB nodes
 such a query hit the limit on computed terms after 0.5 s, and now finishes in 1.3 to 1.8 s. Sort keys, group keys
 and `GROUP_CONCAT` results counted against that limit until they could spill; see [computed-terms.md](computed-terms.md).
+
+## Long IN lists
+
+`IN` compared each row with each member. Its members are now hashed by ID and by value (`MemberSet`); an error in any
+comparison must still surface, and depends on so little that one member of each class stands for all. A second linear
+cost was hidden: each parameter reached the expression as a column filled for every row, and was scanned to see whether
+it was constant. A column of length 1 now stands for a constant. Chains of `||` are rewritten to `IN` (`EqualityChains`).
+
+`benchmarks/filters.sh`, 20 million triples, 3 nodes on 32 idle cores, median ms of three alternating runs:
+
+| Kind | c011a3e | 27c9f6a |
+|---|---|---|
+| `NOT IN`, 400 IRIs | 206, 193, 206 | 7.1, 7.6, 6.5 |
+| `NOT IN`, 2,000 IRIs | 955, 853, 901 | 24.6, 31.7, 23.4 |
+| `IN`, 2,000 numbers, on a computed value | 2,040, 1,691, 1,831 | 56, 65, 55 |
+| 200 equalities under `LCASE`, joined by `\|\|` | 768, 703, 748 | 12.8, 15.2, 12.5 |
+| `IN`, 2,000 IRIs, as index lookups in both | 33, 25, 30 | 19.5, 26.3, 19.0 |
+
+What remains of 2,000 members is parsing and planning, since a query with more than 512 constants has no reusable shape.
+Half of the parser's time was Jena's global cache of expression values, which is now bypassed.

@@ -1,0 +1,76 @@
+# The text index
+
+## Problem
+
+One in ten real life-science queries filters on text, and each such filter tested every literal of its pattern:
+170 ms and all cores for `?s ?p ?o FILTER(CONTAINS(?o, ..))` at 20 million triples, growing with the store.
+
+## Design
+
+Terms are immutable and a shard is an append-only sequence, so an index of a prefix of each shard is never wrong, only
+incomplete. It needs no log record, no snapshot and no hook in the path that applies commits. A search reads the terms
+after the prefix; if there are more than 32,768, their IDs are one interval per kind, which the scan then covers. The
+index only yields candidates, as key ranges of the ordinary scan, and the ordinary filter still decides.
+
+The query is planned without the index first, and searches only if that plan is expensive. The first idea was to look
+at the smallest pattern, as for range filters, but a small OPTIONAL would then have disabled the index.
+
+## Lucene or our own
+
+1.11 million distinct strings with 99 MB of text, from 10 million generated triples. CPU time of one thread on a busy
+machine, one run. A search here only lists candidates: of a person's name, and of 30 characters from a title.
+
+| | Build | Size | Name | Phrase |
+|---|---|---|---|---|
+| Lucene 10.3, trigrams, documents only | 13.5 s | 71 MB | 0.46 ms | 7.5 ms, 2,539 candidates |
+| Lucene, with positions | 22.6 s | 207 MB | 0.47 ms | 15.9 ms, 3 candidates |
+| **Our own**, 16-bit lists and bitmaps | 1.3 to 2.5 s | 121 MB | 0.09 ms | 1.6 ms, 2,543 candidates |
+
+A node spent 55 s of CPU time on that load, so Lucene would have added 25% before indexing any IRI, against a limit of
+20%. It also brings merges and a file format that the lexicon's immutability makes unnecessary. Lucene was not
+integrated, so its effect on commits was not measured. Bit-sliced signatures were rejected on paper: a gene symbol has
+two or three trigrams, which would leave several percent of all terms as candidates.
+
+## Steps
+
+10 million triples on 3 nodes of a busy machine; one run each, so only large differences count.
+
+| Step | Bytes per triple and replica | Effect |
+|---|---|---|
+| Strings only | 12.7 | `CONTAINS(STR(?o), ..)` over all predicates still scanned every IRI and number: 82 ms. A phrase of common words had 2,500 candidates, mostly abstracts: 24 ms |
+| All minted terms; templates and inline literals decided by their text and alphabet; a gram of seven bytes around each space; word-wise folding | 22.5 | Both 2.6 to 2.8 ms. Larger than the store itself |
+| Gaps of one or two bytes instead of 16-bit numbers | 16.4 | The build takes 3.9 s instead of 3.3 s |
+| Candidates get IDs only when they are verified; templates are indexed | 16.4 | See below |
+
+## Results
+
+`benchmarks/filters.sh`, 20 million triples, 3 nodes on 32 idle cores, one client, new constants in each request.
+Median ms of three alternating runs, with equal checksums of the answers:
+
+| Kind | c011a3e | 27c9f6a |
+|---|---|---|
+| `CONTAINS`, one predicate | 14.3, 14.3, 14.7 | 3.5, 3.3, 3.8 (the first kind, still compiling) |
+| `CONTAINS`, all predicates | 178, 166, 178 | 2.4, 2.2, 2.2 |
+| The same with `STR` | 206, 182, 206 | 4.4, 3.6, 3.4 |
+| `STRSTARTS` | 13.8, 12.5, 13.2 | 2.7, 1.6, 1.7 |
+| `LCASE` equality | 16.5, 13.0, 15.4 | 2.6, 1.6, 1.5 |
+| `REGEX` with `i`, and a join | 13.2, 12.1, 13.9 | 2.2, 1.7, 1.4 |
+| Phrase of common words | 15.0, 14.2, 16.4 | 3.3, 3.0, 2.3 |
+| A common word, which scans | 15.7, 14.3, 15.8 | 23.3, 21.4, 21.2 |
+| The same under a LIMIT in a subquery | 1.8, 1.4, 1.6 | 7.7, 8.1, 9.8 |
+
+The last two rows were a loss: giving up was expected to be cheap, but each of up to 64,000 candidates got an ID first.
+
+At 100 million triples (one run of 27c9f6a) the first seven kinds took 6.2, 4.8, 13.1, 4.1, 3.0, 3.0 and 8.0 ms, and the
+index 1.64 GB per node. The guess for the 13.1 is that each search under `STR` read all IRI templates.
+
+Loads of 20 million triples took 10.9, 11.0 and 9.6 s without the index and 10.1, 10.8 and 9.4 s with it: no cost shows
+while cores are idle. The index took 7% of a node's CPU time for the load (3.9 of 55 s, from separate runs).
+
+## Not built
+
+- Files that survive a restart. They would need a format, checksums and a proof that they belong to this cluster's
+  lexicon. The price is a rebuild at each start, minutes of one background thread at production size.
+- Like spill files, the index has no checksums.
+- A search looks a few grams up in every segment, of about 2 MB of text, so a small part of its time follows the store.
+- Required text inside groups, as in `(kinase|receptor)`, and filters on subjects.
