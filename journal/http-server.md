@@ -43,7 +43,7 @@ the socket from the request's thread would bypass Vert.x's response state and TL
 - `URLDecoder` replaces malformed UTF-8, which would store a different term than the client meant.
   Parameters are decoded strictly.
 - A limit per body is not a memory bound: 4,096 requests of 64 MiB each are not. Large bodies also
-  reserve from one pool.
+  reserve from one pool; see [admission](http-admission.md).
 - Relative IRIs resolve against a fixed base. With the request URL as the base, the same update
   would store different terms through different nodes.
 - Idempotency keys are qualified by the user. Otherwise one user's key `1` would silently swallow
