@@ -61,11 +61,31 @@ Median ms of three alternating runs, with equal checksums of the answers:
 
 The last two rows were a loss: giving up was expected to be cheap, but each of up to 64,000 candidates got an ID first.
 
-At 100 million triples (one run of 27c9f6a) the first seven kinds took 6.2, 4.8, 13.1, 4.1, 3.0, 3.0 and 8.0 ms, and the
-index 1.64 GB per node. The guess for the 13.1 is that each search under `STR` read all IRI templates.
+The same kinds at 100 million triples, one run each. The index takes 1.64 GB per node.
 
-Loads of 20 million triples took 10.9, 11.0 and 9.6 s without the index and 10.1, 10.8 and 9.4 s with it: no cost shows
-while cores are idle. The index took 7% of a node's CPU time for the load (3.9 of 55 s, from separate runs).
+| Commit | First seven kinds, ms | Common word | Under a LIMIT |
+|---|---|---|---|
+| 27c9f6a | 6.2, 4.8, 13.1, 4.1, 3.0, 3.0, 8.0 | 71.6 | 20.2 |
+| b1556bb: IDs only for verified candidates; templates indexed | 5.7, 3.6, 3.0, 2.9, 2.8, 3.3, 8.4 | 59.6 | 5.9 |
+
+So a common word under a LIMIT is still some 4 ms slower than without an index. One thread indexes a node's terms, and
+at 2.4 million triples/s it was 3 million terms behind when the load ended.
+
+## Costs elsewhere
+
+b1556bb with `--text-index` off and on, three alternating runs on the same 3 nodes. The latencies are from 10 s with
+2,000 queries/s, 2,000 commits/s and a load of 300,000 triples/s.
+
+| | Off | On |
+|---|---|---|
+| Load of 20 million triples, s | 11.4, 10.3, 10.2 | 10.7, 10.0, 10.4 |
+| Query p99, ms | 6.1, 5.0, 5.6 | 6.0, 4.9, 5.3 |
+| Commit p50, ms | 2.9, 2.6, 2.8 | 2.8, 2.6, 2.7 |
+| Commit p99, ms | 9.5, 8.0, 8.7 | 10.4, 7.8, 10.4 |
+| Slowest commit, ms | 19, 22, 28 | 31, 30, 36 |
+
+The slowest commit was slower in each pair, and p99 in two of three; the cause was not examined. These cores had idle
+time. The index takes about 7% of a node's CPU time for a load (3.9 of 55 s, from separate runs).
 
 ## Not built
 
