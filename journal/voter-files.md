@@ -86,6 +86,21 @@ exchange covers a voter that the cluster has removed. A replica accepts a hash m
 leader, since another voter may be the odd one. The node leaves a marker, because the evidence ends
 when the cluster releases that part of its log.
 
+## What the simulation finds
+
+Seeds that fail out of 150 when one check is removed; all 150 pass with none removed:
+
+| Removed | Failed seeds |
+|---|---|
+| The comparison of a segment's tail with the mark, and the shape of the tail | 17 |
+| The checks for a missing store and a missing log | 7 |
+| The comparison of file stamps | 7 |
+| The comparison of the lexicon with the checkpoint's term counts | 6 |
+| The rewrite after a failed fsync | 7 |
+
+Three of 2,500 further seeds showed a node that gave up its identity needlessly. A node that has just
+joined had recorded no peer yet, and so took itself for unable to copy a log.
+
 ## Elections when a zone returns
 
 On 48 machines a leader was deposed when a zone came back. No logs of that run exist, so the cause is
