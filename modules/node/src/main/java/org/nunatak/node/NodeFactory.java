@@ -162,7 +162,7 @@ public final class NodeFactory {
   private void handleAnswers(List<Discovery.Announcement> answers, int askedCount) {
     for (Discovery.Announcement answer : answers) {
       if (answer.clusterId() != 0) {
-        createNode(answer.clusterId(), false, List.of());
+        createNode(answer.clusterId(), false, List.of(requireNonNull(answer.self())));
         return;
       }
     }

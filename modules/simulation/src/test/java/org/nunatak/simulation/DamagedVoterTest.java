@@ -120,6 +120,20 @@ final class DamagedVoterTest {
     assertThat(soleDisk.getFileSizes().keySet()).containsAll(expectedPaths);
   }
 
+  @Test
+  void keepsTheIdentityOfANodeThatLosesItsLogJustAfterJoining() {
+    Member member = cluster.addMember();
+    simulation.runUntil(() -> member.getSession() != null, Duration.ofSeconds(10));
+    long expectedNodeId = member.getNodeId();
+    member.getMachine().kill();
+
+    member.getMachine().getDisk().deletePath(member.getStorePath() + "/log");
+    cluster.startMember(member);
+    recovery.awaitSettled();
+
+    assertThat(member.getNodeId()).isEqualTo(expectedNodeId);
+  }
+
   private Member startCluster() {
     cluster.start();
     return requireNonNull(cluster.findMember(recovery.awaitSettled().leaderId()));
