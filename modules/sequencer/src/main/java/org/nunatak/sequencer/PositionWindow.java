@@ -3,7 +3,6 @@ package org.nunatak.sequencer;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.LongConsumer;
 
 /** Maps hashes to the latest position at which they occurred, forgetting the oldest in bulk. */
 final class PositionWindow {
@@ -56,23 +55,6 @@ final class PositionWindow {
       }
     }
     return 0;
-  }
-
-  /** Passes each hash that occurred after {@code afterPosition} to {@code consumer}. */
-  void forEachAfter(long afterPosition, LongConsumer consumer) {
-    for (Generation generation : generations) {
-      if (generation.lastPosition <= afterPosition) {
-        break;
-      }
-      generation
-          .positionsByHash
-          .long2LongEntrySet()
-          .fastForEach(entry -> {
-            if (entry.getLongValue() > afterPosition) {
-              consumer.accept(entry.getLongKey());
-            }
-          });
-    }
   }
 
   /** Returns the position after which no occurrence has been forgotten. */

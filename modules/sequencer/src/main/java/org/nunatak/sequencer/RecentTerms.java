@@ -2,13 +2,8 @@ package org.nunatak.sequencer;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.LongConsumer;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.term.TermBatch;
@@ -21,35 +16,31 @@ import org.nunatak.term.TermIds;
 final class RecentTerms {
   private static final int SMALL_BATCH_SIZE = 256;
 
-  /** 32 MiB, and several seconds of the fastest loads. */
-  private static final int LARGE_BATCH_TERM_LIMIT = 1 << 22;
+  /** On a large node, more terms than all loaders have between their lookups and the log. */
+  private static final long LARGE_BATCH_BYTE_LIMIT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 24 << 20, 256 << 20);
 
   /** Several seconds of commits, which is longer than their lookups lag. */
-  private static final int RECORD_BYTE_LIMIT = 16 << 20;
+  private static final long RECORD_BYTE_LIMIT = LARGE_BATCH_BYTE_LIMIT / 4;
 
   private static final int RECORD_OVERHEAD_BYTES = 200;
-  private static final int FILTER_BITS_PER_TERM = 32;
 
-  private record LargeBatch(long position, long[] sortedFingerprints) {}
+  private final PositionWindow smallBatches = new PositionWindow(3 << 13, 16);
 
-  private final PositionWindow smallBatches = new PositionWindow(1 << 12, 64);
-
-  /** Newest first. */
-  private final Deque<LargeBatch> largeBatches = new ArrayDeque<>();
+  private final BatchWindow largeBatches;
 
   private final SequencedMap<Long, LogRecord.Intern> recordsByPosition = new LinkedHashMap<>();
   private long recordByteCount;
-  private long largeBatchTermCount;
-  private long largeBatchHorizon;
 
   /** Creates a window that knows nothing about the log up to {@code lastPosition}. */
   RecentTerms(long lastPosition) {
-    largeBatchHorizon = lastPosition;
+    largeBatches =
+        new BatchWindow(lastPosition, LARGE_BATCH_BYTE_LIMIT / BatchWindow.BYTES_PER_TERM);
   }
 
   /** Returns the position after which no term has been forgotten. */
   long getHorizon() {
-    return Math.max(smallBatches.getHorizon(), largeBatchHorizon);
+    return Math.max(smallBatches.getHorizon(), largeBatches.getHorizon());
   }
 
   /** Adds the batch at {@code position}, which must not decrease. */
@@ -58,14 +49,8 @@ final class RecentTerms {
       for (long fingerprint : fingerprints) {
         smallBatches.put(fingerprint, position);
       }
-      return;
-    }
-    largeBatches.addFirst(new LargeBatch(position, sortCopy(fingerprints)));
-    largeBatchTermCount += fingerprints.length;
-    while (largeBatchTermCount > LARGE_BATCH_TERM_LIMIT) {
-      LargeBatch oldest = largeBatches.removeLast();
-      largeBatchTermCount -= oldest.sortedFingerprints().length;
-      largeBatchHorizon = oldest.position();
+    } else {
+      largeBatches.addBatch(fingerprints, position);
     }
   }
 
@@ -96,63 +81,16 @@ final class RecentTerms {
   /** Returns those {@code fingerprints} that occurred after a position from the horizon on. */
   LongSet findMatches(long[] fingerprints, long afterPosition) {
     LongSet matches = new LongOpenHashSet(0);
-    if (fingerprints.length <= SMALL_BATCH_SIZE) {
-      for (long fingerprint : fingerprints) {
-        if (containsAfter(fingerprint, afterPosition)) {
-          matches.add(fingerprint);
-        }
+    for (long fingerprint : fingerprints) {
+      if (smallBatches.getAfter(fingerprint, afterPosition) != 0) {
+        matches.add(fingerprint);
       }
-      return matches;
     }
-    long[] sorted = sortCopy(fingerprints);
-    int mask = Integer.highestOneBit(FILTER_BITS_PER_TERM * sorted.length) - 1;
-    BitSet filter = new BitSet(mask + 1);
-    for (long fingerprint : sorted) {
-      filter.set(Long.hashCode(fingerprint) & mask);
-    }
-    forEachAfter(
-        afterPosition,
-        fingerprint -> {
-          if (filter.get(Long.hashCode(fingerprint) & mask)
-              && Arrays.binarySearch(sorted, fingerprint) >= 0) {
-            matches.add(fingerprint);
-          }
-        });
+    largeBatches.collectMatches(fingerprints, afterPosition, matches);
     return matches;
-  }
-
-  private boolean containsAfter(long fingerprint, long afterPosition) {
-    for (LargeBatch batch : largeBatches) {
-      if (batch.position() <= afterPosition) {
-        break;
-      }
-      if (Arrays.binarySearch(batch.sortedFingerprints(), fingerprint) >= 0) {
-        return true;
-      }
-    }
-    return smallBatches.getAfter(fingerprint, afterPosition) != 0;
-  }
-
-  private void forEachAfter(long afterPosition, LongConsumer consumer) {
-    smallBatches.forEachAfter(afterPosition, consumer);
-    for (LargeBatch batch : largeBatches) {
-      if (batch.position() <= afterPosition) {
-        break;
-      }
-      for (long fingerprint : batch.sortedFingerprints()) {
-        consumer.accept(fingerprint);
-      }
-    }
   }
 
   private static int getByteCount(LogRecord.Intern record) {
     return RECORD_OVERHEAD_BYTES + record.terms().data().length;
-  }
-
-  /** Takes linear time for the sorted fingerprints of a staged batch. */
-  private static long[] sortCopy(long[] fingerprints) {
-    long[] sorted = fingerprints.clone();
-    Arrays.sort(sorted);
-    return sorted;
   }
 }
