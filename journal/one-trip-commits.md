@@ -74,7 +74,7 @@ and 8 bytes per term, none of which is logged. If fingerprints match, a `SkipSta
 reference lists them. The loader's final lookup finds the dropped terms, or submits them again.
 
 A lookup is repeated only if one of its own terms was minted meanwhile, or if it is older than the leader's
-window: 262,144 terms of small batches and 4 million of large ones. A refusal appends nothing, so it cannot
+[window](#the-leaders-window). A refusal appends nothing, so it cannot
 cause another. A new leader starts with an empty window, which costs the commits that waited for it one
 lookup each. Rebuilding the window would need the fingerprints in the log, to save one round after an election.
 
@@ -94,7 +94,7 @@ On 48 machines the lookups were then the largest share of all calls: 15,600 per 
 A stale lookup misses the terms of the last commits, such as the literal that the next revision retracts. The
 leader therefore keeps its recent term records and fills in those IDs itself, after comparing the bytes.
 
-A tail takes 4 bytes per term, within an eighth of the term cache. It continues whatever prefix of the shard
+A tail takes 8 bytes per term, within an eighth of the term cache. It continues whatever prefix of the shard
 the node has, and a shard whose tail does not fit is looked up as before. So is a term that exists and is not
 known locally. A node polls only while it has more such terms than there are ranges to poll.
 
@@ -104,6 +104,35 @@ known locally. A node polls only while it has more such terms than there are ran
 | Tails | 16.0 | 19.1 | 0.2 |
 
 After an election the tails are too old for the new leader, and lookups return for up to 2 s.
+
+That version did nothing on real clusters: 24 machines still made 3 lookups per commit. The simulated lexicon
+had been small enough to fit into the tails whole. Reading the code gave four causes.
+
+| Cause | Change |
+|---|---|
+| Tails started at index 0, so a lexicon above 20 million terms exceeded their limit | They continue the read copies. A test now uses a lexicon that exceeds the limit |
+| A replacement retracts terms of the last minute. Their hashes were in the tails, which proved nothing | A tail also holds each term's index. That gives an ID, and the copies' recent terms confirm its bytes |
+| Polls ran on the three background threads, behind compactions | They run on the I/O threads |
+| An update with variables looked up the constants of its `INSERT` template at the snapshot | Constants that are only inserted travel with the commit |
+
+A node without a copy of a shard still asks its replicas, unless the whole shard fits into a tail.
+
+## The leader's window
+
+The window first kept each large batch as a sorted array. A commit searched every array after its lookup, and a
+large batch scanned all their terms. Both costs grow with the lag of lookups, which grows when the leader is
+busy. That is the likely reason why 48 machines loaded 500 million triples in 172 s, where an earlier build on
+another cluster took 107 s: 40 batches per second would have taken over half of the control thread. The loaders
+also hold about 4 million terms between lookup and log, which was the size of the window.
+
+Consecutive batches now share a Bloom filter, and the window takes 1/32 of the heap: 16 million terms with 6 GB. One
+hash table of all fingerprints was not built: a cache miss per term would cost more than the old scan whenever the lag is short.
+
+| CPU time in a scratch loop, one run on a busy machine | Before: per batch; per commit of 7 terms | After |
+|---|---|---|
+| Batches of 25,000 terms, lookups 2 million terms old | 14.5 ms; 168 us | 3.5 ms; 3.1 us |
+| Batches of 5,000, the same lag | 12.8 ms; 568 us | 3.1 ms; 6.6 us |
+| Batches of 5,000, lookups 200,000 terms old | 1.4 ms; 34 us | 0.4 ms; 1.4 us |
 
 ## No snapshot for a write that reads nothing
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Placeholders;
@@ -11,10 +12,12 @@ import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /** Looks terms up, and describes the absent ones so that the leader can predict their IDs. */
@@ -42,7 +45,7 @@ final class NewTermFinder {
   NewTermFinder(
       GatewayContext context, RangeReader rangeReader, MintedTermReader reader, long tailBytes) {
     this.context = context;
-    tails = new ShardTails(context, rangeReader, _ -> 0, tailBytes);
+    tails = new ShardTails(context, rangeReader, tailBytes);
     this.reader = reader;
     lookupRead =
         new ShardedRead<>(
@@ -91,6 +94,7 @@ final class NewTermFinder {
       return CompletableFuture.completedFuture(
           createResult(terms, new Lookup(appliedPosition, values)));
     }
+    PrefixSearch prefixes = usesTails ? context.getCopies().searchPrefixes(terms) : null;
     LongAccumulator lookupPosition = new LongAccumulator(Math::min, Long.MAX_VALUE);
     IntArrayList indexes = new IntArrayList();
     IntArrayList shards = new IntArrayList();
@@ -107,11 +111,10 @@ final class NewTermFinder {
       if (values[index] != TermIds.UNBOUND) {
         continue;
       }
-      ShardTail tail = usesTails ? tails.requestTail(shard) : null;
-      if (tail != null && tail.provesAbsence(ShardTail.computeHash(terms, index), 0)) {
-        values[index] = ~tail.endIndex();
-        lookupPosition.accumulate(tail.position());
-      } else {
+      if (prefixes != null) {
+        values[index] = findInCopies(terms, index, prefixes, lookupPosition::accumulate);
+      }
+      if (values[index] == TermIds.UNBOUND) {
         indexes.add(index);
         shards.add(shard);
       }
@@ -135,6 +138,32 @@ final class NewTermFinder {
                 });
     return remoteLookup.thenApply(
         _ -> createResult(terms, new Lookup(lookupPosition.get(), values)));
+  }
+
+  /**
+   * Returns the {@link Lookup} value of the term at {@code index}, or 0 if only a replica can tell.
+   * For an absent term, {@code positionConsumer} receives the position at which it was absent.
+   */
+  private long findInCopies(
+      TermBatch terms, int index, PrefixSearch prefixes, LongConsumer positionConsumer) {
+    int shard = TermShards.getShard(terms, index);
+    ShardTail tail = tails.requestTail(shard);
+    if (prefixes.ids()[index] != TermIds.UNBOUND
+        || tail == null
+        || !tail.completesPrefix(prefixes.termCountByShard()[shard])) {
+      return prefixes.ids()[index];
+    }
+    long counter = tail.findIndex(ShardTail.computeHash(terms, index));
+    if (counter == ShardTail.NO_INDEX) {
+      positionConsumer.accept(tail.position());
+      return ~tail.endIndex();
+    }
+    long id = TermIds.createMintedId(terms.data()[terms.getStart(index)], counter, shard);
+    TermBatchBuilder recentTerm =
+        new TermBatchBuilder(1, terms.getEnd(index) - terms.getStart(index));
+    context.getCopies().copyRecentTerm(id, recentTerm);
+    recentTerm.finishTerm();
+    return terms.isEqual(index, recentTerm.buildView(), 0) ? id : TermIds.UNBOUND;
   }
 
   private static long[] lookUpTerms(Lexicon lexicon, TermBatch terms, SearchStarts starts) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Range;
@@ -22,16 +21,16 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
- * Follows the ends of the lexicon shards that other nodes store, so that a commit needs no request
- * to learn that a term is new (journal/one-trip-commits.md). A tail states absence as of a log
- * position, like a lagging replica, and the leader checks everything after it. Thread-safe.
+ * Follows the terms of remote lexicon shards that the read copies lack, so that a commit needs no
+ * request to learn that a term is new (journal/one-trip-commits.md). A tail states absence as of a
+ * log position, like a lagging replica, and the leader checks everything after it. Thread-safe.
  */
 final class ShardTails {
   /** Well within the leader's window of recent terms. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   /** The most terms of one shard in a response. */
-  private static final int CHUNK_TERM_LIMIT = 1 << 14;
+  private static final int CHUNK_TERM_LIMIT = 1 << 13;
 
   private static final int READ_BYTE_LIMIT = 64 << 10;
 
@@ -42,10 +41,10 @@ final class ShardTails {
   record Response(long position, List<Chunk> chunks) {}
 
   /** The hashes from the requested index on, of a shard that has {@code termCount} terms. */
-  record Chunk(int shard, long termCount, int[] sortedHashes) {}
+  record Chunk(int shard, long termCount, int[] hashes) {}
 
   private final GatewayContext context;
-  private final IntToLongFunction prefixTermCounts;
+
   private final long shardTermLimit;
   private final RangeReader.Operation<Request, Response> tailRead;
   private final AtomicReferenceArray<ShardTail> tails =
@@ -56,19 +55,17 @@ final class ShardTails {
   /** What the last poll reported. Used by one poll at a time. */
   private final long[] termCountByShard = new long[TermIds.SHARD_COUNT];
 
-  /** {@code prefixTermCounts} gives the number of first terms of a shard that this node has. */
-  ShardTails(
-      GatewayContext context,
-      RangeReader reader,
-      IntToLongFunction prefixTermCounts,
-      long byteLimit) {
+  /**
+   * Polls use the I/O executor, because behind a compaction they would outlast the leader's window.
+   */
+  ShardTails(GatewayContext context, RangeReader reader, long byteLimit) {
     this.context = context;
-    this.prefixTermCounts = prefixTermCounts;
-    shardTermLimit = byteLimit / Integer.BYTES / TermIds.SHARD_COUNT;
+
+    shardTermLimit = byteLimit / ShardTail.BYTES_PER_TERM / TermIds.SHARD_COUNT;
     tailRead =
         reader.register(
             RpcMethod.ofBulk("lexicon.readTails", Request.class, Response.class),
-            context.environment().getBackgroundExecutor(),
+            context.environment().getIoExecutor(),
             ShardTails::readTails);
     for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
       tails.set(shard, ShardTail.createEmpty(0));
@@ -93,7 +90,7 @@ final class ShardTails {
 
   private void schedulePoll() {
     Futures.delay(context.loop(), POLL_INTERVAL)
-        .thenComposeAsync(_ -> pollTails(), context.environment().getBackgroundExecutor())
+        .thenComposeAsync(_ -> pollTails(), context.environment().getIoExecutor())
         .whenComplete((_, _) -> schedulePoll());
   }
 
@@ -111,7 +108,7 @@ final class ShardTails {
         .read(RangeReader.ANY_SNAPSHOT, spans, _ -> request, POLL_INTERVAL)
         .thenAcceptAsync(
             parts -> parts.forEach(part -> addResponse(part.response())),
-            context.environment().getBackgroundExecutor());
+            context.environment().getIoExecutor());
   }
 
   /** Trims the tails, and returns the remote ranges that have a shard whose tail fits the limit. */
@@ -119,7 +116,7 @@ final class ShardTails {
     SpanSet served = context.replica().getServedSpans();
     IntArrayList shards = new IntArrayList();
     for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
-      long prefixTermCount = prefixTermCounts.applyAsLong(shard);
+      long prefixTermCount = context.getCopies().getTermCount(shard);
       boolean isPolled =
           !served.containsShard(shard)
               && termCountByShard[shard] - prefixTermCount <= shardTermLimit;
@@ -139,10 +136,10 @@ final class ShardTails {
   private void addResponse(Response response) {
     for (Chunk chunk : response.chunks()) {
       ShardTail tail = tails.get(chunk.shard());
-      boolean isComplete = tail.endIndex() + chunk.sortedHashes().length >= chunk.termCount();
+      boolean isComplete = tail.endIndex() + chunk.hashes().length >= chunk.termCount();
       tails.set(
           chunk.shard(),
-          tail.append(chunk.sortedHashes(), isComplete ? response.position() : tail.position()));
+          tail.append(chunk.hashes(), isComplete ? response.position() : tail.position()));
       termCountByShard[chunk.shard()] = chunk.termCount();
     }
   }
@@ -175,7 +172,7 @@ final class ShardTails {
         hashes[count++] = ShardTail.computeHash(terms, index);
       }
     }
-    Arrays.sort(hashes);
+
     return new Chunk(shard, termCount, hashes);
   }
 }

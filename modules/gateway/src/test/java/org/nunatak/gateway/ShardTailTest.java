@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ShardTailTest {
   /** The term at each index has that index as its hash. The prefix grows, and sometimes shrinks. */
   @Test
-  void provesAbsenceOnlyOfTermsThatTheShardLacked() {
+  void findsEachTermAfterThePrefix() {
     RandomGenerator random = new SplittableRandom(1);
     ShardTail tail = ShardTail.createEmpty(0);
     int termCount = 0;
@@ -23,20 +23,34 @@ class ShardTailTest {
       assertThat(tail.endIndex()).isEqualTo(termCount);
       assertThat(tail.endIndex() - tail.firstIndex()).isLessThan(2 * 22_000);
       assertThat(tail.parts()).hasSizeLessThan(16);
-      assertThat(tail.provesAbsence(termCount, prefixTermCount)).isTrue();
+      assertThat(tail.completesPrefix(prefixTermCount)).isTrue();
+      assertThat(tail.findIndex(termCount)).isEqualTo(ShardTail.NO_INDEX);
       for (int index = prefixTermCount; index < termCount; index += 1 + random.nextInt(100)) {
-        assertThat(tail.provesAbsence(index, prefixTermCount)).isFalse();
+        assertThat(tail.findIndex(index)).isEqualTo(index);
       }
     }
   }
 
   @Test
-  void provesNothingWithoutAPositionOrAcrossAGap() {
+  void completesNoPrefixWithoutAPositionOrAcrossAGap() {
     ShardTail tail = ShardTail.createEmpty(10);
 
-    assertThat(tail.provesAbsence(1, 10)).isFalse();
-    assertThat(tail.append(new int[0], 5).provesAbsence(1, 10)).isTrue();
-    assertThat(tail.append(new int[0], 5).provesAbsence(1, 9)).isFalse();
-    assertThat(tail.append(new int[0], 5).continuePrefix(11).provesAbsence(1, 11)).isFalse();
+    assertThat(tail.completesPrefix(10)).isFalse();
+    assertThat(tail.append(new int[0], 5).completesPrefix(10)).isTrue();
+    assertThat(tail.append(new int[0], 5).completesPrefix(9)).isFalse();
+    assertThat(tail.append(new int[0], 5).continuePrefix(11).completesPrefix(10)).isFalse();
+    assertThat(tail.append(new int[0], 5).continuePrefix(11).completesPrefix(11)).isTrue();
+  }
+
+  @Test
+  void findsNegativeHashesAtIndexesBeyond32Bits() {
+    long firstIndex = (1L << 33) - 2;
+    int[] hashes = {7, -1, Integer.MIN_VALUE, 0, Integer.MAX_VALUE};
+    ShardTail tail = ShardTail.createEmpty(firstIndex).append(hashes, 1);
+
+    for (int offset = 0; offset < hashes.length; offset++) {
+      assertThat(tail.findIndex(hashes[offset])).isEqualTo(firstIndex + offset);
+    }
+    assertThat(tail.findIndex(-2)).isEqualTo(ShardTail.NO_INDEX);
   }
 }

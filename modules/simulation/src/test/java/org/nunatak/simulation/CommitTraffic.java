@@ -60,6 +60,7 @@ final class CommitTraffic {
   private static final int QUAD_COUNT = 12;
   private static final int NEW_TERM_COUNT = 4;
   private static final int LOAD_BATCH_TERM_COUNT = 1000;
+  private static final int COPY_LOOKUP_COUNT = 1000;
 
   private final RunContext context;
   private final Simulation simulation;
@@ -67,6 +68,7 @@ final class CommitTraffic {
   private final LongArrayList latencyNanos = new LongArrayList();
   private double separateTermFraction;
   private int committedTermCount;
+  private boolean reusesTerms;
   private int loadedTermCount;
   private int runningCount;
   private int failureCount;
@@ -84,7 +86,7 @@ final class CommitTraffic {
             Duration.ofHours(1),
             defaults.rangeByteLimit(),
             true,
-            0,
+            defaults.localCopyByteLimit(),
             0,
             defaults.relayThreshold());
     context = RunContext.create(Scenario.createLarge(seed, nodeCount, settings), _ -> {});
@@ -95,7 +97,7 @@ final class CommitTraffic {
         .addSubmissionListener((_, _, response) ->
             repeatedLookupCount += response instanceof Submission.LookupRequired ? 1 : 0);
     context.cluster().setHaltListener(new NoInternalErrors(context)::checkHalt);
-    context.cluster().setTermCacheBytes(8 << 20);
+    context.cluster().setTermCacheBytes(16 << 20);
     context.cluster().start();
     waitUntilSettled();
     spreadRanges(nodeCount);
@@ -129,6 +131,30 @@ final class CommitTraffic {
         });
   }
 
+  /** Mints {@code termCount} terms, and makes all nodes copy the lexicon, as queries would. */
+  void copyLexicon(int termCount) {
+    for (int first = 0; first < termCount; first += LOAD_BATCH_TERM_COUNT) {
+      TermBatch terms = createTerms("copied", first, LOAD_BATCH_TERM_COUNT);
+      simulation.await(
+          pickSession().call("intern", gateway -> gateway.getTermResolver().internTerms(terms)));
+    }
+    for (Session session : context.cluster().listSessions()) {
+      for (int count = 0; count < COPY_LOOKUP_COUNT; count++) {
+        session
+            .getNode()
+            .getGateway()
+            .getReadCopies()
+            .recordLookup(IndexOrder.SPO, new Key(drawId(), 0, 0, 0));
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Makes each commit also use a term of a random earlier one, as a replacement does. */
+  void reuseTerms() {
+    reusesTerms = true;
+  }
+
   Member findLeader() {
     return context.cluster().findMember(waitUntilSettled().leaderId());
   }
@@ -159,7 +185,14 @@ final class CommitTraffic {
   }
 
   private void startCommit() {
-    TermBatch terms = createTerms("committed", committedTermCount, NEW_TERM_COUNT);
+    IntStream reusedNumbers =
+        reusesTerms ? IntStream.of(random.nextInt(committedTermCount)) : IntStream.empty();
+    TermBatch terms =
+        createTerms(
+            "committed",
+            IntStream.concat(
+                IntStream.range(committedTermCount, committedTermCount + NEW_TERM_COUNT),
+                reusedNumbers));
     committedTermCount += NEW_TERM_COUNT;
     long subject = drawId();
     long[] quads = new long[QUAD_COUNT * IndexOrder.COLUMN_COUNT];
@@ -167,7 +200,7 @@ final class CommitTraffic {
       int offset = index * IndexOrder.COLUMN_COUNT;
       quads[offset] = subject;
       quads[offset + 1] = drawId();
-      quads[offset + 2] = index < NEW_TERM_COUNT ? Placeholders.create(index) : drawId();
+      quads[offset + 2] = index < terms.getCount() ? Placeholders.create(index) : drawId();
     }
     Transaction transaction = new Transaction(null, 0, quads, new long[0], terms);
     boolean internsFirst = random.nextDouble() < separateTermFraction;
@@ -229,8 +262,12 @@ final class CommitTraffic {
   }
 
   private static TermBatch createTerms(String origin, int firstNumber, int count) {
+    return createTerms(origin, IntStream.range(firstNumber, firstNumber + count));
+  }
+
+  private static TermBatch createTerms(String origin, IntStream numbers) {
     return TermBatch.fromNodes(
-        IntStream.range(firstNumber, firstNumber + count)
+        numbers
             .mapToObj(number ->
                 NodeFactory.createLiteralString(
                     "a literal, %s as number %d".formatted(origin, number)))

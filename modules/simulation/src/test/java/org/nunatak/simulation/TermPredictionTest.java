@@ -11,6 +11,21 @@ final class TermPredictionTest {
   private static final int COMMITS_PER_SECOND = 2000;
 
   @Test
+  void readCopiesReplaceTheLookupsInALexiconThatExceedsTheTails() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    traffic.copyLexicon(250_000);
+    traffic.startLoad(Duration.ofMillis(200));
+    traffic.runCommits(300, Duration.ofSeconds(6));
+    traffic.reuseTerms();
+
+    CommitTraffic.Result result = traffic.runCommits(300, Duration.ofSeconds(3));
+
+    assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
+    assertThat(result.repeatedLookupCount()).isZero();
+    assertThat(result.failureCount()).isZero();
+  }
+
+  @Test
   void onlyAChangeOfLeaderRepeatsLookups() {
     CommitTraffic traffic = new CommitTraffic(1, 9);
     traffic.setSeparateTermFraction(0.25);

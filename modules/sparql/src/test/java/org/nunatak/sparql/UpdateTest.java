@@ -186,6 +186,18 @@ class UpdateTest {
   }
 
   @Test
+  void anInsertedConstantEqualsTheStoredTermThatThePatternFinds() {
+    cluster.runUpdate("INSERT DATA { :a :p 'kept', 'old' }");
+
+    cluster.runUpdate("DELETE { :a :p ?o } INSERT { :a :p 'kept', 'new' } WHERE { :a :p ?o }");
+    cluster.runUpdate(
+        "INSERT { :b :p 'kept', 'newer', ?o } WHERE { :a :p ?o }; DELETE { ?s :p 'kept' } WHERE { ?s :p 'newer' }");
+
+    assertThat(cluster.selectLines("SELECT ?s ?o { ?s :p ?o }"))
+        .containsExactlyInAnyOrder(":a \"kept\"", ":a \"new\"", ":b \"new\"", ":b \"newer\"");
+  }
+
+  @Test
   void newTermsOfASmallOperationJoinALargeUpdate() {
     String values =
         IntStream.range(0, 250).mapToObj(Integer::toString).collect(Collectors.joining(" "));

@@ -6,6 +6,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
+import org.nunatak.cluster.TermShards;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.PreparedQuery;
@@ -46,6 +47,17 @@ public final class Evaluation {
 
   public Evaluation setParameters(TermBatch parameters) {
     return setParameterIds(terms.resolveTerms(parameters));
+  }
+
+  /**
+   * Like the other form, but looks only the parameters at {@code resolvedIndexes} up in the store.
+   */
+  public Evaluation setParameters(TermBatch parameters, int[] resolvedIndexes) {
+    if (resolvedIndexes.length == parameters.getCount()) {
+      return setParameters(parameters);
+    }
+    terms.resolveTerms(TermShards.select(parameters, resolvedIndexes));
+    return setParameterIds(terms.registerTerms(parameters));
   }
 
   Evaluation setParameterIds(long[] ids) {

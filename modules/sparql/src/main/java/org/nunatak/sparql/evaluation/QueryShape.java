@@ -84,11 +84,7 @@ public final class QueryShape {
   }
 
   public Evaluation bindParameters(Evaluation evaluation, TermBatch parameters) {
-    if (resolvedParameterIndexes.length == parameters.getCount()) {
-      return evaluation.setParameters(parameters);
-    }
-    evaluation.getTerms().resolveTerms(selectResolvedParameters(parameters));
-    return evaluation.setParameterIds(evaluation.getTerms().registerTerms(parameters));
+    return evaluation.setParameters(parameters, resolvedParameterIndexes);
   }
 
   /** Returns the dataset that the query's text gives. */

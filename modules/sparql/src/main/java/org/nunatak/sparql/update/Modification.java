@@ -1,6 +1,10 @@
 package org.nunatak.sparql.update;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.Op;
@@ -13,8 +17,17 @@ import org.nunatak.sparql.evaluation.QuadTemplate;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.storage.IndexOrder;
 
-/** A compiled DELETE template, INSERT template and pattern. Thread-safe. */
-record Modification(PreparedQuery plan, QuadTemplate deleted, QuadTemplate inserted) {
+/**
+ * A compiled DELETE template, INSERT template and pattern. Thread-safe.
+ *
+ * @param resolvedParameterIndexes excludes the parameters that are only inserted as subjects or
+ *     objects. Those are often new, and proving that at the snapshot takes a round trip
+ */
+record Modification(
+    PreparedQuery plan,
+    QuadTemplate deleted,
+    QuadTemplate inserted,
+    int[] resolvedParameterIndexes) {
   static Modification compileModification(
       QueryEngine engine,
       Op pattern,
@@ -26,10 +39,18 @@ record Modification(PreparedQuery plan, QuadTemplate deleted, QuadTemplate inser
     List<Var> variables =
         QuadTemplate.findVariables(
             Stream.concat(deletedNodes.stream(), insertedNodes.stream()).toList(), parameters);
+    PreparedQuery plan = engine.prepareQuery(pattern, variables, parameters);
+    Set<Node> resolvedNodes = new HashSet<>(deletedNodes);
+    inserted.forEach(
+        quad -> Collections.addAll(resolvedNodes, quad.getPredicate(), quad.getGraph()));
     return new Modification(
-        engine.prepareQuery(pattern, variables, parameters),
+        plan,
         new QuadTemplate(deletedNodes, IndexOrder.COLUMN_COUNT, variables, parameters),
-        new QuadTemplate(insertedNodes, IndexOrder.COLUMN_COUNT, variables, parameters));
+        new QuadTemplate(insertedNodes, IndexOrder.COLUMN_COUNT, variables, parameters),
+        IntStream.range(0, parameters.size())
+            .filter(
+                index -> plan.needsStoreId(index) || resolvedNodes.contains(parameters.get(index)))
+            .toArray());
   }
 
   /**

@@ -140,7 +140,10 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Applies the templates to each solution of the pattern in the state before this call. */
   void modifyStatements(Modification modification, DatasetClause dataset, TermBatch parameters) {
-    Evaluation evaluation = createEvaluation().setDataset(dataset).setParameters(parameters);
+    Evaluation evaluation =
+        createEvaluation()
+            .setDataset(dataset)
+            .setParameters(parameters, modification.resolvedParameterIndexes());
     TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
     ResultSink deleter =
         modification
