@@ -13,6 +13,7 @@ import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -86,7 +87,18 @@ final class TransactionService {
     }
 
     CompletableFuture<Long> start() {
-      return newTermFinder.findCommitTerms(unknownTerms).thenCompose(this::submitRecord);
+      CommitTimer timer = context.environment().getCommitTimer();
+      return newTermFinder
+          .findCommitTerms(unknownTerms)
+          .thenCompose(lookup -> {
+            long submissionNanos = context.loop().getNanoTime();
+            timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
+            return submitRecord(lookup)
+                .whenComplete((_, _) ->
+                    timer.recordPhase(
+                        CommitTimer.Phase.SUBMISSION,
+                        context.loop().getNanoTime() - submissionNanos));
+          });
     }
 
     private CompletableFuture<Long> repeatLookup(long position) {

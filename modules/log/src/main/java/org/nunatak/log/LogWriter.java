@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 
@@ -19,6 +20,7 @@ final class LogWriter {
   private final Executor markExecutor;
   private final LongSupplier commitPositionSupplier;
   private final Runnable syncListener;
+  private final CommitTimer timer;
 
   private List<Runnable> queuedWrites = new ArrayList<>();
   private List<Runnable> queuedCallbacks = new ArrayList<>();
@@ -45,6 +47,7 @@ final class LogWriter {
     this.loop = loop;
     syncExecutor = environment.createSyncExecutor("log-sync");
     markExecutor = environment.getIoExecutor();
+    timer = environment.getCommitTimer();
     this.commitPositionSupplier = commitPositionSupplier;
     this.syncListener = syncListener;
     queuedPosition = lastPosition;
@@ -127,9 +130,11 @@ final class LogWriter {
     openRun = null;
     writingPosition = queuedPosition;
     long commitPosition = Math.min(commitPositionSupplier.getAsLong(), writingPosition);
+    long startNanos = loop.getNanoTime();
     syncExecutor.execute(() -> {
       writes.forEach(Runnable::run);
       files.writeMark(commitPosition);
+      timer.recordPhase(CommitTimer.Phase.LOG_SYNC, loop.getNanoTime() - startNanos);
       loop.execute(() -> finishWrites(callbacks));
     });
   }

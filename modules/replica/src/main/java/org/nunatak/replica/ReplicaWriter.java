@@ -15,6 +15,7 @@ import org.nunatak.cluster.PositionWaiters;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.term.TermIds;
@@ -110,20 +111,23 @@ final class ReplicaWriter {
   }
 
   void apply(LogFetch.Advance advance) {
+    long startNanos = loop.getNanoTime();
     if (advance instanceof LogFetch.Reset reset) {
       checkReplaceable(reset);
     }
     if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
       unsyncedAfterPositions.add(applier.getState().position());
-      writeDelivery(advance, unsyncedAfterPositions::removeFirst);
+      CompletableFuture<Void> synced = writeDelivery(advance, unsyncedAfterPositions::removeFirst);
       long syncedPosition = logSyncedPosition.getAsLong();
       if (syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT) {
+        synced.thenRun(() -> recordPhase(CommitTimer.Phase.WAL_SYNC, startNanos));
         storage.wal.flush();
       }
     }
     applier.apply(advance);
     appliedWaiters.advanceTo(advance.position());
     publishProgress();
+    recordPhase(CommitTimer.Phase.APPLY, startNanos);
   }
 
   CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms, SearchStarts starts) {
@@ -186,7 +190,11 @@ final class ReplicaWriter {
     }
   }
 
-  private void writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
+  private void recordPhase(CommitTimer.Phase phase, long startNanos) {
+    environment.getCommitTimer().recordPhase(phase, loop.getNanoTime() - startNanos);
+  }
+
+  private CompletableFuture<Void> writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
     CompletableFuture<Void> synced =
         storage.wal.append(new WalRecord.Delivery(loggedPosition, advance));
     loggedPosition = advance.position();
@@ -201,6 +209,7 @@ final class ReplicaWriter {
           publishProgress();
         },
         environment::halt);
+    return synced;
   }
 
   private void startCheckpointIfNeeded() {

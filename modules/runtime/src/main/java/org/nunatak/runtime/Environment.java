@@ -26,6 +26,10 @@ public interface Environment {
   /** Returns a thread-safe source of randomness. */
   RandomGenerator getRandom();
 
+  default CommitTimer getCommitTimer() {
+    return CommitTimer.NONE;
+  }
+
   /** Stops the node at once, after a violated invariant or a disk failure. */
   void halt(Throwable cause);
 }

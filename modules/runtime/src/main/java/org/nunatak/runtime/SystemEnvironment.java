@@ -39,6 +39,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       new LockedRandom(new SplittableRandom(new SecureRandom().nextLong()));
   private final ThreadPoolExecutor ioExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
+  private volatile CommitTimer commitTimer = CommitTimer.NONE;
 
   /** Creates an environment whose halt ends the process. */
   public SystemEnvironment(Path dataDirectory) {
@@ -87,6 +88,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public CommitTimer getCommitTimer() {
+    return commitTimer;
+  }
+
+  /** Must be called before the node starts. */
+  public void setCommitTimer(CommitTimer timer) {
+    commitTimer = timer;
   }
 
   @Override

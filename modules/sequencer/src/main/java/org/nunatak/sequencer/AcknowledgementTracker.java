@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Submission;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -28,6 +29,8 @@ final class AcknowledgementTracker {
     final long startNanos;
     final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
     int durableRangeCount;
+    boolean isCommitted;
+    long commitNanos;
 
     Pending(Submission.Committed result, List<Range> ranges, long lastEpoch, long startNanos) {
       this.result = result;
@@ -40,6 +43,7 @@ final class AcknowledgementTracker {
 
   private final CommittedLog committedLog;
   private final NodeTracker nodes;
+  private final CommitTimer timer;
   private final List<Pending> pending = new ArrayList<>();
 
   /** What {@link NodeTracker#findDurablePosition} has returned during the current pass. */
@@ -47,9 +51,10 @@ final class AcknowledgementTracker {
 
   private long snapshot;
 
-  AcknowledgementTracker(CommittedLog committedLog, NodeTracker nodes) {
+  AcknowledgementTracker(CommittedLog committedLog, NodeTracker nodes, CommitTimer timer) {
     this.committedLog = committedLog;
     this.nodes = nodes;
+    this.timer = timer;
     // An earlier leader may have acknowledged or issued anything up to here.
     snapshot = committedLog.getHead().position();
   }
@@ -112,6 +117,10 @@ final class AcknowledgementTracker {
     if (head.position() < entry.position) {
       return false;
     }
+    if (!entry.isCommitted) {
+      entry.isCommitted = true;
+      entry.commitNanos = nodes.getNanoTime();
+    }
     RangeMap currentMap = head.state().getRangeMap();
     for (; entry.durableRangeCount < entry.ranges.size(); entry.durableRangeCount++) {
       Range range = entry.ranges.get(entry.durableRangeCount);
@@ -125,6 +134,8 @@ final class AcknowledgementTracker {
       }
     }
     advanceSnapshot(entry.position);
+    timer.recordPhase(CommitTimer.Phase.REPLICATION, entry.commitNanos - entry.startNanos);
+    timer.recordPhase(CommitTimer.Phase.DELIVERY, nodes.getNanoTime() - entry.commitNanos);
     entry.future.complete(entry.result);
     return true;
   }

@@ -4,6 +4,7 @@ import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 
@@ -15,7 +16,8 @@ record LeaderContext(
     CommittedLog committedLog,
     LogAppender appender,
     NodeTracker nodes,
-    Placement placement) {
+    Placement placement,
+    CommitTimer timer) {
 
   /** Returns the state after all appended records. */
   ClusterState getState() {

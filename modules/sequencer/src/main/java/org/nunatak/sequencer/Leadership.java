@@ -11,6 +11,7 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.placement.PlacementAction;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,8 @@ final class Leadership {
 
     heartbeats = new HeartbeatSender(self, transport, context);
     this.context = context;
-    acknowledgements = new AcknowledgementTracker(context.committedLog(), context.nodes());
+    acknowledgements =
+        new AcknowledgementTracker(context.committedLog(), context.nodes(), context.timer());
     admission = new WriteAdmission(context, acknowledgements);
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
@@ -87,7 +89,18 @@ final class Leadership {
     if (phase == Phase.ENDED) {
       return;
     }
-    context.loop().schedule(LeaderTracker.HEARTBEAT_INTERVAL, this::tick);
+    long dueNanos = context.loop().getNanoTime() + LeaderTracker.HEARTBEAT_INTERVAL.toNanos();
+    context
+        .loop()
+        .schedule(
+            LeaderTracker.HEARTBEAT_INTERVAL,
+            () -> {
+              context
+                  .timer()
+                  .recordPhase(
+                      CommitTimer.Phase.LEADER_QUEUE, context.loop().getNanoTime() - dueNanos);
+              tick();
+            });
     context.nodes().refresh();
     acknowledgements.expirePending();
     if (phase == Phase.INCOMPLETE) {

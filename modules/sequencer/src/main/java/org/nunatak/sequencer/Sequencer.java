@@ -21,6 +21,7 @@ import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
@@ -43,6 +44,7 @@ public final class Sequencer implements AutoCloseable {
   private final ReplicatedLog log;
   private final LogServer logServer;
   private final TailServer tailServer;
+  private final CommitTimer timer;
 
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
@@ -68,6 +70,7 @@ public final class Sequencer implements AutoCloseable {
     this.loop = loop;
     this.transport = transport;
     this.self = self;
+    timer = environment.getCommitTimer();
     this.settings = settings;
     history = new SnapshotHistory(settings.retention());
 
@@ -200,7 +203,7 @@ public final class Sequencer implements AutoCloseable {
       NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender);
       LeaderContext context =
           new LeaderContext(
-              loop, settings, log, committedLog, appender, nodes, placementFactory.get());
+              loop, settings, log, committedLog, appender, nodes, placementFactory.get(), timer);
       leadership = new Leadership(self.peer(), transport, context, history, planningExecutor);
       leadership.tick();
     }

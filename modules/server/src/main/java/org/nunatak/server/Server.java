@@ -37,6 +37,7 @@ import org.nunatak.server.http.HttpListener;
 import org.nunatak.server.http.RequestPool;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.CommitMetrics;
 import org.nunatak.server.monitoring.NodeMetrics;
 import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
@@ -129,6 +130,7 @@ public final class Server implements AutoCloseable {
     SystemEnvironment environment =
         new SystemEnvironment(new FileDisk(settings.getDataDirectory()), haltHandler);
     closer.register(environment::close);
+    environment.setCommitTimer(new CommitMetrics(registry));
     NettyTransport transport =
         new NettyTransport(
             NettyTransport.Options.of(shared.host, settings.getInternalPort())

@@ -59,7 +59,16 @@ public record Report(
   public record Traffic(
       Map<String, Double> requestsPerSecond,
       Map<String, Double> roundsPerQuery,
-      Map<Integer, Double> fractionsByMaximumRounds) {}
+      Map<Integer, Double> fractionsByMaximumRounds,
+      Map<String, Phase> commitPhases) {}
+
+  /** The duration of a phase of commits on all nodes. {@code p99Bound} is a histogram's bound. */
+  public record Phase(double mean, double p99Bound) {
+    @Override
+    public String toString() {
+      return String.format(Locale.ROOT, "%.2f (%.0f)", mean, p99Bound);
+    }
+  }
 
   /** The completed loads, including those of the warm-up. */
   public record LoadSummary(int loadCount, long tripleCount, double triplesPerSecond) {}
@@ -106,6 +115,8 @@ public record Report(
           "fraction of queries by read rounds",
           "up to %d: %.3f",
           traffic.fractionsByMaximumRounds());
+      printValues(
+          output, "commit phases in ms, mean (p99 at most)", "%s %s", traffic.commitPhases());
     }
     output.printf(Locale.ROOT, "driver: %.1f cores%n", driverCoreCount);
     problems.forEach(output::println);
@@ -133,7 +144,7 @@ public record Report(
   }
 
   private static void printValues(
-      PrintWriter output, String title, String entryFormat, Map<?, Double> values) {
+      PrintWriter output, String title, String entryFormat, Map<?, ?> values) {
     output.println(
         values.entrySet().stream()
             .map(entry -> String.format(Locale.ROOT, entryFormat, entry.getKey(), entry.getValue()))

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
 
@@ -21,12 +22,17 @@ import org.nunatak.bench.http.HttpResponse;
 final class TrafficReader {
   private static final Pattern SAMPLE =
       Pattern.compile(
-          "^nunatak_(rpc_requests_total|query_read_rounds_total|query_rounds_bucket)\\{\\w+=\"([^\"]+)\"} (\\S+)$",
+          "^nunatak_(rpc_requests_total|query_read_rounds_total|query_rounds_bucket|commit_phase_seconds_sum)\\{\\w+=\"([^\"]+)\"} (\\S+)$",
           Pattern.MULTILINE);
   private static final String REQUESTS = "rpc_requests_total";
   private static final String ROUNDS = "query_read_rounds_total";
   private static final String ROUND_BUCKETS = "query_rounds_bucket";
   private static final String LAST_BUCKET = "+Inf";
+  private static final String PHASE_SECONDS = "commit_phase_seconds_sum";
+  private static final Pattern PHASE_BUCKET =
+      Pattern.compile(
+          "^nunatak_commit_phase_seconds_bucket\\{phase=\"(\\w+)\",le=\"([^\"]+)\"} (\\S+)$",
+          Pattern.MULTILINE);
 
   private final RunContext context;
   private final List<URI> metricsUrls;
@@ -65,7 +71,27 @@ final class TrafficReader {
     return new Report.Traffic(
         divideValues(increases.row(REQUESTS), seconds),
         divideValues(increases.row(ROUNDS), queryCount),
-        fractions);
+        fractions,
+        summarizePhases(increases));
+  }
+
+  /** The row of each phase in {@code increases} has the counts of its buckets. */
+  private static Map<String, Report.Phase> summarizePhases(
+      Table<String, String, Double> increases) {
+    Map<String, Report.Phase> phases = new TreeMap<>();
+    divideValues(increases.row(PHASE_SECONDS), 1e-3)
+        .forEach((name, totalMillis) -> {
+          Map<String, Double> buckets = increases.row(name);
+          double count = buckets.getOrDefault(LAST_BUCKET, 1.0);
+          double p99Seconds =
+              Maps.filterValues(buckets, value -> value >= 0.99 * count).keySet().stream()
+                  .filter(bound -> !bound.equals(LAST_BUCKET))
+                  .mapToDouble(Double::parseDouble)
+                  .min()
+                  .orElse(Double.POSITIVE_INFINITY);
+          phases.put(name, new Report.Phase(totalMillis / count, p99Seconds * 1e3));
+        });
+    return phases;
   }
 
   private static Map<String, Double> divideValues(Map<String, Double> values, double divisor) {
@@ -75,9 +101,8 @@ final class TrafficReader {
   }
 
   private static void addSamples(String text, int sign, Table<String, String, Double> sums) {
-    SAMPLE
-        .matcher(text)
-        .results()
+    Stream.of(SAMPLE, PHASE_BUCKET)
+        .flatMap(pattern -> pattern.matcher(text).results())
         .forEach(sample ->
             sums.row(sample.group(1))
                 .merge(sample.group(2), sign * Double.parseDouble(sample.group(3)), Double::sum));

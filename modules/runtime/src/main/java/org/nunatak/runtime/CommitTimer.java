@@ -1,0 +1,28 @@
+package org.nunatak.runtime;
+
+/** Receives the durations of the phases of commits, for monitoring. Thread-safe. */
+public interface CommitTimer {
+  CommitTimer NONE = (_, _) -> {};
+
+  /** A part of the path of a commit, as one node sees it. */
+  enum Phase {
+    /** On a gateway, per commit: finding the IDs of its terms. */
+    LOOKUP,
+    /** On a gateway, per commit: from then until the leader's answer. */
+    SUBMISSION,
+    /** On the leader, per heartbeat: how late the control loop ran its timer. */
+    LEADER_QUEUE,
+    /** On the leader, per commit: from its admission until the log has committed it. */
+    REPLICATION,
+    /** On the leader, per commit: from then until a majority of each range has reported it. */
+    DELIVERY,
+    /** On a log voter, per batch: writing and fsyncing the log. */
+    LOG_SYNC,
+    /** On any other node, per batch: from its arrival until the write-ahead log has fsynced it. */
+    WAL_SYNC,
+    /** On every node, per batch: applying it. */
+    APPLY
+  }
+
+  void recordPhase(Phase phase, long durationNanos);
+}
