@@ -51,6 +51,9 @@ Replacing a single failed node mixed groups, until [regrouping](#replica-groups-
 
 ## Local copies
 
+This policy (last in commit 9babeba) has been replaced by read copies, which work at any cluster size and which no load
+waits for. Read replicas that it left in a store are removed like those of a range that has cooled.
+
 Five node processes on one 8-core machine, 5 million triples, interactive queries. Replication factor 5
 shows what it is worth to read everything locally; two alternating runs each:
 
@@ -241,3 +244,31 @@ actions in 90 s. With the median of the last five one-second samples as the inpu
 fewer than 10. The price is a reaction about 2 s later; one run of `scenario hot-class` on 8 cores ended at 1.15
 times the mean. That bursts were the whole cause on real machines is a
 guess: that run was not repeated.
+
+## Coming to rest
+
+That guess was incomplete: on 48 machines the balancer still planned changes in each of 18 minutes, also while a node was
+down. The model had bursts of one second. With Zipf-skewed keys and four concurrent bursts of 1 to 9 s, as from four
+analytic clients, it reproduces the fault. Actions in five minutes, after five minutes of the same traffic:
+
+| Nodes; read work per second | Median of 5 samples, then an average | Estimate held between two percentiles |
+|---|---|---|
+| 48; 200,000 | 3,349 | 28 |
+| 201; 200,000 | 4,391 | 0 |
+| 48; 1,000 | 3,259 | 0, by the new floor alone |
+
+The proof that moves end assumes constant inputs. Any average keeps moving, and among thousands of ranges one always crosses
+a threshold. The estimate now stays where it is until it lies outside the 10th to 90th percentile of 20 samples. The price is
+that a hot range is noticed after 20 s instead of 5. The 28 actions were one episode and its reversal, on one range that
+random bursts kept busy; the test now rotates its bursts over the ranges, and requires no action.
+
+Two more causes showed on 18 local nodes and in the model:
+
+- With read copies, the owners' read work under 500 queries/s was 0 in 48 of 50 seconds, and 131 and 2,507 in the others.
+  The floor of 100 for the whole cluster is below such a residue. It is now 100 per node.
+- One suspected node of 48 dissolved the replica groups, since 47 does not divide by 3, and changed every mean. A hot key then
+  caused 18 actions within the repair delay. Balancing now waits until every member is reachable or removed. Resuming it as soon
+  as the repair had ended made replacing one of six nodes copy 925 MB, over the test's limit of three times the node's 300.
+
+Loads are still pre-split and scattered while a node is down. That moves almost no data, and a load that began in that second
+would otherwise land on a few nodes.

@@ -15,15 +15,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The placement policies in their order of priority: repair, the initial layout, the lexicon,
- * preparation for loads, splits, read replicas, merges and moves. Deterministic, and without state
- * that a new leader could not rebuild.
+ * preparation for loads, splits, read replicas, merges and moves. While a member is unreachable,
+ * only repairs and the preparation for loads are planned. Deterministic, and without state that a
+ * new leader could not rebuild.
  */
 public final class Balancer implements Placement {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
   private static final long IDLE_ROUND_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** How long balancing waits after a node joins, so that nodes added together form groups. */
-  private static final long JOIN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+  /**
+   * How long balancing waits after a node joins or returns, so that nodes added together form
+   * groups.
+   */
+  private static final long MEMBERSHIP_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A node that stores nothing is removed after this many repair delays of silence. */
   private static final int REMOVAL_DELAY_FACTOR = 5;
@@ -31,15 +35,14 @@ public final class Balancer implements Placement {
   private final ClusterSettings settings;
   private final RangeEstimator estimator = new RangeEstimator();
   private final InitialLayout initialLayout = new InitialLayout();
-  private final LocalCopyPolicy localCopyPolicy;
+
   private final AnnouncedLoads loads = new AnnouncedLoads();
   private ClusterState lastState = ClusterState.EMPTY;
   private long lastRoundNanos;
-  private long lastJoinNanos;
+  private long lastMembershipChangeNanos;
 
   public Balancer(ClusterSettings settings) {
     this.settings = settings;
-    localCopyPolicy = new LocalCopyPolicy(settings.localCopyByteLimit());
   }
 
   @Override
@@ -52,11 +55,6 @@ public final class Balancer implements Placement {
         && nowNanos - lastRoundNanos < IDLE_ROUND_INTERVAL_NANOS) {
       return List.of();
     }
-    if (state.getNodes().size() > lastState.getNodes().size()) {
-      lastJoinNanos = nowNanos;
-    }
-    lastState = state;
-    lastRoundNanos = nowNanos;
 
     ClusterPlan plan =
         new ClusterPlan(
@@ -64,6 +62,12 @@ public final class Balancer implements Placement {
             settings,
             estimator.updateEstimates(observation),
             loads.getSortedSamples());
+    if (plan.hasUnreachableNode() || state.getNodes().size() > lastState.getNodes().size()) {
+      lastMembershipChangeNanos = nowNanos;
+    }
+    lastState = state;
+    lastRoundNanos = nowNanos;
+
     RepairPolicy repairPolicy = new RepairPolicy(plan);
     repairPolicy.planRepairs();
     // A publish needs a majority of the voters that received the load's segments.
@@ -107,7 +111,8 @@ public final class Balancer implements Placement {
     if (mayMoveVoters && initialLayout.planLayout(plan)) {
       return;
     }
-    boolean isMembershipSteady = plan.nowNanos - lastJoinNanos >= JOIN_DELAY_NANOS;
+    boolean isMembershipSteady =
+        plan.nowNanos - lastMembershipChangeNanos >= MEMBERSHIP_DELAY_NANOS;
     if (mayMoveVoters && isMembershipSteady && plan.groups != null && hasEstimates(plan)) {
       plan.groups.planRegrouping(plan);
     }
@@ -119,10 +124,10 @@ public final class Balancer implements Placement {
       if (!mayMoveVoters || ScatterPolicy.planScatter(plan)) {
         loads.markAllPrepared();
       }
-    } else if (hasEstimates(plan)) {
+    } else if (isMembershipSteady && hasEstimates(plan)) {
       SplitPolicy.planSizeSplits(plan);
-      HotRangePolicy.planHotRanges(plan, localCopyPolicy.planCopies(plan));
-      if (mayMoveVoters && isMembershipSteady) {
+      HotRangePolicy.planHotRanges(plan);
+      if (mayMoveVoters) {
         MergePolicy.planMerges(plan);
         MovePlanner.planMoves(plan, new StatementBalance(plan, range -> range.estimate.isMeasured));
       }

@@ -22,16 +22,16 @@ import org.nunatak.term.TermIds;
 
 /** The working copy of the cluster on which the policies of one round record their decisions. */
 final class ClusterPlan {
-  /** Below this many seeks per second in the whole cluster, read load is ignored. */
-  private static final double MIN_TOTAL_WORK = 100;
+  /**
+   * Below this many seeks per second and node, read load is ignored. Read copies leave the owners a
+   * residue of sporadic reads, whose distribution is noise.
+   */
+  private static final double MIN_MEAN_WORK = 100;
 
   /** A node's data is cut into at least this many ranges, so that moves can even out sizes. */
   private static final int MIN_RANGES_PER_NODE = 10;
 
   private static final long MIN_RANGE_BYTE_LIMIT = 512 << 10;
-
-  /** Local copies make ranges at most this many times smaller. */
-  private static final int MAX_RANGE_REFINEMENT = 8;
 
   final long nowNanos;
   final int replicationFactor;
@@ -84,8 +84,9 @@ final class ClusterPlan {
     }
     int nodeCount = Math.max(1, eligibleNodes.size());
     double totalWork = ranges.stream().mapToDouble(range -> range.readWork).sum();
-    meanWork = totalWork < MIN_TOTAL_WORK ? 0 : totalWork / nodeCount;
-    long bytesPerNode = sumBalancedBytes() * replicationFactor / nodeCount;
+    meanWork = totalWork < MIN_MEAN_WORK * nodeCount ? 0 : totalWork / nodeCount;
+    long totalBytes = ranges.stream().mapToLong(RangePlan::getExpectedBytes).sum();
+    long bytesPerNode = totalBytes * replicationFactor / nodeCount;
     rangeByteLimit =
         Math.min(
             settings.rangeByteLimit(),
@@ -106,19 +107,13 @@ final class ClusterPlan {
     return (int) nodesById.values().stream().filter(node -> node.role != NodeRole.LEAVING).count();
   }
 
-  /**
-   * Returns whether balancing moves may involve an eligible node. An empty node is kept as the
-   * replacement for a suspected one, and a replica group is completed before it is balanced.
-   */
+  /** Returns false for a node whose replica group must be completed before it is balanced. */
   boolean isMovePermitted(NodePlan node) {
-    return groups != null
-        ? groups.isRegrouped(node)
-        : !node.ranges.isEmpty() || eligibleNodes.size() == getStayingNodeCount();
+    return groups == null || groups.isRegrouped(node);
   }
 
-  /** Returns whether read replicas put {@code range} on every node. */
-  boolean isCopiedEverywhere(RangePlan range) {
-    return !range.nonVoters.isEmpty() && range.getReplicaCount() >= eligibleNodes.size();
+  boolean hasUnreachableNode() {
+    return nodesById.values().stream().anyMatch(node -> !node.isReachable);
   }
 
   /** Returns whether there are more nodes than one range has voters. */
@@ -148,17 +143,6 @@ final class ClusterPlan {
     List<PlacementAction> actions = new ArrayList<>(reshapingActions);
     ranges.stream().map(RangePlan::createRelocation).filter(Objects::nonNull).forEach(actions::add);
     return actions;
-  }
-
-  /** Beside local copies only the other ranges can even out sizes, so those set the range size. */
-  private long sumBalancedBytes() {
-    long totalBytes = 0;
-    long movableBytes = 0;
-    for (RangePlan range : ranges) {
-      totalBytes += range.getExpectedBytes();
-      movableBytes += isCopiedEverywhere(range) ? 0 : range.getExpectedBytes();
-    }
-    return Math.max(movableBytes, totalBytes / MAX_RANGE_REFINEMENT);
   }
 
   private void addRange(RangePlan plan) {

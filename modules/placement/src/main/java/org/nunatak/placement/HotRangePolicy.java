@@ -4,9 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.nunatak.cluster.Keyspace;
 import org.nunatak.storage.Key;
 
 /**
@@ -26,12 +24,10 @@ final class HotRangePolicy {
 
   private HotRangePolicy() {}
 
-  /** Leaves out {@code copiedKeyspaces}, which every node serves already. */
-  static void planHotRanges(ClusterPlan plan, Set<Keyspace> copiedKeyspaces) {
+  static void planHotRanges(ClusterPlan plan) {
     for (RangePlan range : plan.ranges) {
       if (plan.nowNanos - range.estimate.creationNanos < OBSERVATION_NANOS
-          || !range.estimate.isMeasured
-          || copiedKeyspaces.contains(range.getSpan().keyspace())) {
+          || !range.estimate.isMeasured) {
         continue;
       }
       if (isHot(plan, range) && range.isStable()) {
@@ -41,7 +37,9 @@ final class HotRangePolicy {
         } else if (!range.estimate.readSamples.isEmpty()) {
           addReadReplicas(plan, range);
         }
-      } else if (!range.nonVoters.isEmpty() && range.isStable()) {
+      } else if (!range.nonVoters.isEmpty()
+          && range.estimate.readWork.isMeasured()
+          && range.isStable()) {
         removeReadReplicas(plan, range);
       }
     }

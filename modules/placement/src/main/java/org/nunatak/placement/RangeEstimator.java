@@ -18,27 +18,23 @@ import org.nunatak.storage.Key;
 
 /** Combines the reports of all replicas over time, and carries them across splits and merges. */
 final class RangeEstimator {
-  private static final double SMOOTHING_SECONDS = 4;
 
   /** A replica's samples are ignored if it does less than this fraction of the busiest's work. */
   private static final double SAMPLED_WORK_FRACTION = 0.25;
 
   private Map<Span, RangeEstimate> estimates = new LinkedHashMap<>();
-  private long lastUpdateNanos;
 
   /** Returns the estimates of all ranges, in the order of the range map. */
   List<RangeEstimate> updateEstimates(ClusterObservation observation) {
     long nowNanos = observation.getNanoTime();
-    double elapsedSeconds = estimates.isEmpty() ? 0 : (nowNanos - lastUpdateNanos) / 1e9;
-    lastUpdateNanos = nowNanos;
+
     followRangeMap(observation.getState().getRangeMap(), nowNanos);
     Map<Span, List<RangeStatistics>> reportsBySpan = collectReports(observation);
-    double weight = 1 - Math.exp(-elapsedSeconds / SMOOTHING_SECONDS);
+
     estimates.forEach((span, estimate) -> {
       List<RangeStatistics> reports = reportsBySpan.get(span);
       if (reports != null) {
-        applyReports(estimate, reports);
-        estimate.readWork += weight * (estimate.sampleSustainedWork(nowNanos) - estimate.readWork);
+        applyReports(estimate, reports, nowNanos);
       }
     });
     return List.copyOf(estimates.values());
@@ -57,8 +53,9 @@ final class RangeEstimator {
         RangeEstimate estimate = requireNonNull(estimates.get(successor.span()));
         estimate.isKnown |= replaced.isKnown;
         estimate.byteCount += replaced.byteCount / successors.size();
-        estimate.readWork +=
-            replaced.readWork * getSampleFraction(replaced, successor.span(), successors.size());
+        estimate.readWork.addInheritedRate(
+            replaced.readWork.getRate()
+                * getSampleFraction(replaced, successor.span(), successors.size()));
       }
     });
   }
@@ -83,7 +80,8 @@ final class RangeEstimator {
     return reportsBySpan;
   }
 
-  private static void applyReports(RangeEstimate estimate, List<RangeStatistics> reports) {
+  private static void applyReports(
+      RangeEstimate estimate, List<RangeStatistics> reports, long nowNanos) {
     // Replicas differ in how recently they compacted, so the median is steadier than any one.
     reports.sort(Comparator.comparingLong(RangeStatistics::byteCount));
     RangeStatistics median = reports.get((reports.size() - 1) / 2);
@@ -97,7 +95,7 @@ final class RangeEstimator {
       totalWork += report.readWorkPerSecond();
       highestWork = Math.max(highestWork, report.readWorkPerSecond());
     }
-    estimate.latestReadWork = totalWork;
+    estimate.readWork.recordSample(totalWork, nowNanos);
 
     List<Key> samples = new ArrayList<>();
     for (RangeStatistics report : reports) {

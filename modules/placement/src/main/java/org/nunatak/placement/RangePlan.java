@@ -41,7 +41,7 @@ final class RangePlan {
     this.estimate = estimate;
     this.loadSamples = loadSamples;
     loadBytes = loadSamples.stream().mapToLong(KeySample::byteCount).sum();
-    readWork = estimate.readWork;
+    readWork = estimate.readWork.getRate();
     Span span = range.span();
     shardCount = span.isLexicon() ? span.getEndShard() - span.getFirstShard() : 0;
     expectedBytes = span.isLexicon() ? shardCount * shardBytes : estimate.byteCount + loadBytes;

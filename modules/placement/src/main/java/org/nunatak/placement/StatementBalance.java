@@ -24,17 +24,12 @@ final class StatementBalance implements Balance {
   private final ClusterPlan plan;
   private final Predicate<RangePlan> filter;
   private final double meanSize;
-  private final double sizeMargin;
 
   /** Only ranges that satisfy {@code filter} are moved. */
   StatementBalance(ClusterPlan plan, Predicate<RangePlan> filter) {
     this.plan = plan;
     this.filter = filter;
     meanSize = plan.eligibleNodes.stream().mapToDouble(node -> node.size).average().orElse(1);
-    // Local copies add the same size to every node, and must not hide an imbalance of the rest.
-    double commonSize =
-        plan.ranges.stream().filter(plan::isCopiedEverywhere).mapToDouble(RangePlan::getSize).sum();
-    sizeMargin = SIZE_MARGIN * Math.max(0, 1 - commonSize / meanSize);
   }
 
   @Override
@@ -63,7 +58,7 @@ final class StatementBalance implements Balance {
   @Override
   public double computeGain(RangePlan range, NodePlan source, NodePlan target) {
     double size = range.getSize() / meanSize;
-    double sizeGain = size * ((source.size - target.size) / meanSize - size - sizeMargin);
+    double sizeGain = size * ((source.size - target.size) / meanSize - size - SIZE_MARGIN);
     double work = getRelativeWork(range.getWorkPerReplica());
     double workGain =
         work * (getRelativeWork(source.readWork - target.readWork) - work - WORK_MARGIN);

@@ -6,7 +6,6 @@ import static org.nunatak.placement.ModelCluster.createKey;
 import com.google.common.collect.ImmutableList;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
@@ -23,7 +22,6 @@ import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Range;
-import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.storage.Key;
 
@@ -161,31 +159,6 @@ class BalancerTest {
     assertQuiescent(cluster);
   }
 
-  @ParameterizedTest
-  @CsvSource({"4, 2", "5, 16"})
-  void leavesNoNodeWithAllDataBesideLocalCopies(int nodeCount, long shardMegabytes) {
-    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, 1);
-    cluster.runFor(Duration.ofSeconds(3));
-    addData(cluster);
-    IntStream.range(0, 256)
-        .forEach(shard ->
-            cluster.bytesByKey.get(Keyspace.LEXICON).put(createKey(shard), shardMegabytes << 20));
-    cluster.runFor(Duration.ofSeconds(90));
-    addUniformWork(cluster, 2000);
-    cluster.workByKey.get(Keyspace.POS).put(createKey(FIRST_KEY), 900.0);
-    cluster.runFor(Duration.ofSeconds(90));
-
-    RangeMap rangeMap = cluster.getState().getRangeMap();
-    assertThat(rangeMap.getRanges(Keyspace.POS))
-        .allMatch(range -> range.getFilledReplicas().size() == nodeCount);
-    assertThat(cluster.getState().getNodes())
-        .allMatch(node ->
-            LongStream.range(FIRST_KEY, FIRST_KEY + KEY_COUNT)
-                .mapToObj(key -> rangeMap.findRange(Keyspace.OSP, createKey(key)))
-                .anyMatch(range -> !range.isStoredOn(node.getNodeId())));
-    assertQuiescent(cluster);
-  }
-
   @Test
   void repairsARangeWithoutAMajorityEarly() {
     ModelCluster cluster = createFilledCluster(6, 1);
@@ -253,55 +226,67 @@ class BalancerTest {
     assertQuiescent(cluster);
   }
 
-  @Test
-  void ignoresBurstsOfReadWorkInALargeCluster() {
-    int nodeCount = 201;
-    double totalWork = 200_000;
+  @ParameterizedTest
+  @CsvSource({"48, 200000", "201, 200000", "48, 1000"})
+  void restsUnderSkewedTrafficWithBursts(int nodeCount, double totalWork) {
     ModelCluster cluster = createFilledCluster(nodeCount, 3);
-    addUniformWork(cluster, totalWork);
-    cluster.runFor(Duration.ofMinutes(2));
-    long actionCount = cluster.actionCount;
     Random random = new Random(1);
     NavigableMap<Key, Double> workByKey = cluster.workByKey.get(Keyspace.SPO);
+    for (int rank = 1; rank <= KEY_COUNT; rank++) {
+      workByKey.put(createKey(FIRST_KEY + rank * 37L % KEY_COUNT), totalWork / 8 / rank);
+    }
     List<Key> keys = List.copyOf(workByKey.keySet());
-
-    // Each second, one query does ten times the mean work of a node on a random key.
+    // At any time, four queries of 1 to 9 s each do ten times the mean work of a node on one key.
     double burstWork = 10 * totalWork / nodeCount;
-    for (int second = 0; second < 90; second++) {
-      Key key = keys.get(random.nextInt(keys.size()));
-      workByKey.merge(key, burstWork, Double::sum);
-      cluster.runFor(Duration.ofSeconds(1));
-      workByKey.merge(key, -burstWork, Double::sum);
+    for (int burst = 0; burst < 90; burst++) {
+      if (burst == 50) {
+        cluster.actionCount = 0;
+      }
+      // Successive queries read different ranges: one that stays busy for 20 s is a hot range.
+      List<Key> burstKeys =
+          IntStream.range(4 * burst, 4 * burst + 4)
+              .mapToObj(index -> keys.get(index * 763 % KEY_COUNT))
+              .toList();
+      burstKeys.forEach(key -> workByKey.merge(key, burstWork, Double::sum));
+      cluster.runFor(Duration.ofSeconds(random.nextInt(1, 10)));
+      burstKeys.forEach(key -> workByKey.merge(key, -burstWork, Double::sum));
     }
 
-    assertThat(cluster.actionCount - actionCount).isLessThan(10);
+    assertThat(cluster.actionCount).isZero();
   }
 
-  @Test
-  void copiesQueriedDataToEveryNodeOfASmallClusterWhileItIsBusy() {
-    ModelCluster cluster = createFilledCluster(5, 1);
-    assertThat(cluster.getRanges()).allMatch(range -> range.nonVoters().isEmpty());
-    addUniformWork(cluster, 2000);
-    cluster.runFor(Duration.ofSeconds(20));
-    assertThat(cluster.getRanges())
-        .allMatch(range ->
-            range.getFilledReplicas().size()
-                == (range.span().keyspace() == Keyspace.SPO || range.span().isLexicon() ? 5 : 3));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void plansNothingBeforeTheRepairDelayWhileNodesAreDown(int failedCount) {
+    ModelCluster cluster = createFilledCluster(48, 3);
+    addUniformWork(cluster, 100_000);
     assertQuiescent(cluster);
-    ORDERS.forEach(order ->
-        cluster
-            .workByKey
-            .get(order)
-            .put(createKey(FIRST_KEY), order == Keyspace.POS ? 900.0 : 500.0));
-    cluster.runFor(Duration.ofSeconds(20));
-    assertThat(cluster.getState().getRangeMap().getRanges(Keyspace.POS))
-        .allMatch(range -> range.getFilledReplicas().size() == 5);
-    assertThat(cluster.getState().getRangeMap().getRanges(Keyspace.OSP))
-        .anyMatch(range -> range.getFilledReplicas().size() == 3);
-    cluster.workByKey.values().forEach(Map::clear);
-    cluster.runFor(Duration.ofMinutes(8));
-    assertThat(cluster.getRanges()).allMatch(range -> range.nonVoters().isEmpty());
-    assertEvenBytes(cluster);
+    List<Long> failedIds =
+        LongStream.range(0, failedCount).map(index -> 2 + 3 * index).boxed().toList();
+    failedIds.forEach(cluster::failNode);
+    cluster.workByKey.get(Keyspace.POS).put(createKey(FIRST_KEY), 50_000.0);
+    cluster.runFor(Duration.ofSeconds(50));
+
+    assertThat(cluster.actionCount).isZero();
+
+    failedIds.forEach(cluster::restoreNode);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getRelativeWork().getMax()).isLessThan(1.5);
+    assertThat(cluster.countGroups()).isEqualTo(16);
+  }
+
+  /** Earlier versions gave every node of a small cluster read replicas of whole key spaces. */
+  @Test
+  void removesReadReplicasOfWholeKeyspaces() {
+    ModelCluster cluster = createFilledCluster(5, 1);
+    addUniformWork(cluster, 2000);
+    for (Range range : cluster.getRanges()) {
+      List<Long> otherIds =
+          LongStream.rangeClosed(1, 5).boxed().filter(id -> !range.isStoredOn(id)).toList();
+      cluster.applyAction(new PlacementAction.Relocate(range.span(), range.voters(), otherIds));
+    }
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getRanges()).allMatch(range -> range.getFilledReplicas().size() == 3);
   }
 
   @Test

@@ -102,6 +102,10 @@ final class ModelCluster implements ClusterObservation {
     failureNanosByNode.put(nodeId, getNanoTime());
   }
 
+  void restoreNode(long nodeId) {
+    failureNanosByNode.remove(nodeId);
+  }
+
   /** Applies {@code record} and returns its position. */
   long applyRecord(LogRecord record) {
     state = state.apply(record, ++position);
@@ -190,7 +194,7 @@ final class ModelCluster implements ClusterObservation {
     return totals.values().stream().mapToDouble(total -> total / mean).summaryStatistics();
   }
 
-  private void applyAction(PlacementAction action) {
+  void applyAction(PlacementAction action) {
     switch (action) {
       case PlacementAction.RemoveNode(long nodeId) -> applyRecord(new LogRecord.RemoveNode(nodeId));
       case PlacementAction.Merge(Span span) -> {

@@ -17,7 +17,7 @@ final class ReloadScenario {
   private static final int LOAD_COUNT = 10;
   private static final long CURATED_TRIPLE_COUNT = 500_000;
   private static final int COMPACTION_POLL_SECONDS = 20;
-  private static final int LOCAL_COPY_TIMEOUT_SECONDS = 300;
+
   private static final String QUERY = "SELECT ?s ?o { ?s " + ItemGraph.LABEL + " ?o }";
 
   private final ScenarioCluster cluster;
@@ -113,10 +113,7 @@ final class ReloadScenario {
     }
   }
 
-  /**
-   * Waits for the retention, and then until the disk use has stopped falling. The long query has
-   * caused local copies, which a fresh cluster lacks, so those must have been dropped too.
-   */
+  /** Waits for the retention, and then until the disk use has stopped falling. */
   private DiskUsage measureAfterCompaction(ScenarioCluster measured)
       throws IOException, InterruptedException {
     Thread.sleep(Duration.ofSeconds(options.retentionSeconds));
@@ -124,17 +121,14 @@ final class ReloadScenario {
     for (int seconds = COMPACTION_POLL_SECONDS; ; seconds += COMPACTION_POLL_SECONDS) {
       Thread.sleep(Duration.ofSeconds(COMPACTION_POLL_SECONDS));
       DiskUsage usage = DiskUsage.measureCluster(measured);
-      int readReplicaCount = ScenarioCluster.countReadReplicas(measured.fetchStatus());
+
       targets.printProgress(
-          "%d s after the retention: disk %.0f MB, of which statements %.0f MB; %d read replicas",
-          seconds, usage.totalBytes() / 1e6, usage.statementBytes() / 1e6, readReplicaCount);
+          "%d s after the retention: disk %.0f MB, of which statements %.0f MB",
+          seconds, usage.totalBytes() / 1e6, usage.statementBytes() / 1e6);
       if (usage.totalBytes() > 0.999 * previousBytes) {
         return usage;
       }
-      previousBytes =
-          readReplicaCount > 0 && seconds < LOCAL_COPY_TIMEOUT_SECONDS
-              ? Long.MAX_VALUE
-              : usage.totalBytes();
+      previousBytes = usage.totalBytes();
     }
   }
 
