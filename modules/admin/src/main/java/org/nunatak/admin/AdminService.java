@@ -106,9 +106,9 @@ public final class AdminService implements AutoCloseable {
   }
 
   /** Restores a stream of {@link BackupDirectory#writeRestoreStream}, all or nothing. */
-  public RestoreReport restoreBackup(InputStream input) throws IOException {
+  public RestoreReport restoreBackup(InputStream input, String user) throws IOException {
     try (BulkWriter writer = bulkWriters.createWriter()) {
-      return new BackupRestorer(reads, statementReader).restoreBackup(input, writer);
+      return new BackupRestorer(reads, statementReader).restoreBackup(input, writer, user);
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw createInputError(failure);
     }
@@ -122,11 +122,14 @@ public final class AdminService implements AutoCloseable {
    */
   public void writeChanges(
       Snapshot after, Snapshot through, OutputStream output, LongPredicate memoryReserver) {
-    PatchWriter writer = new PatchWriter(reads.getGateway().getDictionary(), output);
-    changeFeed.readChanges(
-        new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp()),
-        writer::addChange,
-        memoryReserver);
+    ChangeFeed.Window window = new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp());
+    Gateway gateway = reads.getGateway();
+    PatchWriter writer =
+        new PatchWriter(
+            gateway.getDictionary(),
+            new AttributionReader(gateway.getCommitHistory(), window.through()),
+            output);
+    changeFeed.readChanges(window, writer::addChange, memoryReserver);
     writer.finish();
   }
 

@@ -13,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
@@ -21,23 +23,36 @@ import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
 
 /**
- * A chain of backups in a local directory. Backup N, from 1, is the stream {@code N.data} and the
- * file {@code N.manifest}, which is written last. It needs all earlier backups.
+ * A chain of backups in a local directory. Backup N, from 1, is the stream {@code N.data}, the
+ * optional {@code N.attribution} and the file {@code N.manifest}, which is written last. It needs
+ * all earlier backups.
  */
 public final class BackupDirectory {
   private static final FileFormat MANIFEST_FORMAT = new FileFormat("backup-manifest", 1);
   private static final Codec<BackupManifest> MANIFEST_CODEC = Codecs.of(BackupManifest.class);
   private static final String MANIFEST_SUFFIX = ".manifest";
+  private static final FileFormat ATTRIBUTION_FORMAT = new FileFormat("backup-attribution", 1);
+  private static final Codec<Attribution> ATTRIBUTION_CODEC = Codecs.of(Attribution.class);
+  private static final String ATTRIBUTION_SUFFIX = ".attribution";
+
+  /** The stream of a backup, with the time of its snapshot and the user who asked for it. */
+  public record OpenedBackup(InputStream content, Attribution attribution) {}
 
   /** Opens the stream of a backup that extends a base. */
   @FunctionalInterface
   public interface BackupSource {
     /** Takes the base in the form that {@link AdminService#readBase} decodes. */
-    InputStream openBackup(byte[] encodedBase) throws IOException;
+    OpenedBackup openBackup(byte[] encodedBase) throws IOException;
   }
 
-  /** A backup in this directory. {@code byteCount} does not include the earlier backups. */
-  public record Backup(int number, BackupManifest manifest, long byteCount) {}
+  /**
+   * A backup in this directory.
+   *
+   * @param byteCount does not include the earlier backups
+   * @param attribution null if release 0.1.0 wrote the backup
+   */
+  public record Backup(
+      int number, BackupManifest manifest, long byteCount, @Nullable Attribution attribution) {}
 
   private final Path path;
   private final Disk disk;
@@ -57,12 +72,22 @@ public final class BackupDirectory {
         .orElse(0);
   }
 
-  public Backup readBackup(int number) throws IOException {
+  private BackupManifest readManifest(int number) {
     byte[] payload = MANIFEST_FORMAT.readFile(disk, number + MANIFEST_SUFFIX);
     if (payload == null || !Files.exists(getDataPath(number))) {
       throw new CorruptDataException("backup %d is missing from %s".formatted(number, path));
     }
-    return new Backup(number, MANIFEST_CODEC.decode(payload), Files.size(getDataPath(number)));
+    return MANIFEST_CODEC.decode(payload);
+  }
+
+  public Backup readBackup(int number) throws IOException {
+    BackupManifest manifest = readManifest(number);
+    byte[] attribution = ATTRIBUTION_FORMAT.readFile(disk, number + ATTRIBUTION_SUFFIX);
+    return new Backup(
+        number,
+        manifest,
+        Files.size(getDataPath(number)),
+        attribution == null ? null : ATTRIBUTION_CODEC.decode(attribution));
   }
 
   /** Verifies and stores the next backup. A failure leaves the earlier ones intact. */
@@ -77,12 +102,14 @@ public final class BackupDirectory {
       int number = getBackupCount() + 1;
       BackupManifest base = BackupManifest.EMPTY;
       for (int earlier = 1; earlier < number; earlier++) {
-        base = readBackup(earlier).manifest();
+        base = readManifest(earlier);
       }
-      try (InputStream input =
-          source.openBackup(BackupStream.encodeFrame(new BackupFrame.End(base)))) {
+      OpenedBackup opened = source.openBackup(BackupStream.encodeFrame(new BackupFrame.End(base)));
+      try (InputStream input = opened.content()) {
         BackupManifest manifest = copyStream(input, getDataPath(number), byteCountListener);
         disk.syncDirectory();
+        ATTRIBUTION_FORMAT.writeFile(
+            disk, number + ATTRIBUTION_SUFFIX, ATTRIBUTION_CODEC.encode(opened.attribution()));
         MANIFEST_FORMAT.writeFile(disk, number + MANIFEST_SUFFIX, MANIFEST_CODEC.encode(manifest));
       }
       return readBackup(number);
@@ -92,7 +119,7 @@ public final class BackupDirectory {
   /** Writes one stream with exactly the contents of backup {@code number}. */
   public void writeRestoreStream(int number, OutputStream output, LongConsumer byteCountListener)
       throws IOException {
-    BackupManifest manifest = readBackup(number).manifest();
+    BackupManifest manifest = readManifest(number);
     Set<String> missingHashes = new HashSet<>(manifest.segmentHashes());
     BackupStream.writeHeader(output);
     long byteCount = 0;

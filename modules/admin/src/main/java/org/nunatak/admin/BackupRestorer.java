@@ -46,7 +46,8 @@ final class BackupRestorer {
     this.statementReader = statementReader;
   }
 
-  RestoreReport restoreBackup(InputStream input, BulkWriter writer) throws IOException {
+  RestoreReport restoreBackup(InputStream input, BulkWriter writer, String user)
+      throws IOException {
     long baseSnapshot = checkEmpty();
     BackupManifest manifest =
         RestoreStream.readContents(
@@ -59,7 +60,7 @@ final class BackupRestorer {
     pendingMints.forEach(AdminReads::waitFor);
     checkEmpty();
     return new RestoreReport(
-        writer.commit(baseSnapshot, null), statementCount, manifest.getTermCount());
+        writer.commit(baseSnapshot, null, user), statementCount, manifest.getTermCount());
   }
 
   /** Returns the current snapshot, or fails if it has statements. */

@@ -45,7 +45,8 @@ final class GraphRestorer {
     termCounts = termReader.countTerms(termSnapshot);
   }
 
-  RestoreReport restoreGraphs(InputStream input, GraphScanner scanner) throws IOException {
+  RestoreReport restoreGraphs(InputStream input, GraphScanner scanner, String user)
+      throws IOException {
     BackupManifest manifest = RestoreStream.readContents(input, this::checkTerms, this::addQuads);
     int emptyIndex = Longs.indexOf(statementCounts, 0);
     if (emptyIndex >= 0) {
@@ -58,7 +59,7 @@ final class GraphRestorer {
           base.getTimestamp(),
           quads -> writer.retractQuads(quads, quads.length / WIDTH));
       return new RestoreReport(
-          writer.commit(base.getTimestamp(), null),
+          writer.commit(base.getTimestamp(), null, user),
           Arrays.stream(statementCounts).sum(),
           manifest.getTermCount());
     }

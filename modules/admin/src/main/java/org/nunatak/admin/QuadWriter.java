@@ -46,7 +46,7 @@ final class QuadWriter {
     }
   }
 
-  private void writeTerm(TermBatch terms, int index) {
+  void writeTerm(TermBatch terms, int index) {
     if (bracketsBlankNodes && terms.data()[terms.getStart(index)] == TermBytes.BLANK) {
       writeAscii("<");
       output.writeTerm(terms, index);

@@ -40,7 +40,11 @@ final class SnapshotReverter {
 
   /** Both snapshots must be pinned. Commits nothing if they do not differ. */
   UndoReport revertStatements(
-      Request request, long baseSnapshot, BulkWriter writer, Runnable cancellationCheck) {
+      Request request,
+      long baseSnapshot,
+      BulkWriter writer,
+      String user,
+      Runnable cancellationCheck) {
     LongAdder addCount = new LongAdder();
     LongAdder retractionCount = new LongAdder();
     AdminReads.scanSpan(
@@ -57,7 +61,7 @@ final class SnapshotReverter {
         });
     boolean isUnchanged = addCount.sum() + retractionCount.sum() == 0;
     return new UndoReport(
-        isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null),
+        isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null, user),
         addCount.sum(),
         retractionCount.sum());
   }

@@ -33,7 +33,7 @@ public final class UndoService {
 
   /** A null {@code graphs} selects all. {@code cancellationCheck} throws to end the work. */
   public UndoReport revertToSnapshot(
-      long timestamp, @Nullable GraphSelection graphs, Runnable cancellationCheck) {
+      long timestamp, @Nullable GraphSelection graphs, String user, Runnable cancellationCheck) {
     try (Snapshot target = reads.openSnapshot(OptionalLong.of(timestamp));
         Snapshot base = reads.openSnapshot(OptionalLong.empty());
         BulkWriter writer = bulkWriters.createWriter()) {
@@ -43,6 +43,7 @@ public final class UndoService {
           new SnapshotReverter.Request(target.getTimestamp(), graphIds),
           base.getTimestamp(),
           writer,
+          user,
           cancellationCheck);
     }
   }
@@ -55,11 +56,12 @@ public final class UndoService {
   }
 
   /** Replaces {@code graphs} from a stream of {@link BackupDirectory#writeRestoreStream}. */
-  public RestoreReport restoreGraphs(GraphSelection graphs, InputStream input) throws IOException {
+  public RestoreReport restoreGraphs(GraphSelection graphs, InputStream input, String user)
+      throws IOException {
     try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty());
         BulkWriter writer = bulkWriters.createWriter()) {
       return new GraphRestorer(reads, termReader, graphs, writer, snapshot.getTimestamp())
-          .restoreGraphs(input, scanner);
+          .restoreGraphs(input, scanner, user);
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw AdminService.createInputError(failure);
     } catch (StoreException refusal) {

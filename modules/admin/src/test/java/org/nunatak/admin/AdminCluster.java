@@ -17,6 +17,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.sparql.core.Quad;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.cluster.Futures;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
@@ -108,7 +109,10 @@ final class AdminCluster implements AutoCloseable {
     try (Snapshot base = openSnapshot()) {
       return Futures.await(
           getGateway()
-              .commit(new Transaction(null, base.getTimestamp(), adds, retractions), TIMEOUT));
+              .commit(
+                  new Transaction(
+                      null, "curator", base.getTimestamp(), adds, retractions, TermBatch.EMPTY),
+                  TIMEOUT));
     }
   }
 
@@ -120,7 +124,7 @@ final class AdminCluster implements AutoCloseable {
     long[] quads = internQuads(text);
     try (BulkWriter writer = bulkWriters.getFirst().createWriter()) {
       writer.addQuads(quads, quads.length / 4);
-      return writer.commit(0, null);
+      return writer.commit(0, null, "loader");
     }
   }
 
@@ -146,7 +150,8 @@ final class AdminCluster implements AutoCloseable {
           try (Snapshot snapshot = openSnapshot()) {
             getService().writeBackup(snapshot, base, output);
           }
-          return new ByteArrayInputStream(output.toByteArray());
+          return new BackupDirectory.OpenedBackup(
+              new ByteArrayInputStream(output.toByteArray()), new Attribution(0, "admin"));
         },
         _ -> {});
   }

@@ -37,19 +37,20 @@ class BackupTest {
     byte[] stream = output.toByteArray();
     try (AdminCluster target = new AdminCluster(directory.resolve("target"), 1)) {
       AdminService service = target.getService();
-      assertThatThrownBy(
-              () -> service.restoreBackup(new ByteArrayInputStream(stream, 0, stream.length - 1)))
+      assertThatThrownBy(() ->
+              service.restoreBackup(
+                  new ByteArrayInputStream(stream, 0, stream.length - 1), "admin"))
           .hasMessageContaining("truncated");
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
 
-      assertThat(service.restoreBackup(new ByteArrayInputStream(stream)).statementCount())
+      assertThat(service.restoreBackup(new ByteArrayInputStream(stream), "admin").statementCount())
           .isEqualTo(4 * 20_007);
       assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
           .isEqualTo(AdminCluster.parseQuads(expectedText));
       assertThat(target.internQuads(expectedText)).isEqualTo(expectedIds);
       assertThat(target.checkConsistency().problems()).isEmpty();
 
-      assertThatThrownBy(() -> service.restoreBackup(new ByteArrayInputStream(stream)))
+      assertThatThrownBy(() -> service.restoreBackup(new ByteArrayInputStream(stream), "admin"))
           .hasMessageContaining("has statements");
       assertThatThrownBy(() -> target.addBackup(backups)).hasMessageContaining("another directory");
       assertThat(backups.getBackupCount()).isEqualTo(3);
@@ -68,7 +69,9 @@ class BackupTest {
     try (AdminCluster target = new AdminCluster(directory.resolve("target"), 1)) {
       target.internQuads(AdminCluster.generateQuads(500, 600));
       assertThatThrownBy(() ->
-              target.getService().restoreBackup(new ByteArrayInputStream(output.toByteArray())))
+              target
+                  .getService()
+                  .restoreBackup(new ByteArrayInputStream(output.toByteArray()), "admin"))
           .hasMessageContaining("other terms");
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
     }

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,12 +41,18 @@ class ChangeFeedTest {
         int first = random.nextInt(timestamps.size());
         int last = random.nextInt(first, timestamps.size());
         String patch = readPatch(cluster, timestamps.get(first), timestamps.get(last));
-        assertThat(patch.lines().filter(line -> line.startsWith("H ")))
+        assertThat(patch.lines().filter(line -> line.startsWith("H timestamp ")))
             .containsExactlyElementsOf(
                 Lists.transform(
                     timestamps.subList(first + 1, last + 1),
                     timestamp -> "H timestamp " + timestamp + " ."));
 
+        assertThat(patch.lines().filter(line -> line.startsWith("H user ")))
+            .containsExactlyElementsOf(
+                IntStream.rangeClosed(first + 1, last)
+                    .mapToObj(
+                        commit -> commit % 10 == 5 ? "H user \"loader\" ." : "H user \"curator\" .")
+                    .toList());
         String startText = cluster.exportText(OptionalLong.of(timestamps.get(first)));
         assertThat(applyPatch(AdminCluster.parseQuads(startText), patch))
             .isEqualTo(
@@ -60,7 +67,7 @@ class ChangeFeedTest {
                 .lines()
                 .map(line -> line.startsWith("T") ? line : line.substring(0, 1))
                 .collect(Collectors.joining()))
-        .matches("(HTX \\.[AD]+TC \\.)*");
+        .matches("(HHHTX \\.[AD]+TC \\.)*");
     Set<Quad> quads = new HashSet<>(startQuads);
     for (String line : patch.lines().toList()) {
       if (line.startsWith("A ")) {

@@ -77,7 +77,7 @@ class ConsistencyCheckerTest {
     BulkCommits.Receipt receipt =
         Futures.await(
             commits.stageSegment(loadId, Span.ofKey(Keyspace.POS, key), encoder.finish()));
-    Futures.await(commit.publishLoad(List.of(receipt), null, null));
+    Futures.await(commit.publishLoad(List.of(receipt), null, null, "loader"));
   }
 
   private static void dropStoredRows(Path nodeDirectory, IndexOrder order) throws IOException {

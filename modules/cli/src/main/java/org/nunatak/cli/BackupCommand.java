@@ -3,9 +3,13 @@ package org.nunatak.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.nunatak.admin.BackupDirectory;
+import org.nunatak.cluster.Attribution;
+import org.nunatak.server.http.Exchange;
 import org.nunatak.server.settings.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +46,7 @@ final class BackupCommand implements Callable<Integer> {
       backup =
           new BackupDirectory(directoryPath)
               .addBackup(
-                  base -> request.setBody("application/octet-stream", base).send().getBody(),
+                  base -> openBackup(request.setBody("application/octet-stream", base).send()),
                   byteCount -> progress.showText("Received " + Units.formatSize(byteCount)));
     }
     printBackup(backup);
@@ -56,12 +60,27 @@ final class BackupCommand implements Callable<Integer> {
     return new BackupDirectory(path);
   }
 
+  private static BackupDirectory.OpenedBackup openBackup(NodeClient.Response response) {
+    String time = response.getHeader(Exchange.TIME_HEADER);
+    String user = response.getHeader(Exchange.USER_HEADER);
+    // A node of release 0.1.0, which is backed up before its upgrade, sends neither header.
+    return new BackupDirectory.OpenedBackup(
+        response.getBody(),
+        new Attribution(
+            (time == null ? Instant.now() : Instant.parse(time)).toEpochMilli(),
+            Objects.requireNonNullElse(user, "(unknown)")));
+  }
+
   private static void printBackup(BackupDirectory.Backup backup) {
+    Attribution attribution = backup.attribution();
     System.out.printf(
         Locale.ROOT,
-        "Backup %d: snapshot %d, %s%n",
+        "Backup %d: snapshot %d, %s%s%n",
         backup.number(),
         backup.manifest().snapshot(),
-        Units.formatSize(backup.byteCount()));
+        Units.formatSize(backup.byteCount()),
+        attribution == null
+            ? ""
+            : ", at %s by %s".formatted(attribution.formatTime(), attribution.user()));
   }
 }

@@ -24,8 +24,9 @@ final class ChangesCommand implements Callable<Integer> {
       names = "--after",
       paramLabel = "T",
       required = true,
-      description = "The last timestamp that is already processed.")
-  private long afterTimestamp;
+      description =
+          "The last timestamp that is already processed, or a time such as 2027-01-31T09:30:00Z.")
+  private String afterTimestamp = "";
 
   @Option(names = "--follow", description = "Keeps printing new commits.")
   private boolean follows;
@@ -51,7 +52,7 @@ final class ChangesCommand implements Callable<Integer> {
     try (NodeClient.Response response =
         client.createRequest("GET", "/changes").addParameter("after", afterTimestamp).send()) {
       response.getBody().transferTo(output);
-      afterTimestamp = Long.parseLong(requireNonNull(response.getHeader(Exchange.SNAPSHOT_HEADER)));
+      afterTimestamp = requireNonNull(response.getHeader(Exchange.SNAPSHOT_HEADER));
     }
   }
 }

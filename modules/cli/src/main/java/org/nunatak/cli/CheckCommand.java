@@ -19,8 +19,8 @@ final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--snapshot",
       paramLabel = "T",
-      description = "The timestamp to check (default: the current one).")
-  private @Nullable Long snapshot;
+      description = "The timestamp or time to check (default: the current one).")
+  private @Nullable String snapshot;
 
   @Option(
       names = "--replica-timeout",

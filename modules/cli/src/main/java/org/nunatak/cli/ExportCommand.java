@@ -24,8 +24,9 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--snapshot",
       paramLabel = "T",
-      description = "The timestamp to export (default: the current one).")
-  private @Nullable Long snapshot;
+      description =
+          "The snapshot to export: a timestamp, or a time such as 2027-01-31T09:30:00Z (default: the current one).")
+  private @Nullable String snapshot;
 
   @Option(
       names = "--output",

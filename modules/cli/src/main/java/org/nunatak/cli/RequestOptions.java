@@ -23,8 +23,9 @@ final class RequestOptions {
   @Option(
       names = "--snapshot",
       paramLabel = "T",
-      description = "The snapshot that a query reads, or that an update is based on.")
-  private @Nullable Long snapshot;
+      description =
+          "The snapshot that a query reads, or that an update is based on. A query also takes a time such as 2027-01-31T09:30:00Z.")
+  private @Nullable String snapshot;
 
   @Option(
       names = "--timeout",

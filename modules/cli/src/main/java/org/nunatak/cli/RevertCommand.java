@@ -18,8 +18,9 @@ final class RevertCommand implements Callable<Integer> {
       names = "--to",
       paramLabel = "T",
       required = true,
-      description = "The snapshot to return to. To undo the commit at snapshot N, give N - 1.")
-  private long targetSnapshot;
+      description =
+          "The snapshot to return to: a timestamp, or a time such as 2027-01-31T09:30:00Z. To undo the commit at snapshot N, give N - 1.")
+  private String targetSnapshot = "";
 
   @Option(names = "--all", description = "All graphs.")
   private boolean includesAllGraphs;
@@ -37,7 +38,7 @@ final class RevertCommand implements Callable<Integer> {
             .sendForJson(UndoReport.class);
     System.out.printf(
         Locale.ROOT,
-        "Reverted to snapshot %d: added %,d and retracted %,d statements at snapshot %d%n",
+        "Reverted to snapshot %s: added %,d and retracted %,d statements at snapshot %d%n",
         targetSnapshot,
         report.addedCount(),
         report.retractedCount(),

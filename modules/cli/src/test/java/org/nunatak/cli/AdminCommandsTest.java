@@ -88,5 +88,19 @@ class AdminCommandsTest {
     program.runSuccessfully(
         "bin/nunatak restore backups --graph u:g --default-graph; bin/nunatak check");
     assertThat(program.runSuccessfully(listObjects)).isEqualTo("<u:a> <u:c> <u:kept> <u:old>\n");
+
+    assertThat(program.runSuccessfully("bin/nunatak backup --list backups"))
+        .containsPattern(", at 2\\S+Z by \\(anonymous\\)");
+    program.runSuccessfully("bin/nunatak update 'DROP GRAPH <u:g>'; bin/nunatak check");
+    assertThat(
+            program.runSuccessfully(
+                "grep -h logger=audit my-cluster/node-*.log | sed 's/ user=\"(anonymous)\" snapshot=[0-9]*//'"))
+        .contains(
+            "action=load statements=3 ",
+            "action=backup bytes=",
+            "added=1 retracted=1 graphs=u:g",
+            "action=restore statements=3 ",
+            "action=check statements=4 problems=0",
+            "action=update added=0 retracted=2 cleared_graphs=u:g");
   }
 }

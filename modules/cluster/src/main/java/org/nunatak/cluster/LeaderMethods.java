@@ -12,6 +12,18 @@ public final class LeaderMethods {
   /** The arguments of {@link #FIND_OUTCOME}. */
   public record OutcomeQuery(TransactionId id, RequestBinding binding) {}
 
+  /** The arguments of {@link #READ_HISTORY}: the committed positions in (after, through]. */
+  public record HistoryQuery(long afterPosition, long throughPosition) {}
+
+  /** The attribution of the record at {@code position}. */
+  public record HistoryEntry(long position, Attribution attribution) {}
+
+  /** The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order. */
+  public record HistoryPage(List<HistoryEntry> entries, long lastPosition) {}
+
+  /** The arguments of {@link #FIND_SNAPSHOT}. */
+  public record TimeQuery(long epochMillis, long currentSnapshot) {}
+
   /** The reports that a relay has received since its last message. */
   public record GroupProgress(List<ProgressReport> reports) {}
 
@@ -52,6 +64,13 @@ public final class LeaderMethods {
   /** Adds a member, or updates its address and zone. Returns false for a decommissioned node. */
   public static final RpcMethod<JoinRequest, Boolean> JOIN =
       RpcMethod.ofControl("leader.join", JoinRequest.class, Boolean.class);
+
+  public static final RpcMethod<HistoryQuery, HistoryPage> READ_HISTORY =
+      RpcMethod.ofBulk("leader.readHistory", HistoryQuery.class, HistoryPage.class);
+
+  /** Returns the newest snapshot that has no commit with a later time. */
+  public static final RpcMethod<TimeQuery, Long> FIND_SNAPSHOT =
+      RpcMethod.ofControl("leader.findSnapshot", TimeQuery.class, Long.class);
 
   public static final RpcMethod<Long, Empty> DECOMMISSION =
       RpcMethod.ofControl("leader.decommission", Long.class, Empty.class);

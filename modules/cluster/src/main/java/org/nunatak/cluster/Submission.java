@@ -17,6 +17,7 @@ import org.nunatak.term.TermBatch;
 public record Submission(
     LogRecord.Outcome record,
     @Nullable RequestBinding binding,
+    String user,
     long firstAttemptPosition,
     long validatedPosition,
     @Nullable Condition condition) {

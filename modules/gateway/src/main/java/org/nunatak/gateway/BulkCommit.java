@@ -86,8 +86,11 @@ public final class BulkCommit {
 
   /** Commits exactly the segments of {@code receipts}, unless the load is already ending. */
   public CompletableFuture<Long> publishLoad(
-      List<Receipt> receipts, @Nullable RetractionCheck check, @Nullable IdempotencyKey key) {
-    context.loop().execute(() -> startPublication(receipts, check, key));
+      List<Receipt> receipts,
+      @Nullable RetractionCheck check,
+      @Nullable IdempotencyKey key,
+      String user) {
+    context.loop().execute(() -> startPublication(receipts, check, key, user));
     return getOutcome();
   }
 
@@ -135,7 +138,10 @@ public final class BulkCommit {
   }
 
   private void startPublication(
-      List<Receipt> receipts, @Nullable RetractionCheck check, @Nullable IdempotencyKey key) {
+      List<Receipt> receipts,
+      @Nullable RetractionCheck check,
+      @Nullable IdempotencyKey key,
+      String user) {
     checkState(preparedLoadId.isDone(), "load %s is published in the phase %s", loadId, phase);
     if (phase != Phase.STAGING) {
       return;
@@ -144,7 +150,7 @@ public final class BulkCommit {
     idempotencyKey = key;
     long publishedLoadId = loadId;
     runStep(
-        () -> requests.publishLoad(publishedLoadId, receipts, check, key),
+        () -> requests.publishLoad(publishedLoadId, receipts, check, key, user),
         timestamp -> {
           // The outcome may be that of an earlier load with the same key.
           if (key != null) {

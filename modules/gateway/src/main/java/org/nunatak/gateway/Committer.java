@@ -39,6 +39,7 @@ final class Committer {
   record Request(
       LogRecord.Outcome record,
       @Nullable RequestBinding binding,
+      String user,
       long baseSnapshot,
       @Nullable ChangeScope scope,
       Validator validator) {}
@@ -85,7 +86,8 @@ final class Committer {
     Submission.Fence fence = scope == null ? null : new Submission.Fence(scope, pause.toMillis());
     return context
         .leader()
-        .submit(request.record(), request.binding(), validatedPosition, fence, timeout)
+        .submit(
+            request.record(), request.binding(), request.user(), validatedPosition, fence, timeout)
         .thenCompose(result ->
             result instanceof Submission.ValidationRequired(long position)
                 ? validate(request, validatedPosition, position, startNanos, timeout)
@@ -122,7 +124,13 @@ final class Committer {
           return id.isClientKey()
               ? context
                   .leader()
-                  .submit(new LogRecord.Abort(id, message), request.binding(), 0, null, timeout)
+                  .submit(
+                      new LogRecord.Abort(id, message),
+                      request.binding(),
+                      request.user(),
+                      0,
+                      null,
+                      timeout)
               : CompletableFuture.<Submission.Result>completedFuture(
                   new Submission.Aborted(message));
         })

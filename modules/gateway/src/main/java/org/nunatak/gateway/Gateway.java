@@ -48,6 +48,8 @@ public interface Gateway {
 
   BulkCommits getBulkCommits();
 
+  CommitHistory getCommitHistory();
+
   /** Returns the latest cluster state that this node has applied. */
   ClusterState getClusterState();
 

@@ -64,6 +64,7 @@ public final class LeaderClient {
   CompletableFuture<Submission.Result> submit(
       LogRecord.Outcome record,
       @Nullable RequestBinding binding,
+      String user,
       long validatedPosition,
       Submission.@Nullable Condition condition,
       Duration timeout) {
@@ -73,7 +74,7 @@ public final class LeaderClient {
                 ? LeaderMethods.SUBMIT_BULK
                 : LeaderMethods.SUBMIT,
             firstPosition ->
-                new Submission(record, binding, firstPosition, validatedPosition, condition),
+                new Submission(record, binding, user, firstPosition, validatedPosition, condition),
             true,
             timeout,
             ATTEMPT_TIMEOUT));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
@@ -82,7 +83,8 @@ final class LoadRequests {
       long loadId,
       List<Receipt> receipts,
       @Nullable RetractionCheck check,
-      @Nullable IdempotencyKey key) {
+      @Nullable IdempotencyKey key,
+      String user) {
     return new LoadSealer(
             staging,
             context.getState().getRangeMap(),
@@ -101,6 +103,7 @@ final class LoadRequests {
                       new Committer.Request(
                           record,
                           key == null ? null : key.binding(),
+                          user,
                           check == null ? 0 : check.baseSnapshot(),
                           check == null ? null : check.scope(),
                           (after, through) -> findCollisions(record, after, through)),
@@ -121,7 +124,13 @@ final class LoadRequests {
         .leader()
         .call(
             LeaderMethods.SUBMIT,
-            new Submission(record, key == null ? null : key.binding(), earliestPosition, 0, null),
+            new Submission(
+                record,
+                key == null ? null : key.binding(),
+                Attribution.NO_USER,
+                earliestPosition,
+                0,
+                null),
             CONTROL_TIMEOUT)
         .thenApply(committer::getTimestamp);
   }

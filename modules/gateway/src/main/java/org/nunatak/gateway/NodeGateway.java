@@ -121,6 +121,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public CommitHistory getCommitHistory() {
+    return new CommitHistory(context.leader(), snapshots);
+  }
+
+  @Override
   public ClusterState getClusterState() {
     return context.getState();
   }

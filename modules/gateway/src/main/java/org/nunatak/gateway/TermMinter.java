@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.FutureSequence;
 import org.nunatak.cluster.Futures;
@@ -197,7 +198,7 @@ final class TermMinter {
             SpanSet.of(Lists.transform(condition.spans(), LogRecord.StagedSpan::span)).getSpans());
     return context
         .leader()
-        .submit(reference, null, basePosition, condition, TIMEOUT)
+        .submit(reference, null, Attribution.NO_USER, basePosition, condition, TIMEOUT)
         .thenCompose(result ->
             switch (result) {
               case Submission.ValidationRequired(long position) -> retry.apply(position);

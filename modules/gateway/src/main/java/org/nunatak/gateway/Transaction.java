@@ -1,6 +1,7 @@
 package org.nunatak.gateway;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.term.TermBatch;
 
@@ -15,6 +16,7 @@ import org.nunatak.term.TermBatch;
  */
 public record Transaction(
     @Nullable IdempotencyKey idempotencyKey,
+    String user,
     long baseSnapshot,
     long[] adds,
     long[] retractions,
@@ -29,9 +31,9 @@ public record Transaction(
    */
   public static final long CURRENT_SNAPSHOT = -1;
 
-  /** Creates a transaction without placeholders. */
+  /** Creates a transaction without a user or placeholders. */
   public Transaction(
       @Nullable IdempotencyKey idempotencyKey, long baseSnapshot, long[] adds, long[] retractions) {
-    this(idempotencyKey, baseSnapshot, adds, retractions, TermBatch.EMPTY);
+    this(idempotencyKey, Attribution.NO_USER, baseSnapshot, adds, retractions, TermBatch.EMPTY);
   }
 }

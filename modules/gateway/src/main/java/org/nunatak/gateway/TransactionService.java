@@ -63,6 +63,7 @@ final class TransactionService {
   private final class RunningCommit {
     private final TransactionId id;
     private final @Nullable RequestBinding binding;
+    private final String user;
     private final long baseSnapshot;
 
     /** The terms for which {@link #adds} and {@link #retractions} hold placeholders. */
@@ -78,6 +79,7 @@ final class TransactionService {
       IdempotencyKey key = transaction.idempotencyKey();
       id = context.createTransactionId(key);
       binding = key == null ? null : key.binding();
+      user = transaction.user();
       baseSnapshot = transaction.baseSnapshot();
       unknownTerms = encoding.unknownTerms();
       adds = Placeholders.resolve(transaction.adds(), encoding.ids());
@@ -119,6 +121,7 @@ final class TransactionService {
           .submit(
               createRecord(lookup.ids()),
               binding,
+              user,
               validatedPosition,
               lookup.newTerms(),
               getRemainingTime())
@@ -156,7 +159,7 @@ final class TransactionService {
           (after, through) ->
               collisionFinder.findCollisions(record.retractions(), after, through, timeout);
       return committer.validateAndCommit(
-          new Committer.Request(record, binding, afterTimestamp, null, validator),
+          new Committer.Request(record, binding, user, afterTimestamp, null, validator),
           position,
           getRemainingTime());
     }

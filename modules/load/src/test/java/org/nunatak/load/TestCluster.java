@@ -172,7 +172,7 @@ public final class TestCluster implements AutoCloseable {
 
     private byte[] handleInterruptibly(String methodName, InputStream body) throws IOException {
       FutureTask<byte[]> task =
-          new FutureTask<>(() -> services.get(index).handleRequest(methodName, body));
+          new FutureTask<>(() -> services.get(index).handleRequest(methodName, body, "loader"));
       Thread.startVirtualThread(task);
       try {
         return task.get();

@@ -84,6 +84,11 @@ final class CopyEnvironment implements Environment, EventLoop {
   }
 
   @Override
+  public long getEpochMillis() {
+    return node.getEpochMillis();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return node.getRandom();
   }

@@ -30,6 +30,9 @@ public interface Environment {
     return CommitTimer.NONE;
   }
 
+  /** Returns the wall-clock time, which may be wrong and may jump. It is only for reports. */
+  long getEpochMillis();
+
   /** Stops the node at once, after a violated invariant or a disk failure. */
   void halt(Throwable cause);
 }

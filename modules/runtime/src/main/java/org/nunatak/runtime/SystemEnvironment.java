@@ -86,6 +86,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

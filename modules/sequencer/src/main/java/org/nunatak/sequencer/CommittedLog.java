@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LogPayload;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
@@ -20,6 +21,7 @@ final class CommittedLog {
   record Head(long position, long hash, ClusterState state) {}
 
   private final OutcomeIndex outcomes = new OutcomeIndex();
+  private final TimeIndex times = new TimeIndex();
   private final RecentRecords recentRecords = new RecentRecords();
 
   /** For each retained checkpoint, the value of {@link #deliveredBytes} before it. */
@@ -41,7 +43,11 @@ final class CommittedLog {
       if (entry.payload().length == 0) {
         continue;
       }
-      LogRecord record = LogRecord.decode(entry.payload());
+      LogPayload payload = LogPayload.CODEC.decode(entry.payload());
+      if (payload instanceof LogPayload.AttributedRecord attributed) {
+        times.addRecord(attributed, position, deliveredBytes);
+      }
+      LogRecord record = payload.getRecord();
       state = state.apply(record, position);
       recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
       if (record instanceof LogRecord.Outcome outcome) {
@@ -67,6 +73,10 @@ final class CommittedLog {
   /** Returns the record of a committed entry that has a payload. */
   IndexedRecord getRecord(LogEntry entry) {
     return recentRecords.getRecord(entry, head.state().getRangeMap());
+  }
+
+  TimeIndex getTimes() {
+    return times;
   }
 
   OutcomeIndex getOutcomes() {
@@ -101,6 +111,7 @@ final class CommittedLog {
 
   private void releaseBefore(long position) {
     outcomes.releaseThrough(position - 1);
+    times.releaseBefore(position);
     byteOffsetsByCheckpoint.headMap(position).clear();
   }
 }

@@ -5,11 +5,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LogPayload;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.PositionWaiters;
+import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.runtime.Empty;
@@ -22,6 +25,7 @@ final class LogAppender {
   private record Uncommitted(long position, int byteCount, @Nullable TransactionId id) {}
 
   private final ReplicatedLog log;
+  private final LongSupplier wallClock;
   private final PositionWaiters commitWaiters = new PositionWaiters();
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
   private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
@@ -29,8 +33,9 @@ final class LogAppender {
   private long lastPosition;
   private long uncommittedBytes;
 
-  LogAppender(ReplicatedLog log, CommittedLog.Head head) {
+  LogAppender(ReplicatedLog log, CommittedLog.Head head, LongSupplier wallClock) {
     this.log = log;
+    this.wallClock = wallClock;
     state = head.state();
     lastPosition = head.position();
     commitWaiters.advanceTo(lastPosition);
@@ -46,9 +51,22 @@ final class LogAppender {
     return lastPosition;
   }
 
-  /** Appends {@code content} and returns its position. */
-  long append(LogPayload content) {
-    LogRecord record = content.getRecord();
+  /** Appends {@code record}, which no user has submitted, and returns its position. */
+  long append(LogRecord record) {
+    return append(record, null, Attribution.NO_USER);
+  }
+
+  /** Appends {@code record} and returns its position. */
+  long append(LogRecord record, @Nullable RequestBinding binding, String user) {
+    LogPayload content =
+        switch (record) {
+          case LogRecord.Commit _, LogRecord.Publish _, LogRecord.Checkpoint _ ->
+              new LogPayload.AttributedRecord(
+                  record, binding, new Attribution(wallClock.getAsLong(), user));
+          case LogRecord.Outcome outcome when binding != null ->
+              new LogPayload.BoundOutcome(outcome, binding);
+          default -> record;
+        };
     byte[] payload = LogPayload.CODEC.encode(content);
     lastPosition = log.append(payload);
     state = state.apply(record, lastPosition);

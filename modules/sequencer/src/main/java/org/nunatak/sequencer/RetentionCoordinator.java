@@ -73,12 +73,12 @@ final class RetentionCoordinator {
   }
 
   /**
-   * Keeps the log for the retention period and for every member, both within the byte limit, and
+   * Keeps the log for every readable snapshot and for every member, both within the byte limit, and
    * for a majority of every range regardless of it.
    */
   private long findFirstNeededPosition() {
     CommittedLog committedLog = context.committedLog();
-    long position = history.getExpiredSnapshot();
+    long position = Math.min(history.getExpiredSnapshot(), context.getState().getWatermark());
     for (NodeInfo node : context.getState().getNodes()) {
       if (node.state() != NodeInfo.State.LOST) {
         ProgressReport progress = context.nodes().getProgress(node.getNodeId());

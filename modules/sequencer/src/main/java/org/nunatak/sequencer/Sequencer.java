@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterSettings;
@@ -45,6 +46,8 @@ public final class Sequencer implements AutoCloseable {
   private final LogServer logServer;
   private final TailServer tailServer;
   private final CommitTimer timer;
+  private final HistoryServer historyServer;
+  private final LongSupplier wallClock;
 
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
@@ -72,6 +75,7 @@ public final class Sequencer implements AutoCloseable {
     this.self = self;
     timer = environment.getCommitTimer();
     this.settings = settings;
+    wallClock = environment::getEpochMillis;
     history = new SnapshotHistory(settings.retention());
 
     log =
@@ -80,6 +84,7 @@ public final class Sequencer implements AutoCloseable {
     ServedLog servedLog = new VoterLog(log, committedLog);
     logServer = new LogServer(loop, environment.getIoExecutor(), servedLog);
     tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
+    historyServer = new HistoryServer(environment, log, committedLog);
     registerHandlers();
   }
 
@@ -144,6 +149,8 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
+    register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
+    register(LeaderMethods.FIND_SNAPSHOT, (_, query) -> historyServer.findSnapshot(query));
     register(LeaderMethods.JOIN, (leader, node) -> leader.getMembership().join(node));
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
@@ -194,7 +201,7 @@ public final class Sequencer implements AutoCloseable {
 
     @Override
     public void onLeadershipGained() {
-      LogAppender appender = new LogAppender(log, committedLog.getHead());
+      LogAppender appender = new LogAppender(log, committedLog.getHead(), wallClock);
       if (appender.getState().getNodes().isEmpty()) {
         appender.append(
             new LogRecord.Checkpoint(

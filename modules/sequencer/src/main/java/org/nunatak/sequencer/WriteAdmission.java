@@ -81,8 +81,7 @@ final class WriteAdmission {
       return ifAbsent.get();
     }
     // Earlier releases logged no binding, so their outcomes answer any request with the key.
-    RequestBinding firstBinding =
-        first instanceof LogPayload.BoundOutcome bound ? bound.binding() : null;
+    RequestBinding firstBinding = first.getBinding();
     if (binding != null
         && firstBinding != null
         && binding.requestDigest() != firstBinding.requestDigest()) {
@@ -111,6 +110,7 @@ final class WriteAdmission {
                   new Submission(
                       ((LogRecord.Commit) record).resolvePlaceholders(ids),
                       submission.binding(),
+                      submission.user(),
                       submission.firstAttemptPosition(),
                       submission.validatedPosition(),
                       null)));
@@ -137,10 +137,7 @@ final class WriteAdmission {
       return terms.admitStagedTerms((LogRecord.InternStaged) record, staged);
     }
     RequestBinding binding = submission.binding();
-    long position =
-        context
-            .appender()
-            .append(binding == null ? record : new LogPayload.BoundOutcome(record, binding));
+    long position = context.appender().append(record, binding, submission.user());
     if (record instanceof LogRecord.Commit commit) {
       conflicts.addChanges(commit.adds(), position);
       conflicts.addChanges(commit.retractions(), position);

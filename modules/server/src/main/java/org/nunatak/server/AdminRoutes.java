@@ -1,5 +1,6 @@
 package org.nunatak.server;
 
+import com.google.common.io.CountingOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,26 +10,33 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.BackupManifest;
+import org.nunatak.admin.CheckReport;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.RestoreReport;
 import org.nunatak.admin.UndoReport;
 import org.nunatak.admin.UndoService;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Snapshot;
+import org.nunatak.runtime.AuditLog;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.protocol.SnapshotTimeResolver;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /** The consistency check, export, backup, restore, undo and the change feed. */
 record AdminRoutes(
     AdminService service,
     UndoService undoService,
     GraphExporter graphExporter,
+    SnapshotTimeResolver timeResolver,
     RunningRequests runningRequests,
     int bodyByteLimit) {
+  private static final List<String> SNAPSHOT_PARAMETERS = List.of("after", "to", "snapshot");
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
   /** The segments of one read, one of them decoded, and the terms of a batch. */
@@ -103,6 +111,9 @@ record AdminRoutes(
       try (var registration =
           runningRequests.registerRequest(exchange, RunningRequests.TRANSFER_TIMEOUT)) {
         exchange.reserveMemory(heldBytes);
+        for (String parameterName : SNAPSHOT_PARAMETERS) {
+          timeResolver.resolveParameter(exchange.getParameters(), parameterName);
+        }
         operation.run(exchange, registration.getDeadline());
       }
     };
@@ -113,11 +124,16 @@ record AdminRoutes(
     Duration replicaTimeout =
         exchange.getParameters().getSeconds("replica-timeout").orElse(DEFAULT_REPLICA_TIMEOUT);
     try (Snapshot snapshot = openSnapshot(exchange)) {
-      exchange.sendJson(
+      CheckReport report =
           service.checkSnapshot(
               snapshot,
               replicaTimeout,
-              () -> deadline.isCancelled() || deadline.getRemaining().isZero()));
+              () -> deadline.isCancelled() || deadline.getRemaining().isZero());
+      startAuditEvent(exchange, "check", report.snapshot())
+          .addKeyValue("statements", report.statementCount())
+          .addKeyValue("problems", report.problems().size())
+          .log();
+      exchange.sendJson(report);
     }
   }
 
@@ -145,7 +161,16 @@ record AdminRoutes(
     BackupManifest base =
         service.readBase(new ByteArrayInputStream(exchange.readBytes(bodyByteLimit)));
     try (Snapshot snapshot = openSnapshot(exchange)) {
-      service.writeBackup(snapshot, base, exchange.openResponseBody("application/octet-stream"));
+      Attribution attribution =
+          new Attribution(System.currentTimeMillis(), exchange.getPrincipal().name());
+      exchange.setHeader(Exchange.TIME_HEADER, attribution.formatTime());
+      exchange.setHeader(Exchange.USER_HEADER, attribution.user());
+      CountingOutputStream body =
+          new CountingOutputStream(exchange.openResponseBody("application/octet-stream"));
+      service.writeBackup(snapshot, base, body);
+      startAuditEvent(exchange, "backup", snapshot.getTimestamp())
+          .addKeyValue("bytes", body.getCount())
+          .log();
     }
   }
 
@@ -161,10 +186,15 @@ record AdminRoutes(
 
   private void restoreBackup(Exchange exchange) throws IOException {
     GraphSelection graphs = findGraphSelection(exchange);
+    String user = exchange.getPrincipal().name();
     RestoreReport report =
         graphs == null
-            ? service.restoreBackup(exchange.openRequestBody())
-            : undoService.restoreGraphs(graphs, exchange.openRequestBody());
+            ? service.restoreBackup(exchange.openRequestBody(), user)
+            : undoService.restoreGraphs(graphs, exchange.openRequestBody(), user);
+    startAuditEvent(exchange, "restore", report.timestamp())
+        .addKeyValue("statements", report.statementCount())
+        .addKeyValue("graphs", formatGraphs(graphs))
+        .log();
     exchange.setSnapshot(report.timestamp());
     exchange.sendJson(report);
   }
@@ -178,9 +208,16 @@ record AdminRoutes(
     if (exchange.getIdempotencyKey() != null) {
       throw new HttpException(400, "/revert takes no Idempotency-Key");
     }
+    long targetSnapshot = exchange.getParameters().getRequiredLong("to");
     UndoReport report =
         undoService.revertToSnapshot(
-            exchange.getParameters().getRequiredLong("to"), graphs, deadline::checkActive);
+            targetSnapshot, graphs, exchange.getPrincipal().name(), deadline::checkActive);
+    startAuditEvent(exchange, "revert", report.timestamp())
+        .addKeyValue("to", targetSnapshot)
+        .addKeyValue("added", report.addedCount())
+        .addKeyValue("retracted", report.retractedCount())
+        .addKeyValue("graphs", formatGraphs(graphs))
+        .log();
     exchange.setSnapshot(report.timestamp());
     exchange.sendJson(report);
   }
@@ -200,6 +237,19 @@ record AdminRoutes(
           exchange.openResponseBody("application/rdf-patch"),
           exchange::tryReserveMemory);
     }
+  }
+
+  private static LoggingEventBuilder startAuditEvent(
+      Exchange exchange, String action, long snapshot) {
+    return AuditLog.startEvent(action, exchange.getPrincipal().name())
+        .addKeyValue("snapshot", snapshot);
+  }
+
+  private static String formatGraphs(@Nullable GraphSelection graphs) {
+    return graphs == null
+        ? "all"
+        : ((graphs.includesDefaultGraph() ? "default " : "") + String.join(" ", graphs.graphIris()))
+            .strip();
   }
 
   private Snapshot openSnapshot(Exchange exchange) {

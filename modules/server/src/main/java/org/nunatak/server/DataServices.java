@@ -25,6 +25,7 @@ import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusReport;
 import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.protocol.GraphStoreRoutes;
+import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.nunatak.server.protocol.SparqlRoutes;
 import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.sparql.SparqlService;
@@ -107,8 +108,10 @@ final class DataServices implements AutoCloseable {
         (int)
             Math.min(
                 settings.maximumRequestBytes, budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
+    SnapshotTimeResolver timeResolver = new SnapshotTimeResolver(gateway.getCommitHistory());
     new SparqlRoutes(
             sparqlService,
+            timeResolver,
             runningRequests,
             settings,
             bodyByteLimit,
@@ -123,11 +126,13 @@ final class DataServices implements AutoCloseable {
             adminService,
             adminService.createUndoService(graphScanner),
             new GraphExporter(gateway.getDictionary(), graphScanner),
+            timeResolver,
             runningRequests,
             bodyByteLimit);
     adminRoutes.addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),
+            timeResolver,
             runningRequests,
             settings,
             bodyByteLimit,

@@ -37,7 +37,7 @@ public final class LoadRoutes {
         new PushbackInputStream(exchange.openRequestBody(), Integer.BYTES)) {
       // A document follows its request, and is parsed in the memory of loads.
       exchange.reserveMemory(HELD_BYTES_PER_REQUEST_BYTE * RequestFrames.peekRequestLength(body));
-      response = service.handleRequest(methodName, body);
+      response = service.handleRequest(methodName, body, exchange.getPrincipal().name());
     }
     exchange.openResponseBody(MEDIA_TYPE).write(response);
   }

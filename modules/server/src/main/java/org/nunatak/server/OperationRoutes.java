@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.node.Node;
+import org.nunatak.runtime.AuditLog;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Role;
@@ -69,6 +70,9 @@ record OperationRoutes(
       throw new HttpException(
           404, "no running request with ID " + requestId + " that you may cancel");
     }
+    AuditLog.startEvent("cancel", exchange.getPrincipal().name())
+        .addKeyValue("request", Long.toString(requestId))
+        .log();
     exchange.setStatus(204);
   }
 
@@ -80,6 +84,9 @@ record OperationRoutes(
             .findAny()
             .orElseThrow(() -> new HttpException(404, "no node has ID " + nodeId));
     node.decommission(member.getNodeId()).join();
+    AuditLog.startEvent("decommission", exchange.getPrincipal().name())
+        .addKeyValue("node", nodeId)
+        .log();
     exchange.setStatus(202);
   }
 }

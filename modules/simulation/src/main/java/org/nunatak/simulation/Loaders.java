@@ -170,7 +170,7 @@ final class Loaders {
             pickSession(load.session),
             change,
             true,
-            gateway -> findCommit(load, gateway).publishLoad(receipts, check, key))
+            gateway -> findCommit(load, gateway).publishLoad(receipts, check, key, "loader"))
         .thenAccept(_ -> {});
   }
 

@@ -110,6 +110,7 @@ final class Writers {
     Transaction transaction =
         new Transaction(
             key,
+            "writer",
             isBaseExact ? change.baseSnapshot() : Transaction.CURRENT_SNAPSHOT,
             Quads.flatten(change.listAllAdds(placeholders)),
             Quads.flatten(change.retractions()),

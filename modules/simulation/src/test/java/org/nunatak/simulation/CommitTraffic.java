@@ -202,7 +202,7 @@ final class CommitTraffic {
       quads[offset + 1] = drawId();
       quads[offset + 2] = index < terms.getCount() ? Placeholders.create(index) : drawId();
     }
-    Transaction transaction = new Transaction(null, 0, quads, new long[0], terms);
+    Transaction transaction = new Transaction(null, "writer", 0, quads, new long[0], terms);
     boolean internsFirst = random.nextDouble() < separateTermFraction;
     long startNanos = context.getNanoTime();
     Session session = pickSession();

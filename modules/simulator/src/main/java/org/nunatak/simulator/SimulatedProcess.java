@@ -59,6 +59,12 @@ final class SimulatedProcess implements Environment {
   }
 
   @Override
+  public long getEpochMillis() {
+    // The clocks of two processes differ by up to 13 days.
+    return (simulation.getNanoTime() + clockOffsetNanos) / 1_000_000;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Attribution;
 import org.nunatak.expression.Deadline;
 
 /**
@@ -25,13 +26,14 @@ public record RequestOptions(
     List<String> namedGraphs,
     boolean unionGraph,
     String baseIri,
+    String user,
     LongConsumer memoryReserver) {
   /** A text up to this length is parsed at once, so few of their syntax trees exist at a time. */
   private static final int SHORT_TEXT_LENGTH = 2 << 10;
 
   private static final long SYNTAX_BYTES_PER_CHARACTER = 100;
 
-  /** Creates the options of a request whose memory is not accounted. */
+  /** Creates the options of a request without a user, whose memory is not accounted. */
   public RequestOptions(
       Deadline deadline,
       OptionalLong snapshot,
@@ -48,6 +50,7 @@ public record RequestOptions(
         namedGraphs,
         unionGraph,
         baseIri,
+        Attribution.NO_USER,
         _ -> {});
   }
 

@@ -178,7 +178,8 @@ public final class BulkLoad implements AutoCloseable {
     while (true) {
       phase = Phase.PARSING;
       sendMissingParts(graphs);
-      InputSummary summary = graphs.createSummary(totals.getInvalidLineCount());
+      InputSummary summary =
+          graphs.createSummary(totals.getQuadCount(), totals.getInvalidLineCount());
       // Reading the graphs last shortens the time in which a commit can conflict with the load.
       if (needsRetraction() && hasSentInput()) {
         checkReplacement(summary);

@@ -35,9 +35,10 @@ final class InputGraphs {
     }
   }
 
-  synchronized InputSummary createSummary(long invalidLineCount) {
+  synchronized InputSummary createSummary(long statementCount, long invalidLineCount) {
     return new InputSummary(
         streamGraphIds(hasTargetGraph, true).limit(MAX_SUMMARY_GRAPH_COUNT).toArray(),
+        statementCount,
         invalidLineCount,
         options.replacesGraph() ? new ReplacedGraph(options.graphIri(), targetGraphId) : null,
         options.replacesNamedGraphs());

@@ -115,6 +115,7 @@ public final class LoadMethods {
    */
   public record InputSummary(
       long[] graphIds,
+      long statementCount,
       long invalidLineCount,
       @Nullable ReplacedGraph replacedGraph,
       boolean replacesNamedGraphs) {}

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.BulkCommit;
@@ -24,6 +25,7 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.KeySampler;
+import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -41,6 +43,7 @@ final class LoadGroup {
   private final BulkCommits commits;
   private final Duration memberTimeout;
   private final int memberCount;
+  private final String user;
   private final long startNanos = System.nanoTime();
   private final Map<Integer, Member> members = new TreeMap<>();
   private final KeySampler sampler = new KeySampler();
@@ -57,7 +60,9 @@ final class LoadGroup {
   private long timestamp;
   private @Nullable Failure failure;
 
-  LoadGroup(BulkCommits commits, int memberCount, Duration memberTimeout) {
+  /** The load is attributed to {@code user}, who runs the first loader to arrive. */
+  LoadGroup(BulkCommits commits, int memberCount, Duration memberTimeout, String user) {
+    this.user = user;
     this.commits = commits;
     this.memberCount = memberCount;
     this.memberTimeout = memberTimeout;
@@ -157,6 +162,7 @@ final class LoadGroup {
     isEnding = true;
     if (error == null) {
       timestamp = requireNonNull(commitTimestamp);
+      logPublication();
     } else {
       StoreException cause = StoreException.from(error);
       boolean isUnknown = cause.getCode() == StoreException.Code.TIMEOUT;
@@ -165,6 +171,26 @@ final class LoadGroup {
               cause.getCode(), cause.getMessage() + (isUnknown ? "" : "; nothing was loaded"));
     }
     notifyAll();
+  }
+
+  private void logPublication() {
+    List<InputSummary> inputs = getInputs();
+    Set<String> replacedGraphs = new TreeSet<>();
+    for (InputSummary input : inputs) {
+      if (input.replacedGraph() != null) {
+        replacedGraphs.add(Objects.requireNonNullElse(input.replacedGraph().graphIri(), "default"));
+      }
+      if (input.replacesNamedGraphs()) {
+        replacedGraphs.add("named-in-input");
+      }
+    }
+    AuditLog.startEvent("load", user)
+        .addKeyValue("snapshot", timestamp)
+        .addKeyValue("statements", inputs.stream().mapToLong(InputSummary::statementCount).sum())
+        .addKeyValue(
+            "skipped_lines", inputs.stream().mapToLong(InputSummary::invalidLineCount).sum())
+        .addKeyValue("cleared_graphs", String.join(" ", replacedGraphs))
+        .log();
   }
 
   private List<InputSummary> getInputs() {
@@ -215,12 +241,12 @@ final class LoadGroup {
         .toList();
   }
 
-  private static void publishLoad(BulkCommit commit, List<StagedData> stagedData) {
+  private void publishLoad(BulkCommit commit, List<StagedData> stagedData) {
     List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedData::check).filter(Objects::nonNull).toList();
     RetractionCheck check = checks.stream().reduce(RetractionCheck::combineWith).orElse(null);
-    commit.publishLoad(receipts, check, null);
+    commit.publishLoad(receipts, check, null, user);
   }
 
   private void startAbort(StoreException cause) {

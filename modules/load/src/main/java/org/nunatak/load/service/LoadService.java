@@ -46,14 +46,14 @@ public final class LoadService implements AutoCloseable {
 
   @FunctionalInterface
   private interface Handler<Q, R> {
-    R handle(Q request, InputStream body) throws IOException, InterruptedException;
+    R handle(Q request, InputStream body, String user) throws IOException, InterruptedException;
   }
 
   private record Binding<Q, R>(RpcMethod<Q, R> method, Handler<Q, R> handler) {
-    byte[] handle(InputStream body) throws IOException, InterruptedException {
+    byte[] handle(InputStream body, String user) throws IOException, InterruptedException {
       return method
           .responseCodec()
-          .encode(handler.handle(RequestFrames.readRequest(body, method), body));
+          .encode(handler.handle(RequestFrames.readRequest(body, method), body, user));
     }
   }
 
@@ -95,24 +95,27 @@ public final class LoadService implements AutoCloseable {
   }
 
   private void bindMethods() {
-    bind(LoadMethods.LIST_NODES, (_, _) -> listNodes());
-    bind(LoadMethods.OPEN_SESSION, (loaderId, _) -> openSession(loaderId));
-    bind(LoadMethods.POLL_SESSION, (poll, _) -> pollSession(poll));
-    bind(LoadMethods.SEND_PART, (part, body) -> getSession(part.sessionId()).addPart(part, body));
-    bind(LoadMethods.INTERN_GRAPH, (graph, _) -> internGraphName(graph.iri()));
+    bind(LoadMethods.LIST_NODES, (_, _, _) -> listNodes());
+    bind(LoadMethods.OPEN_SESSION, (loaderId, _, _) -> openSession(loaderId));
+    bind(LoadMethods.POLL_SESSION, (poll, _, _) -> pollSession(poll));
+    bind(
+        LoadMethods.SEND_PART, (part, body, _) -> getSession(part.sessionId()).addPart(part, body));
+    bind(LoadMethods.INTERN_GRAPH, (graph, _, _) -> internGraphName(graph.iri()));
     bind(
         LoadMethods.RETRACT_GRAPHS,
-        (request, _) ->
+        (request, _, _) ->
             getSession(request.sessionId()).retractGraphs(request.graphIds(), graphScanner));
     bind(
         LoadMethods.COUNT_RETRACTIONS,
-        (timestamp, _) -> retractionCounter.countRetractions(timestamp));
-    bind(LoadMethods.SORT_SESSION, (sessionId, _) -> getSession(sessionId).sort());
+        (timestamp, _, _) -> retractionCounter.countRetractions(timestamp));
+    bind(LoadMethods.SORT_SESSION, (sessionId, _, _) -> getSession(sessionId).sort());
     bind(
         LoadMethods.STAGE_SESSION,
-        (request, _) -> getSession(request.sessionId()).stage(request.loadId()));
-    bind(LoadMethods.CLOSE_SESSION, (sessionId, _) -> closeSession(sessionId));
-    bind(LoadMethods.SYNCHRONIZE, (state, _) -> getGroup(state.membership()).synchronize(state));
+        (request, _, _) -> getSession(request.sessionId()).stage(request.loadId()));
+    bind(LoadMethods.CLOSE_SESSION, (sessionId, _, _) -> closeSession(sessionId));
+    bind(
+        LoadMethods.SYNCHRONIZE,
+        (state, _, user) -> getGroup(state.membership(), user).synchronize(state));
   }
 
   private <Q, R> void bind(RpcMethod<Q, R> method, Handler<Q, R> handler) {
@@ -124,9 +127,9 @@ public final class LoadService implements AutoCloseable {
   }
 
   /** Returns the encoded response to a request in the form of {@link RequestFrames}. Blocks. */
-  public byte[] handleRequest(String methodName, InputStream body) throws IOException {
+  public byte[] handleRequest(String methodName, InputStream body, String user) throws IOException {
     try {
-      return requireNonNull(bindings.get(methodName), methodName).handle(body);
+      return requireNonNull(bindings.get(methodName), methodName).handle(body, user);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted in the load request " + methodName);
@@ -207,14 +210,14 @@ public final class LoadService implements AutoCloseable {
     return Empty.INSTANCE;
   }
 
-  private LoadGroup getGroup(Membership membership) {
+  private LoadGroup getGroup(Membership membership, String user) {
     checkNotCutOff();
     dropIdleGroups();
     return groups.computeIfAbsent(
         membership.groupName(),
         _ -> {
           checkCount("loads", groups.size(), MAX_GROUP_COUNT);
-          return new LoadGroup(gateway.getBulkCommits(), membership.count(), timeout);
+          return new LoadGroup(gateway.getBulkCommits(), membership.count(), timeout, user);
         });
   }
 

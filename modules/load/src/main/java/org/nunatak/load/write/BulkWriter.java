@@ -104,7 +104,7 @@ public final class BulkWriter implements AutoCloseable {
    *
    * @throws StoreException {@code CONFLICT} if a retracted quad changed after {@code baseSnapshot}
    */
-  public long commit(long baseSnapshot, @Nullable IdempotencyKey idempotencyKey) {
+  public long commit(long baseSnapshot, @Nullable IdempotencyKey idempotencyKey, String user) {
     BulkCommit commit =
         node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
     List<Receipt> receipts;
@@ -115,7 +115,7 @@ public final class BulkWriter implements AutoCloseable {
       throw failure;
     }
     return Futures.await(
-        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey));
+        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey, user));
   }
 
   /** Sorts all quads so far to disk and returns their key samples. A step of {@link #commit}. */

@@ -45,7 +45,7 @@ class BulkWriterTest {
     try (BulkWriter writer = cluster.getWriters(0).createWriter()) {
       writer.addQuads(adds, adds.length / 4);
       writer.retractQuads(retractions, retractions.length / 4);
-      return writer.commit(baseSnapshot, key);
+      return writer.commit(baseSnapshot, key, "loader");
     }
   }
 

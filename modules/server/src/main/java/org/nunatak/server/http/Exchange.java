@@ -20,6 +20,9 @@ public final class Exchange {
   /** The response header with the snapshot that was read, or the commit timestamp. */
   public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
 
+  public static final String TIME_HEADER = "Nunatak-Time";
+  public static final String USER_HEADER = "Nunatak-User";
+
   /** The request header by which a client names its request, to ask later whether it still runs. */
   public static final String REQUEST_ID_HEADER = "Nunatak-Request-Id";
 

@@ -51,6 +51,11 @@ public final class Parameters {
     valuesByName.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
   }
 
+  public void setValue(String name, String value) {
+    valuesByName.remove(name);
+    addValue(name, value);
+  }
+
   /** Refuses the request with 400 if it has a parameter that is not in {@code expectedNames}. */
   public void checkNames(Set<String> expectedNames) {
     for (String name : valuesByName.keySet()) {
@@ -152,7 +157,7 @@ public final class Parameters {
     return text;
   }
 
-  private static HttpException createInvalidValueException(
+  public static HttpException createInvalidValueException(
       String name, String value, String expected) {
     return new HttpException(
         400, "parameter " + name + " is '" + value + "', expected " + expected);

@@ -30,6 +30,7 @@ import org.nunatak.sparql.RequestOptions;
 /** The SPARQL 1.1 Graph Store HTTP Protocol, with indirect and direct graph identification. */
 public record GraphStoreRoutes(
     GraphStore store,
+    SnapshotTimeResolver timeResolver,
     RunningRequests runningRequests,
     SharedSettings settings,
     int bodyByteLimit,
@@ -108,6 +109,7 @@ public record GraphStoreRoutes(
   /** Sends the store, which only quads can express, or one graph. */
   private void handleGet(Exchange exchange) throws IOException, InterruptedException {
     Parameters parameters = exchange.getParameters();
+    timeResolver.resolveParameter(parameters, "snapshot");
     if (!isDirect(exchange)
         && parameters.get("graph") == null
         && parameters.get("default") == null) {

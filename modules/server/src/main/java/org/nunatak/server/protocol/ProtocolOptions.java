@@ -39,6 +39,7 @@ final class ProtocolOptions {
         namedGraphs,
         unionGraph,
         baseIri,
+        exchange.getPrincipal().name(),
         exchange::reserveMemory);
   }
 }

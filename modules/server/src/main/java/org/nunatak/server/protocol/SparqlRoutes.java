@@ -26,6 +26,7 @@ import org.nunatak.sparql.SparqlService;
 /** The SPARQL 1.1 Protocol. */
 public record SparqlRoutes(
     SparqlService service,
+    SnapshotTimeResolver timeResolver,
     RunningRequests runningRequests,
     SharedSettings settings,
     int bodyByteLimit,
@@ -117,6 +118,7 @@ public record SparqlRoutes(
     exchange.describe(RequestMetrics.QUERY, text);
     try (var registration =
         runningRequests.registerRequest(exchange, settings.getDefaultTimeout())) {
+      timeResolver.resolveParameter(exchange.getParameters(), "snapshot");
       RequestOptions options =
           createOptions(exchange, registration, "default-graph-uri", "named-graph-uri");
       ParsedQuery query = service.parseQuery(text, options);

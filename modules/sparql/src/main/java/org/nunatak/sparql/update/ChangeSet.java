@@ -62,6 +62,8 @@ final class ChangeSet implements AutoCloseable {
 
   private @Nullable BulkWriter bulkWriter;
   private long reservedCount;
+  private long addedCount;
+  private long retractedCount;
   private int operationIndex;
   private boolean isReplacement;
   private boolean retainsAdds;
@@ -90,6 +92,7 @@ final class ChangeSet implements AutoCloseable {
   }
 
   void addQuads(long[] ids, int quadCount) {
+    addedCount += quadCount;
     if (mustSpill(quadCount, retainsAdds)) {
       getBulkWriter().addQuads(ids, quadCount);
       return;
@@ -106,6 +109,7 @@ final class ChangeSet implements AutoCloseable {
 
   /** Adds quads that hold placeholders for {@code terms}, which saves a trip through the log. */
   void deferQuads(long[] ids, int quadCount, TermBatch terms) {
+    addedCount += quadCount;
     long[] placeholders = new long[terms.getCount()];
     for (int index = 0; index < placeholders.length; index++) {
       placeholders[index] = Placeholders.create(deferredTerms.addTerm(terms, index));
@@ -116,6 +120,7 @@ final class ChangeSet implements AutoCloseable {
   }
 
   void retractQuads(long[] ids, int quadCount) {
+    retractedCount += quadCount;
     boolean spills = mustSpill(quadCount, retainsRetractions);
     if (spills) {
       getBulkWriter().retractQuads(ids, quadCount);
@@ -131,6 +136,16 @@ final class ChangeSet implements AutoCloseable {
     }
   }
 
+  /** Returns the number of added quads, including repeated ones. */
+  long getAddedCount() {
+    return addedCount;
+  }
+
+  /** Returns the number of retracted quads, including repeated ones. */
+  long getRetractedCount() {
+    return retractedCount;
+  }
+
   /** Makes the changes so far visible to {@code evaluation}. */
   Evaluation applyOverlay(Evaluation evaluation) {
     return evaluation.setOverlay(
@@ -139,14 +154,15 @@ final class ChangeSet implements AutoCloseable {
 
   /** Commits the changes and returns the commit timestamp. Blocks only for a bulk commit. */
   CompletableFuture<Long> commitChanges(
-      long baseSnapshot, @Nullable IdempotencyKey key, Deadline deadline) {
+      long baseSnapshot, @Nullable IdempotencyKey key, String user, Deadline deadline) {
     deadline.checkActive();
     long[] addedIds = Longs.concat(toIds(adds.keySet()), deferredAdds.toLongArray());
     int addCount = addedIds.length / WIDTH;
     TermBatch terms = deferredTerms.buildView();
     long[] retractedIds = toIds(retractions);
     if (bulkWriter == null && addCount + retractions.size() <= Transaction.QUAD_LIMIT) {
-      Transaction transaction = new Transaction(key, baseSnapshot, addedIds, retractedIds, terms);
+      Transaction transaction =
+          new Transaction(key, user, baseSnapshot, addedIds, retractedIds, terms);
       return bulkWriters.getGateway().commit(transaction, deadline.getRemaining());
     }
     BulkWriter writer = getBulkWriter();
@@ -157,7 +173,7 @@ final class ChangeSet implements AutoCloseable {
         Placeholders.resolve(addedIds, bulkWriters.getGateway().getDictionary().internTerms(terms)),
         addCount);
     writer.retractQuads(retractedIds, retractions.size());
-    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key));
+    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key, user));
   }
 
   @Override

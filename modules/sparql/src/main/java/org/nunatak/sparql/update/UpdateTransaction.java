@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ResultSink;
+import org.nunatak.runtime.AuditLog;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
@@ -45,6 +48,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final ChangeSet changes;
   private final DocumentEncoder documentEncoder;
   private final TermDictionary dictionary;
+  private final List<Node> clearedGraphs = new ArrayList<>();
 
   /** Opened on first use: a request that only adds statements needs none. */
   private @Nullable CompletableFuture<Snapshot> snapshot;
@@ -105,6 +109,7 @@ final class UpdateTransaction implements AutoCloseable {
         snapshot != null || (options.snapshot().isPresent() && !retractions.isEmpty());
     return new Transaction(
         digest.getKey(),
+        options.user(),
         hasBase ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
         adds.toLongArray(),
         retractions.toLongArray(),
@@ -178,6 +183,9 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Adds the statements of {@code source} to {@code destination}, if any, and may retract them. */
   void transferGraph(Node source, @Nullable Node destination, boolean retracts) {
+    if (retracts) {
+      clearedGraphs.add(source);
+    }
     modifyStatements(
         Modification.compileTransfer(runner.getEngine(), source, destination, retracts),
         DatasetClause.STORED,
@@ -224,11 +232,35 @@ final class UpdateTransaction implements AutoCloseable {
     if (replacementCheck != null) {
       replacementCheck.checkComplete();
     }
-    return keepSnapshotDuring(
+    CompletableFuture<Long> commit =
         changes.commitChanges(
             snapshot == null ? 0 : getSnapshot().getTimestamp(),
             digest.getKey(),
-            options.deadline()));
+            options.user(),
+            options.deadline());
+    if (!clearedGraphs.isEmpty()
+        || changes.getAddedCount() + changes.getRetractedCount() > Transaction.QUAD_LIMIT) {
+      // The commit completes on a protocol thread, which must not wait for the log's output.
+      commit.thenAcceptAsync(this::logCommit, Thread::startVirtualThread);
+    }
+    return keepSnapshotDuring(commit);
+  }
+
+  private void logCommit(long timestamp) {
+    String graphNames =
+        clearedGraphs.stream()
+            .map(graph ->
+                graph.isVariable()
+                    ? "named"
+                    : GraphPatterns.isDefaultGraph(graph) ? "default" : graph.getURI())
+            .distinct()
+            .collect(Collectors.joining(" "));
+    AuditLog.startEvent("update", options.user())
+        .addKeyValue("snapshot", timestamp)
+        .addKeyValue("added", changes.getAddedCount())
+        .addKeyValue("retracted", changes.getRetractedCount())
+        .addKeyValue("cleared_graphs", graphNames)
+        .log();
   }
 
   @Override
