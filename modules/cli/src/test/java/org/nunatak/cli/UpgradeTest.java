@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(600)
 class UpgradeTest {
   private static final String START_COMMAND =
-      "bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m";
+      "bin/nunatak cluster start --data-dir my-cluster --base-port $PORT --memory 512m --nodes ";
 
   @RegisterExtension final ProgramExtension program = new ProgramExtension();
 
@@ -38,11 +38,12 @@ class UpgradeTest {
   @MethodSource("listFixtures")
   void opensTheDataDirectory(Path archive) throws Exception {
     extractFixture(archive);
-    program.runSuccessfully("echo port = $PORT > my-cluster/nunatak.conf; " + START_COMMAND);
+    program.runSuccessfully(
+        "echo port = $PORT > my-cluster/nunatak.conf; "
+            + START_COMMAND
+            + "$(ls -d my-cluster/node-*/ | wc -l)");
     assertExpectedStatements();
-    assertThat(program.getDirectory().resolve("my-cluster/node-0.log"))
-        .content()
-        .doesNotContain("level=ERROR");
+    assertThat(program.runSuccessfully("cat my-cluster/node-*.log")).doesNotContain("level=ERROR");
 
     // If a term were encoded differently now, adding its statements again would duplicate them.
     program.runSuccessfully("grep -v _: expected.nq | bin/nunatak load --format nquads -");
@@ -53,7 +54,10 @@ class UpgradeTest {
   @MethodSource("listFixtures")
   void restoresTheBackup(Path archive) throws Exception {
     extractFixture(archive);
-    program.runSuccessfully("rm -r my-cluster; " + START_COMMAND + "; bin/nunatak restore backups");
+    program.runSuccessfully(
+        "rm -r my-cluster; "
+            + START_COMMAND
+            + "1; bin/nunatak backup --list backups; bin/nunatak restore backups");
     assertExpectedStatements();
   }
 
