@@ -78,7 +78,7 @@ it.
 
 ## Measurements
 
-`RaftLogBenchmark` gives the figures in docs/performance.md: with 3 voters, 0.64-0.73 ms for one client
+`RaftLogBenchmark` gives the figures in [earlier-measurements.md](earlier-measurements.md#commits): with 3 voters, 0.64-0.73 ms for one client
 and 156,000-219,000 entries/s for 4,096. That is below the 593,000/s measured earlier for MicroRaft,
 but on another machine and set-up, so the two are not comparable; it is about eight times the aim of
 20,000 commits/s, and was not tuned further.

@@ -1,0 +1,78 @@
+# Journal
+
+One file per design decision: the problem, every option that was tried with its figures, and the choice.
+An entry describes the code as it was at the time; [docs/](../README.md#documentation) describes the present.
+
+## Storage
+
+- [Term IDs](term-ids.md)
+- [The lexicon](lexicon.md)
+- [Storage format and compaction](storage-format.md)
+- [Seeks and scans](storage-seeks.md)
+- [A fourth statement order (PSO)](pso-order.md)
+- [Verifying every read](checksums.md)
+- [More data than memory](page-cache.md)
+- [Repairing a replica's files](replica-repair.md)
+
+## Log and commits
+
+- [The Raft implementation](raft-library.md)
+- [When a voter may trust its files](voter-files.md)
+- [Commit protocol](commit-protocol.md)
+- [One trip through the log per commit](one-trip-commits.md)
+- [Commit throughput and tail latency](commit-throughput.md)
+- [Times and users of commits](commit-history.md)
+- [The cost of filtering the log for many nodes](log-delivery.md)
+- [Relays](relays.md)
+
+## Cluster
+
+- [Membership](membership.md)
+- [Recovery without a majority](forced-recovery.md)
+- [Balancing](balancing.md)
+- [Hedging reads](hedging.md)
+- [Transport, event loops and fsync](transport.md)
+
+## Queries
+
+- [Request parsing](request-parsing.md)
+- [Query planning: sampled joins, and plans cached by magnitude](query-planning.md)
+- [Query execution: pipelines, scoping and join methods](query-execution.md)
+- [Protecting short queries from long ones](query-scheduling.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Functions, casts and regular expressions by XPath](xpath-functions.md)
+- [Computed terms: numbers in IDs, other terms in a table that spills](computed-terms.md)
+- [The text index](text-index.md)
+- [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
+- [Joins over data on other nodes](remote-reads.md)
+- [Terms travel with rows](row-terms.md)
+- [Joins and aggregates across nodes](distributed-joins.md)
+
+## Loads and backups
+
+- [Bulk loads](bulk-load.md)
+- [One load state machine, and progress while nodes fail](load-failures.md)
+- [One Turtle file on many cores](turtle-splitting.md)
+- [Parsers that drop or rewrite nothing](strict-parsing.md)
+- [Replacing a graph by its difference, and undo](replacement.md)
+- [Backup, check and change feed](backup.md)
+
+## Server process
+
+- [HTTP server](http-server.md)
+- [Admission of HTTP requests](http-admission.md)
+- [JVM options of a node](jvm-options.md)
+- [Thread scheduling](thread-scheduling.md)
+- [Thread hand-offs on the commit and snapshot paths](thread-hand-offs.md)
+
+## Testing and source tree
+
+- [The whole-cluster simulation](simulation.md)
+- [Checking histories from outside](history-checker.md)
+- [Checking answers while the graph changes](checked-workload.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [Scaling to 201 machines](scale.md)
+- [Measurements up to release 0.1.0](earlier-measurements.md)
