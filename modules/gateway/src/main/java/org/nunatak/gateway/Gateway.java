@@ -18,6 +18,12 @@ public interface Gateway {
   /** Opens a snapshot that includes every commit acknowledged, or read, before this call. */
   CompletableFuture<Snapshot> openSnapshot(Duration timeout);
 
+  /** Returns the timestamp that {@link #openSnapshot} would open. The future may be shared. */
+  CompletableFuture<Long> requestTimestamp(Duration timeout);
+
+  /** Returns the newest snapshot timestamp that this node has heard of, without a message. */
+  long getKnownTimestamp();
+
   /** Opens the snapshot at exactly {@code timestamp}. */
   CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout);
 

@@ -75,6 +75,16 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public CompletableFuture<Long> requestTimestamp(Duration timeout) {
+    return snapshots.requestTimestamp(timeout);
+  }
+
+  @Override
+  public long getKnownTimestamp() {
+    return context.leaderTracker().getKnownSnapshot();
+  }
+
+  @Override
   public CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout) {
     return snapshots.openSnapshotAt(timestamp, timeout);
   }

@@ -53,7 +53,7 @@ final class SnapshotService {
         .orElse(Long.MAX_VALUE);
   }
 
-  private CompletableFuture<Long> requestTimestamp(Duration timeout) {
+  CompletableFuture<Long> requestTimestamp(Duration timeout) {
     CompletableFuture<Long> timestamp = timestamps.requestTimestamp();
     if (timeout.compareTo(SnapshotRequest.TIMEOUT) >= 0) {
       return timestamp;

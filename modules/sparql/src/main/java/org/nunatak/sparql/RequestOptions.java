@@ -61,6 +61,20 @@ public record RequestOptions(
     }
   }
 
+  /** Returns these options for a read at {@code timestamp} under {@code newDeadline}. */
+  public RequestOptions withSnapshot(long timestamp, Deadline newDeadline) {
+    return new RequestOptions(
+        newDeadline,
+        OptionalLong.of(timestamp),
+        idempotencyKey,
+        defaultGraphs,
+        namedGraphs,
+        unionGraph,
+        baseIri,
+        user,
+        memoryReserver);
+  }
+
   public boolean hasDataset() {
     return !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RoundTrace;
 import org.nunatak.gateway.Snapshot;
@@ -28,6 +29,7 @@ public final class SparqlService {
   private final ShapeCache<QuerySyntax, QueryShape> queryCache;
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
+  private final SnapshotPredictor predictor = new SnapshotPredictor();
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
   public SparqlService(
@@ -54,23 +56,68 @@ public final class SparqlService {
     return new ParsedQuery(match.shape(), match.parameters());
   }
 
-  /** Runs a query at one snapshot and streams its result. */
-  public void executeQuery(
+  /** Runs a query, streams its result, and returns the timestamp of its snapshot. */
+  public long executeQuery(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
     RoundTrace trace = new RoundTrace();
-    trace.traceRequest(() -> writeResult(query, options, format, sink));
+    long timestamp = trace.traceRequest(() -> writeResult(query, options, format, sink));
     traceListener.accept(trace);
+    return timestamp;
   }
 
-  private boolean writeResult(
+  /**
+   * Like {@link #executeQuery}, but while commits are rare the query runs during the round trip
+   * that confirms its snapshot. The caller must withhold a result of one write until the returned
+   * speculation is confirmed. If it is refuted, the caller must discard that write and run the
+   * query at the current timestamp.
+   */
+  public Speculation executeSpeculatively(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    Gateway gateway = runner.getGateway();
+    long knownTimestamp = gateway.getKnownTimestamp();
+    if (options.snapshot().isPresent() || !predictor.expectsHit()) {
+      long timestamp = executeQuery(query, options, format, sink);
+      if (options.snapshot().isEmpty()) {
+        predictor.recordOutcome(timestamp == knownTimestamp);
+      }
+      return new Speculation(timestamp, CompletableFuture.completedFuture(timestamp));
+    }
+    Deadline deadline = options.deadline().createChild();
+    Speculation speculation =
+        new Speculation(
+            knownTimestamp,
+            gateway
+                .requestTimestamp(deadline.getRemaining())
+                .whenComplete((timestamp, failure) -> {
+                  boolean isHit = failure == null && timestamp == knownTimestamp;
+                  predictor.recordOutcome(isHit);
+                  if (!isHit) {
+                    deadline.cancel();
+                  }
+                }));
+    try {
+      executeQuery(
+          query,
+          options.withSnapshot(knownTimestamp, deadline),
+          format,
+          speculation.guardSink(sink));
+    } catch (RuntimeException failure) {
+      if (speculation.awaitConfirmation()) {
+        throw failure;
+      }
+    }
+    return speculation;
+  }
+
+  private long writeResult(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     try (Snapshot snapshot =
         runner.openSnapshot(options, query.shape.selectResolvedParameters(query.parameters))) {
       sink.setSnapshot(snapshot.getTimestamp());
       return Nesting.guardStack(() -> {
         query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
-        return true;
+        return snapshot.getTimestamp();
       });
     }
   }

@@ -12,6 +12,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -231,6 +232,10 @@ public final class Dispatcher {
       return;
     }
     IntSupplier responder = () -> sendResponse(request, route, exchange, continuation.handler());
+    if (continuation.prerequisite().isDone()) {
+      finishRequest(request, exchange, responder);
+      return;
+    }
     continuation
         .prerequisite()
         .whenComplete(
@@ -288,7 +293,8 @@ public final class Dispatcher {
   }
 
   private static HttpException toHttpException(Throwable failure) {
-    if (failure instanceof HttpException httpException) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof HttpException httpException) {
       return httpException;
     }
     StoreException storeException = StoreException.from(failure);

@@ -273,6 +273,16 @@ public final class Exchange {
     continuation = new Continuation(prerequisite, handler);
   }
 
+  /** Ends the response body without sending its last chunk, so that the rest does not block. */
+  public void sealResponseBody() {
+    responseBody.seal();
+  }
+
+  /** Empties a response body of less than one chunk, which has not been sent yet. */
+  public void discardResponseBody() {
+    responseBody.discardContent();
+  }
+
   /** Sets the status, which is 200 by default. */
   public void setStatus(int status) {
     request.response().setStatusCode(status);

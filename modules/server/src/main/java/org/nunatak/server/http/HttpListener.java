@@ -71,6 +71,9 @@ public final class HttpListener {
     HttpServerOptions options =
         new HttpServerOptions()
             .setHttp2ClearTextEnabled(false)
+            // Either would put a handler for WebSocket extensions on every connection.
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false)
             .setHandle100ContinueAutomatically(true)
             .setMaxInitialLineLength(REQUEST_LINE_BYTES_LIMIT)
             .setMaxHeaderSize(HEADER_BYTES_LIMIT)

@@ -1,5 +1,7 @@
 package org.nunatak.server.http;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -40,6 +42,7 @@ final class ResponseBody extends OutputStream {
   private final boolean headersOnly;
   private Buffer buffer = Buffer.buffer(0);
   private @Nullable ParallelGzip compressor;
+  private @Nullable Buffer lastChunk;
   private @Nullable CompletableFuture<Void> previousWrite;
   private @Nullable Future<Void> lastWrite;
   private @Nullable Deadline deadline;
@@ -111,11 +114,29 @@ final class ResponseBody extends OutputStream {
     previousWrite = response.write(chunk).toCompletionStage().toCompletableFuture();
   }
 
-  void finish() throws IOException {
+  /** Does the part of {@link #finish} that may block. Nothing may be written afterwards. */
+  void seal() {
+    if (lastChunk != null) {
+      return;
+    }
     if (previousWrite == null && buffer.length() >= GZIP_THRESHOLD_BYTES) {
       startCompression();
     }
-    lastWrite = response.end(takeBuffer(true));
+    lastChunk = takeBuffer(true);
+  }
+
+  /** Forgets everything that was written, none of which may have been sent. */
+  void discardContent() {
+    checkState(!isCommitted(), "a part of the response has been sent");
+    response.headers().remove(HttpHeaders.CONTENT_ENCODING);
+    buffer = Buffer.buffer(0);
+    compressor = null;
+    lastChunk = null;
+  }
+
+  void finish() {
+    seal();
+    lastWrite = response.end(lastChunk);
   }
 
   /** Releases the reservation of a request whose handler has returned. */
@@ -130,14 +151,14 @@ final class ResponseBody extends OutputStream {
     lastWrite.onComplete((_, _) -> reservation.shrinkTo(0));
   }
 
-  private void startCompression() throws IOException {
+  private void startCompression() {
     if (gzipAccepted) {
       response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
       compressor = new ParallelGzip();
     }
   }
 
-  private Buffer takeBuffer(boolean last) throws IOException {
+  private Buffer takeBuffer(boolean last) {
     Buffer chunk = buffer;
     if (!last) {
       buffer = Buffer.buffer(chunk.length());

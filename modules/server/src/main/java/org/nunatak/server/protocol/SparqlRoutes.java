@@ -22,6 +22,7 @@ import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.sparql.ParsedQuery;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.SparqlService;
+import org.nunatak.sparql.Speculation;
 
 /** The SPARQL 1.1 Protocol. */
 public record SparqlRoutes(
@@ -116,24 +117,62 @@ public record SparqlRoutes(
     exchange.getParameters().removeIfEmpty("should-sponge");
     exchange.getParameters().checkNames(QUERY_PARAMETERS);
     exchange.describe(RequestMetrics.QUERY, text);
-    try (var registration =
-        runningRequests.registerRequest(exchange, settings.getDefaultTimeout())) {
+    var registration = runningRequests.registerRequest(exchange, settings.getDefaultTimeout());
+    CompletableFuture<?> result;
+    try {
       timeResolver.resolveParameter(exchange.getParameters(), "snapshot");
-      RequestOptions options =
-          createOptions(exchange, registration, "default-graph-uri", "named-graph-uri");
-      ParsedQuery query = service.parseQuery(text, options);
-      switch (exchange.getParameters().get("explain")) {
-        case null -> {
-          ResultResponse response = new ResultResponse(exchange, query.getForm());
-          service.executeQuery(query, options, response.getFormat(), response);
-          latencyListener.accept(exchange.getElapsedNanos());
-        }
-        case "plan" -> exchange.sendText("text/plain", service.explainQuery(query, options, false));
-        case "analyze" ->
-            exchange.sendText("text/plain", service.explainQuery(query, options, true));
-        default -> throw new HttpException(400, "parameter explain must be plan or analyze");
-      }
+      result =
+          startQuery(
+              exchange,
+              text,
+              createOptions(exchange, registration, "default-graph-uri", "named-graph-uri"));
+    } catch (IOException | RuntimeException | Error failure) {
+      registration.close();
+      throw failure;
     }
+    exchange.deferResponse(
+        result,
+        _ -> {
+          try (registration) {
+            result.join();
+            latencyListener.accept(exchange.getElapsedNanos());
+          }
+        });
+  }
+
+  /** Returns a future that completes when the response body is complete and may be sent. */
+  private CompletableFuture<?> startQuery(Exchange exchange, String text, RequestOptions options)
+      throws IOException {
+    ParsedQuery query = service.parseQuery(text, options);
+    String explain = exchange.getParameters().get("explain");
+    if (explain != null) {
+      if (!explain.equals("plan") && !explain.equals("analyze")) {
+        throw new HttpException(400, "parameter explain must be plan or analyze");
+      }
+      exchange.sendText(
+          "text/plain", service.explainQuery(query, options, explain.equals("analyze")));
+      return CompletableFuture.completedFuture(null);
+    }
+    ResultResponse response = new ResultResponse(exchange, query.getForm());
+    Speculation speculation =
+        service.executeSpeculatively(query, options, response.getFormat(), response);
+    exchange.sealResponseBody();
+    return speculation
+        .currentTimestamp()
+        .thenCompose(timestamp ->
+            timestamp == speculation.assumedTimestamp()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                    () -> {
+                      exchange.discardResponseBody();
+                      service.executeQuery(
+                          query,
+                          options.withSnapshot(timestamp, options.deadline()),
+                          response.getFormat(),
+                          response);
+                      exchange.sealResponseBody();
+                    },
+                    Thread::startVirtualThread));
   }
 
   private void executeUpdate(Exchange exchange, String text) {
