@@ -4,12 +4,13 @@
 #   compare.sh PEER_SCRIPTS WORK_DIRECTORY TRIPLES 'STORE...' 'SCENARIO...'
 #
 # PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
-# interactive, analytic, commits, long-commits (30 minutes at 2,000/s), working-day and mixed (the
-# working day without a load).
+# interactive, analytic, commits, long-commits (30 minutes at 2,000/s), working-day, mixed (the
+# working day without a load), cold-start (Nunatak only; list it first) and analyst-queries (those of
+# analyst-queries.txt that match QUERY_NAMES; compare two reports with time_queries.py).
 # WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
 # DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES).
 set -euo pipefail
-(($# == 5)) || { sed -n '2,10s/^# \?//p' "$0" >&2; exit 2; }
+(($# == 5)) || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
 readonly peer_scripts=$1 triple_count=$3 stores=$4 scenarios=$5
 readonly RUN_COUNT=${RUN_COUNT:-3} WARMUP_SECONDS=${WARMUP_SECONDS:-20} DURATION_SECONDS=${DURATION_SECONDS:-15}
 work_directory=$(realpath -m "$2")
@@ -50,8 +51,42 @@ run_mixed_workload() {
     'BEGIN { printf "%s analytic: %.2f times the time alone\n", prefix, mixed / alone }'
 }
 
+count_served_queries() {
+  local urls=${query_urls//sparql/metrics}
+  # shellcheck disable=SC2086 # Each URL is one argument.
+  curl -sf ${urls//,/ } | awk '/^nunatak_request_duration.*_count.*"query"/ { count += $2 } END { printf "%d", count }'
+}
+
+# Prints the queries/s of 32 clients in each interval of about 2 s from the first request on.
+run_cold_start() {
+  local previous_count count previous_millis millis rates=
+  warmup_seconds=0 duration_seconds=$WARMUP_SECONDS run_driver cold-start \
+    --streams interactive --query-rate 0 --query-clients 32 &
+  while (($(count_served_queries) < 32)) && kill -0 $!; do sleep 0.1; done
+  count=0 millis=$(date +%s%3N)
+  for ((interval = 1; interval < WARMUP_SECONDS / 2; interval++)); do
+    sleep 2
+    previous_count=$count previous_millis=$millis
+    count=$(count_served_queries) millis=$(date +%s%3N)
+    rates+=" $(((count - previous_count) * 1000 / (millis - previous_millis)))"
+  done
+  wait $!
+  warmup_seconds=$((WARMUP_SECONDS / 4))
+  echo "$running_store cold-start rates:$rates"
+}
+
+# Appends to the store's report. A first pass warms up Nunatak's JVMs.
+run_analyst_queries() {
+  local command=("$root/benchmarks/time_queries.py" run "$root/benchmarks/analyst-queries.txt"
+    "${query_urls##*,}" --names "${QUERY_NAMES:-}" --timeout "${QUERY_TIMEOUT_SECONDS:-5}" --duration 0.1)
+  [[ $running_store != nunatak-* ]] || run_on_client "${command[@]}" >/dev/null
+  run_on_client "${command[@]}" >>"$work_directory/reports/$running_store-analyst-queries.txt"
+}
+
 run_scenario() {
   case $1 in
+    cold-start) run_cold_start ;;
+    analyst-queries) run_analyst_queries ;;
     interactive)
       run_driver 32-clients --streams interactive --query-rate 0 --query-clients 32
       run_driver 400-clients --streams interactive --query-rate 0 --query-clients 400

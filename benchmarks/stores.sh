@@ -36,9 +36,10 @@ start_store() {
   local store=$1 node_count=${1#nunatak-} urls
   running_store=$store
   if [[ $store == nunatak-* ]]; then
+    # shellcheck disable=SC2086 # SERVER_OPTIONS is a list of words, such as --warm-up=20s.
     run_on_server "$SERVER_PROGRAM" cluster start --nodes "$node_count" --base-port "$PORT" \
       --data-dir "$(get_store_directory "$store")" --memory "$((CLUSTER_MEMORY_GIB / node_count))g" \
-      >>"$work_directory/stores.log"
+      ${SERVER_OPTIONS:-} >>"$work_directory/stores.log"
     query_urls=$(seq -s, -f 'http://127.0.0.1:%g/sparql' "$PORT" $((PORT + node_count - 1)))
     update_urls=$query_urls
     load_urls=${query_urls//sparql/data?default}

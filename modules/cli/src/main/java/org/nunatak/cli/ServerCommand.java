@@ -3,14 +3,19 @@ package org.nunatak.cli;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.ProcessThreads;
 import org.nunatak.server.Server;
+import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SettingValues;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.server.warmup.WarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -40,10 +45,41 @@ final class ServerCommand implements Callable<Integer> {
     Logging.configureLogging(settings.shared.logFormat, settings.shared.logLevel);
     ProcessThreads.configureThreads();
     Server server = new Server(settings, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
+    try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
+      warmUpProcess(settings.shared, directory);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
     server.start(_ -> Runtime.getRuntime().halt(HALT_EXIT_STATUS)).join();
     server.getDecommissionFuture().join();
     return 0;
+  }
+
+  /** A node whose warm-up fails is only slower at first, so it starts anyway. */
+  private static void warmUpProcess(SharedSettings settings, DataDirectory directory)
+      throws InterruptedException {
+    Logger logger = LoggerFactory.getLogger(ServerCommand.class);
+    try {
+      Duration duration =
+          settings.warmUpDuration != null
+              ? settings.warmUpDuration
+              : WarmUp.getDefaultDuration(Runtime.getRuntime().maxMemory(), directory.countBytes());
+      if (duration.isZero()) {
+        return;
+      }
+      logger.atInfo().addKeyValue("seconds", duration.toSeconds()).log("Warming up");
+      int queryCount;
+      // The events of the temporary cluster would be mistaken for those of this node.
+      Logging.suspendLogging();
+      try {
+        queryCount =
+            WarmUp.runWorkload(directory.createScratchDirectory("warm-up"), settings, duration);
+      } finally {
+        Logging.configureLogging(settings.logFormat, settings.logLevel);
+      }
+      logger.atInfo().addKeyValue("queries", queryCount).log("Warmed up");
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      logger.warn("The warm-up failed", e);
+    }
   }
 
   private static void stopServer(Server server) {

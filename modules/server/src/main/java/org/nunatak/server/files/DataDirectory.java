@@ -9,6 +9,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
 
@@ -49,6 +50,13 @@ public final class DataDirectory implements AutoCloseable {
           new FileDisk(directory), DECOMMISSIONED_FILE_NAME, new byte[0]);
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  /** Returns the total length of the files. No other thread may be changing them. */
+  public long countBytes() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.mapToLong(path -> path.toFile().length()).sum();
     }
   }
 

@@ -30,6 +30,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger("org.nunatak").setLevel(convertAnSLF4JLevel(level));
   }
 
+  /** Discards all log events until {@link #configureLogging} is called. */
+  public static void suspendLogging() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory())
+        .getLogger(Logger.ROOT_LOGGER_NAME)
+        .detachAndStopAllAppenders();
+  }
+
   @Override
   public ExecutionStatus configure(LoggerContext context) {
     installAppender(context, Format.LOGFMT);

@@ -231,6 +231,14 @@ public final class SharedSettings {
   public Duration shutdownTimeout = Duration.ZERO;
 
   @Option(
+      names = "--warm-up",
+      paramLabel = "DURATION",
+      converter = Units.DurationOrZeroConverter.class,
+      description =
+          "How long a process runs a synthetic workload before its node starts, so that its code is compiled. Default: 20s with at least 1 GiB of data and 2 GiB of heap, and else 0.")
+  public @Nullable Duration warmUpDuration;
+
+  @Option(
       names = "--replication-factor",
       paramLabel = "COUNT",
       defaultValue = "3",

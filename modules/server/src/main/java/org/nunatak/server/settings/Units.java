@@ -70,4 +70,12 @@ public final class Units {
           "'" + text + "' is not a positive duration such as 500ms, 30s, 10m or 1h");
     }
   }
+
+  /** Parses a duration, or 0 for none. */
+  public static final class DurationOrZeroConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return text.matches("0s?") ? Duration.ZERO : new DurationConverter().convert(text);
+    }
+  }
 }

@@ -1,0 +1,37 @@
+package org.nunatak.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.server.settings.SharedSettings;
+
+class WarmUpTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runsEveryShapeAndDeletesItsFiles(boolean hasCredentials, @TempDir Path directory)
+      throws Exception {
+    SharedSettings settings = new SharedSettings();
+    settings.httpsEnabled = true;
+    settings.credentialsDirectory = hasCredentials ? directory.resolve("never-read") : null;
+    Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
+
+    int queryCount = WarmUp.runWorkload(scratchDirectory, settings, Duration.ZERO);
+
+    assertThat(queryCount).isGreaterThanOrEqualTo(SyntheticRequests.SHAPE_COUNT);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2048, 1024, 20", "2047, 1024, 0", "2048, 1023, 0"})
+  void isOnByDefaultOnlyForLargeNodes(
+      long heapMebibytes, long storeMebibytes, long expectedSeconds) {
+    assertThat(WarmUp.getDefaultDuration(heapMebibytes << 20, storeMebibytes << 20))
+        .hasSeconds(expectedSeconds);
+  }
+}
