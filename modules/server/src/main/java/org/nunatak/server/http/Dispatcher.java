@@ -12,7 +12,9 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -51,6 +53,13 @@ public final class Dispatcher {
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
   private final AtomicInteger activeRequestCount = new AtomicInteger();
   private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
+
+  /**
+   * Each new thread takes the oldest handler. The JDK's scheduler has a queue per event loop, and
+   * with all carriers busy it drains one while the others wait.
+   */
+  private final Queue<Runnable> waitingHandlers = new ConcurrentLinkedQueue<>();
+
   private volatile @Nullable Routes routes;
 
   /**
@@ -203,7 +212,8 @@ public final class Dispatcher {
       activeRequestIds.add(requestId);
     }
     Context context = requireNonNull(Vertx.currentContext());
-    threadFactory.newThread(() -> runHandler(request, route, exchange, context)).start();
+    waitingHandlers.add(() -> runHandler(request, route, exchange, context));
+    threadFactory.newThread(() -> waitingHandlers.remove().run()).start();
   }
 
   private void refuseRequest(HttpServerRequest request, Exchange exchange, String reason) {
