@@ -46,7 +46,10 @@ record CopyContext(
     return node == null ? "" : node.zone();
   }
 
-  /** Returns the reachable one of {@code nodeIds} that this node prefers to copy from, or null. */
+  /**
+   * Returns the reachable one of {@code nodeIds} that this node prefers to copy from, or null. It
+   * spares the log voters, on which every request waits.
+   */
   @Nullable Peer chooseSource(List<Long> nodeIds) {
     ClusterState state = getState();
     String zone = getZone();
@@ -55,7 +58,8 @@ record CopyContext(
         .map(state::findNode)
         .filter(Objects::nonNull)
         .min(
-            Comparator.comparing((NodeInfo node) -> !node.zone().equals(zone))
+            Comparator.comparing((NodeInfo node) -> state.getLogVoters().contains(node.getNodeId()))
+                .thenComparing(node -> !node.zone().equals(zone))
                 .thenComparingLong(
                     node -> HashCommon.murmurHash3(node.getNodeId() ^ self.nodeId())))
         .map(NodeInfo::peer)

@@ -36,6 +36,7 @@ final class CopySelector {
   private DemandTable demand = new DemandTable();
   private long[] bytesByShard = new long[0];
   private CopyPlan plan = CopyPlan.EMPTY;
+  private double lookupCount;
   private boolean isActive;
   private boolean isMeasuring;
   private long nextMeasurementNanos;
@@ -52,12 +53,14 @@ final class CopySelector {
   /** Takes the new lookups of {@code sampler}, and returns whether copies are worthwhile. */
   boolean updateDemand(LookupSampler sampler) {
     long nowNanos = context.loop().getNanoTime();
-    demand.decayLookups(Math.pow(0.5, (double) (nowNanos - lastUpdateNanos) / HALF_LIFE.toNanos()));
+    double factor = Math.pow(0.5, (double) (nowNanos - lastUpdateNanos) / HALF_LIFE.toNanos());
+    demand.decayLookups(factor);
+    lookupCount *= factor;
     lastUpdateNanos = nowNanos;
-    sampler.drainSamples(
-        (lookup, count) -> demand.addLookups(Keyspace.of(lookup.order()), lookup.key(), count));
-    double lookupCount =
-        demand.listChunks().stream().mapToDouble(DemandTable.Chunk::lookupCount).sum();
+    sampler.drainSamples((lookup, count) -> {
+      demand.addLookups(Keyspace.of(lookup.order()), lookup.key(), count);
+      lookupCount += count;
+    });
     boolean wasActive = isActive;
     isActive =
         lookupCount >= (wasActive ? STOP_LOOKUP_COUNT : START_LOOKUP_COUNT)

@@ -62,14 +62,23 @@ final class CopySession implements AutoCloseable {
             LsmStore.open(environment, directory.openDirectory("statements"), memoryBytes / 2));
     statements.getStore().setPressureSignal(context.replica()::isUnderPressure);
     TransferPacer pacer =
-        new TransferPacer(context.loop()::getNanoTime, FILL_RATE_FACTOR * copyBytesPerSecond);
+        new TransferPacer(
+            context.loop()::getNanoTime, FILL_RATE_FACTOR * copyBytesPerSecond, () -> false);
     versionFetcher = new VersionFetcher(context, sources, statements, pacer);
-    termFileFetcher = new TermFileFetcher(context, termFiles, pacer);
+    termFileFetcher =
+        new TermFileFetcher(
+            context,
+            termFiles,
+            pacer,
+            new TransferPacer(
+                context.loop()::getNanoTime,
+                copyBytesPerSecond,
+                context.replica()::isUnderPressure));
     loadPrefetcher =
         new LoadPrefetcher(
             context,
             statements,
-            new TransferPacer(context.loop()::getNanoTime, copyBytesPerSecond));
+            new TransferPacer(context.loop()::getNanoTime, copyBytesPerSecond, () -> false));
     statements.setDropListener(versionFetcher::cancelFetches);
   }
 

@@ -44,7 +44,10 @@ final class DemandTable {
     }
   }
 
-  /** Replaces chunks by {@code pieces}, which cover them exactly and share their lookups. */
+  /**
+   * Replaces chunks by {@code pieces}, which cover them exactly and share their lookups. Those of
+   * an unmeasured chunk are dropped, because they would make a whole index order look demanded.
+   */
   void setSizes(List<CopySources.SpanSize> pieces) {
     Map<Chunk, List<CopySources.SpanSize>> piecesByChunk = new LinkedHashMap<>();
     for (CopySources.SpanSize piece : pieces) {
@@ -57,7 +60,12 @@ final class DemandTable {
             getChunks(part.span())
                 .put(
                     part.span().getStart(),
-                    new Chunk(part.span(), part.byteCount(), chunk.lookupCount() / parts.size()))));
+                    new Chunk(
+                        part.span(),
+                        part.byteCount(),
+                        chunk.byteCount() == UNMEASURED
+                            ? 0
+                            : chunk.lookupCount() / parts.size()))));
   }
 
   /** Returns all chunks in key order. */

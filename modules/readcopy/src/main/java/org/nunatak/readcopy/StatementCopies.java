@@ -166,7 +166,8 @@ final class StatementCopies implements AutoCloseable {
     if (nowNanos - nextWatermarkNanos >= 0 && getCoverage().gaps().isEmpty()) {
       raiseWatermark(nextWatermark);
       store.setWatermark(nextWatermark);
-      nextWatermark = getPosition();
+      // Records that change no statement leave the current snapshot behind the position.
+      nextWatermark = Math.min(getPosition(), context.leaderTracker().getKnownSnapshot());
       nextWatermarkNanos = nowNanos + HISTORY_DURATION.toNanos();
     }
   }

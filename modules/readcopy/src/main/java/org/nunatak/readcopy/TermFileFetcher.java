@@ -28,7 +28,10 @@ final class TermFileFetcher {
 
   private final CopyContext context;
   private final TermFileSet files;
-  private final TransferPacer pacer;
+  private final TransferPacer fillPacer;
+
+  /** Paces the files of shards that are copied already, which mostly repeat known terms. */
+  private final TransferPacer refreshPacer;
 
   /** The replicas that remain to be asked in this pass. */
   private final Deque<Peer> sources = new ArrayDeque<>();
@@ -41,10 +44,12 @@ final class TermFileFetcher {
   private long nextPassNanos;
   private long lastFileNumber;
 
-  TermFileFetcher(CopyContext context, TermFileSet files, TransferPacer pacer) {
+  TermFileFetcher(
+      CopyContext context, TermFileSet files, TransferPacer fillPacer, TransferPacer refreshPacer) {
     this.context = context;
     this.files = files;
-    this.pacer = pacer;
+    this.fillPacer = fillPacer;
+    this.refreshPacer = refreshPacer;
     nextPassNanos = context.loop().getNanoTime();
   }
 
@@ -69,7 +74,7 @@ final class TermFileFetcher {
   void startFetches() {
     if (download != null) {
       download.startReads();
-    } else if (!isListing && pacer.isReady()) {
+    } else if (!isListing) {
       if (sources.isEmpty() && context.loop().getNanoTime() - nextPassNanos >= 0) {
         startPass();
       }
@@ -137,6 +142,7 @@ final class TermFileFetcher {
     private final long bootId;
     private final TermFile file;
     private final long localNumber;
+    private final TransferPacer pacer;
     private long nextOffset;
     private int readCount;
     private boolean hasFailed;
@@ -147,6 +153,13 @@ final class TermFileFetcher {
       this.bootId = bootId;
       this.file = file;
       this.localNumber = localNumber;
+      pacer =
+          file.runs().stream()
+                  .mapToInt(TermFile.Run::shard)
+                  .filter(missingShards::containsShard)
+                  .allMatch(currentShards::containsShard)
+              ? refreshPacer
+              : fillPacer;
     }
 
     void startReads() {

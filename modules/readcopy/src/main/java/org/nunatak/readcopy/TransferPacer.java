@@ -1,6 +1,7 @@
 package org.nunatak.readcopy;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.nunatak.replica.CopyPriority;
 import org.nunatak.replica.CopyThrottle;
@@ -15,19 +16,22 @@ final class TransferPacer {
   private final LongSupplier clock;
   private long retryNanos;
 
-  /** Creates a pacer of {@code bytesPerSecond}, where 0 means no limit. */
-  TransferPacer(LongSupplier clock, long bytesPerSecond) {
+  /**
+   * Creates a pacer of {@code bytesPerSecond}, where 0 means no limit, that slows down while {@code
+   * isUnderPressure}.
+   */
+  TransferPacer(LongSupplier clock, long bytesPerSecond, BooleanSupplier isUnderPressure) {
     this.clock = clock;
-    throttle = new CopyThrottle(clock, bytesPerSecond, () -> false);
+    throttle = new CopyThrottle(clock, bytesPerSecond, isUnderPressure);
     retryNanos = clock.getAsLong();
   }
 
   boolean isReady() {
-    return clock.getAsLong() - retryNanos >= 0 && throttle.getDelayNanos(CopyPriority.REPAIR) == 0;
+    return clock.getAsLong() - retryNanos >= 0 && throttle.getDelayNanos(CopyPriority.MOVE) == 0;
   }
 
   void chargeBytes(long byteCount) {
-    throttle.chargeBytes(byteCount, CopyPriority.REPAIR);
+    throttle.chargeBytes(byteCount, CopyPriority.MOVE);
   }
 
   void handleFailure() {
