@@ -14,7 +14,7 @@ import org.nunatak.runtime.Empty;
  */
 public record TermProbe(long term, @Nullable Leadership leadership) {
   public static final RpcMethod<Empty, TermProbe> METHOD =
-      RpcMethod.ofControl("log.probe", Empty.class, TermProbe.class);
+      RpcMethod.of("log.probe", Empty.class, TermProbe.class);
 
   /** The highest timestamp that the leader has acknowledged or issued, and its voters. */
   public record Leadership(long snapshot, List<Peer> voters) {}

@@ -12,6 +12,7 @@ final class LogOutline {
   private long basePosition;
   private EntryId lastId = EntryId.NONE;
   private long lastHash;
+  private volatile Voters latestVoters = Voters.NONE;
 
   /** Forgets all entries, so that the log ends at {@code base}. */
   void reset(LogBase base) {
@@ -29,6 +30,7 @@ final class LogOutline {
     termsByFirstPosition.put(basePosition, base.lastId().term());
     votersByPosition.headMap(basePosition).clear();
     votersByPosition.put(basePosition, base.voters());
+    latestVoters = votersByPosition.lastEntry().getValue();
   }
 
   /** Adds {@code entry} in place of any entries at or after its position. */
@@ -44,6 +46,7 @@ final class LogOutline {
     if (entry.voters() != null) {
       votersByPosition.put(position, entry.voters());
     }
+    latestVoters = votersByPosition.lastEntry().getValue();
     lastId = new EntryId(entry.term(), position);
     lastHash = entry.hash();
   }
@@ -89,9 +92,12 @@ final class LogOutline {
     return requireNonNull(termsByFirstPosition.floorKey(position));
   }
 
-  /** Returns the latest voters. They are in effect whether or not their entry is committed. */
+  /**
+   * Returns the latest voters. They are in effect whether or not their entry is committed.
+   * Thread-safe.
+   */
   Voters getVoters() {
-    return votersByPosition.lastEntry().getValue();
+    return latestVoters;
   }
 
   long getVotersPosition() {

@@ -58,7 +58,9 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   long getTerm();
 
-  /** Returns the voters that are in effect, which may come from an uncommitted change. */
+  /**
+   * Returns the voters that are in effect, which may come from an uncommitted change. Thread-safe.
+   */
   List<Peer> getLatestVoters();
 
   /** Returns the first retained position. Thread-safe. */

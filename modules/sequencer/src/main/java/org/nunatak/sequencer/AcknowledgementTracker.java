@@ -49,7 +49,7 @@ final class AcknowledgementTracker {
   /** What {@link NodeTracker#findDurablePosition} has returned during the current pass. */
   private final IdentityHashMap<Range, Long> durablePositions = new IdentityHashMap<>();
 
-  private long snapshot;
+  private volatile long snapshot;
 
   AcknowledgementTracker(CommittedLog committedLog, NodeTracker nodes, CommitTimer timer) {
     this.committedLog = committedLog;

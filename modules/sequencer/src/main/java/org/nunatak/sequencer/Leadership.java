@@ -7,6 +7,7 @@ import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeStatistics;
 import org.nunatak.cluster.ProgressReport;
+import org.nunatak.cluster.TermProbe;
 import org.nunatak.log.LogEntry;
 import org.nunatak.placement.PlacementAction;
 import org.nunatak.rpc.Peer;
@@ -44,8 +45,9 @@ final class Leadership {
   private final RetentionCoordinator retention;
   private final PlacementRunner placement;
   private final StatusCollector statusCollector;
+  private final long term;
   private long incompleteSinceNanos;
-  private Phase phase = Phase.POLLING;
+  private volatile Phase phase = Phase.POLLING;
   private boolean isAcknowledgementScheduled;
 
   Leadership(
@@ -59,6 +61,7 @@ final class Leadership {
     this.context = context;
     acknowledgements =
         new AcknowledgementTracker(context.committedLog(), context.nodes(), context.timer());
+    term = context.log().getTerm();
     admission = new WriteAdmission(context, acknowledgements);
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
@@ -120,8 +123,16 @@ final class Leadership {
     }
   }
 
-  long getSnapshot() {
-    return acknowledgements.getSnapshot();
+  /** Answers a probe. Thread-safe, so that a query does not queue behind the work on commits. */
+  TermProbe createProbe() {
+    TermProbe.Leadership state =
+        isActive()
+            ? new TermProbe.Leadership(
+                acknowledgements.getSnapshot(), context.log().getLatestVoters())
+            : null;
+    // Read last, so that an unchanged term shows that the voters are those of this leadership.
+    long currentTerm = context.log().getTerm();
+    return new TermProbe(currentTerm, currentTerm == term ? state : null);
   }
 
   StatusCollector getStatusCollector() {

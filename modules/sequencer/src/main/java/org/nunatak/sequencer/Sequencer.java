@@ -116,11 +116,8 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private TermProbe createProbe() {
-    return new TermProbe(
-        log.getTerm(),
-        leadership == null || !leadership.isActive()
-            ? null
-            : new TermProbe.Leadership(leadership.getSnapshot(), log.getLatestVoters()));
+    Leadership current = leadership;
+    return current == null ? new TermProbe(log.getTerm(), null) : current.createProbe();
   }
 
   private void registerHandlers() {
@@ -128,12 +125,7 @@ public final class Sequencer implements AutoCloseable {
     LogStreamServer.register(loop, transport, LogStream.TO_RELAY, tailServer::handleFetch);
     LogStreamServer.register(loop, transport, LogStream.FROM_VOTER, logServer::handleFetch);
     transport.register(
-        TermProbe.METHOD,
-        Runnable::run,
-        _ ->
-            leadership == null
-                ? CompletableFuture.completedFuture(new TermProbe(log.getTerm(), null))
-                : CompletableFuture.supplyAsync(this::createProbe, loop));
+        TermProbe.METHOD, Runnable::run, _ -> CompletableFuture.completedFuture(createProbe()));
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
