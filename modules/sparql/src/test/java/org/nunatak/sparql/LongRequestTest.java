@@ -68,6 +68,17 @@ class LongRequestTest {
   }
 
   @Test
+  void longDataBlocksMayEscapeCodePoints() {
+    String data =
+        repeatPart("<urn:\\u007C%d> :escaped '\\u0001'^^<urn:\\U000000E9>", 100_000, " .\n");
+    String query = "SELECT (COUNT(*) AS ?n) { <urn:|7> :escaped ?o . ?s :escaped ?o }";
+    cluster.runUpdate("INSERT DATA { " + data + " }");
+    assertThat(cluster.selectLines(query)).containsExactly("100000");
+    cluster.runUpdate("DELETE DATA { " + data + " }");
+    assertThat(cluster.selectLines("SELECT * { ?s :escaped ?o }")).isEmpty();
+  }
+
+  @Test
   void errorInLongDataBlockNamesItsLine() {
     for (int lineCount : List.of(20_000, 300_000)) {
       assertThatThrownBy(() ->

@@ -1,6 +1,7 @@
 package org.nunatak.sparql.syntax;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatchBuilder;
@@ -49,6 +50,14 @@ final class ConstantReader {
     };
   }
 
+  /** Declares {@code prefix} as the current IRI token. Returns false if that is relative. */
+  boolean declarePrefix(String prefix) {
+    TermBatchBuilder iri = new TermBatchBuilder(1, lexer.end - lexer.start);
+    boolean isAbsolute = addIri(iri, lexer.start, lexer.end);
+    namespaces.put(prefix, Arrays.copyOfRange(iri.getData(), 1, iri.getSizeInBytes()));
+    return isAbsolute;
+  }
+
   /** Adds the current number token, extended back to {@code start} to include a sign. */
   boolean addNumber(int start) {
     XsdType type = XsdType.INTEGER;
@@ -66,7 +75,8 @@ final class ConstantReader {
   private boolean addIri(TermBatchBuilder target, int start, int end) {
     byte[] text = lexer.text;
     if (text[start] == '<') {
-      target.addText(TermBytes.IRI, text, start + 1, end - 1);
+      appendUnescaped(target.appendByte(TermBytes.IRI), start + 1, end - 1);
+      target.finishTerm();
       return isAbsolute(text, start + 1, end - 1);
     }
     int colon = start;
@@ -83,32 +93,36 @@ final class ConstantReader {
     return true;
   }
 
-  private void appendEscaped(int letterIndex) {
+  private void appendUnescaped(TermBatchBuilder target, int start, int end) {
+    byte[] text = lexer.text;
+    int runStart = start;
+    for (int index = start; index < end; index++) {
+      if (text[index] == '\\') {
+        target.appendBytes(text, runStart, index++);
+        appendEscaped(target, index);
+        runStart = index + lexer.getEscapeLength(index);
+      }
+    }
+    target.appendBytes(text, runStart, end);
+  }
+
+  private void appendEscaped(TermBatchBuilder target, int letterIndex) {
     int index = ESCAPE_NAMES.indexOf(lexer.text[letterIndex]);
     if (index >= 0) {
-      terms.appendByte(ESCAPE_VALUES.charAt(index));
+      target.appendByte(ESCAPE_VALUES.charAt(index));
     } else {
       byte[] bytes =
           Character.toString(lexer.parseEscapedCodePoint(letterIndex))
               .getBytes(StandardCharsets.UTF_8);
-      terms.appendBytes(bytes, 0, bytes.length);
+      target.appendBytes(bytes, 0, bytes.length);
     }
   }
 
   private boolean addLiteral() {
     byte[] text = lexer.text;
     int quoteCount = lexer.getQuoteCount(lexer.start);
-    int textEnd = lexer.stringEnd - quoteCount;
-    int runStart = lexer.start + quoteCount;
-    terms.appendByte(TermBytes.STRING);
-    for (int index = runStart; index < textEnd; index++) {
-      if (text[index] == '\\') {
-        terms.appendBytes(text, runStart, index++);
-        appendEscaped(index);
-        runStart = index + lexer.getEscapeLength(index);
-      }
-    }
-    terms.appendBytes(text, runStart, textEnd);
+    appendUnescaped(
+        terms.appendByte(TermBytes.STRING), lexer.start + quoteCount, lexer.stringEnd - quoteCount);
     if (lexer.end == lexer.stringEnd) {
       terms.finishTerm();
       return true;

@@ -124,12 +124,9 @@ final class DataUpdateParser {
       if (lexer.token != Token.PREFIXED_NAME
           || name.indexOf(':') != name.length() - 1
           || lexer.readToken() != Token.IRI
-          || !ConstantReader.isAbsolute(lexer.text, lexer.start + 1, lexer.end - 1)) {
+          || !constants.declarePrefix(name.substring(0, name.length() - 1))) {
         return false;
       }
-      namespaces.put(
-          name.substring(0, name.length() - 1),
-          Arrays.copyOfRange(lexer.text, lexer.start + 1, lexer.end - 1));
       lexer.readToken();
     }
     return true;

@@ -6,8 +6,8 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * Splits the common subset of SPARQL into tokens, without allocating. It agrees with the full
- * grammar unless {@link #isIrregular} is true: names are ASCII with no escapes, and the only
- * escaped code points are non-ASCII ones in strings.
+ * grammar unless {@link #isIrregular} is true: names are ASCII with no escapes, and an escaped code
+ * point is inside a string or a lenient IRI, which it does not end.
  */
 final class Lexer {
   enum Token {
@@ -180,9 +180,24 @@ final class Lexer {
         && getByte(close) != '>'
         && ConstantReader.isAbsolute(text, from + 1, close)) {
       close = skipBytes(IN_LENIENT_IRI, close);
+      while (getByte(close) == '\\' && isIriEscape(close + 1)) {
+        close = skipBytes(IN_LENIENT_IRI, close + 1 + getEscapeLength(close + 1));
+      }
     }
     end = close + 1;
     return getByte(from) == '<' && getByte(close) == '>';
+  }
+
+  /** The full parser decodes four-digit escapes before it finds the end of a token. */
+  private boolean isIriEscape(int letterIndex) {
+    int codePoint = parseEscapedCodePoint(letterIndex);
+    return getByte(letterIndex) == 'U' ? codePoint >= 0 : JenaTokenizer.isIriCharacter(codePoint);
+  }
+
+  private boolean isStringEscape(int letterIndex) {
+    int codePoint = parseEscapedCodePoint(letterIndex);
+    return "tbnrf\"'\\".indexOf(getByte(letterIndex)) >= 0
+        || (codePoint >= 0 && "\n\r\"'\\".indexOf(codePoint) < 0);
   }
 
   private boolean scanPrefixedName(int from) {
@@ -233,7 +248,7 @@ final class Lexer {
     while (index < text.length && (text[index] != quote || getQuoteCount(index) < quoteCount)) {
       byte value = text[index++];
       if (value == '\\') {
-        irregular |= "tbnrf\"'\\".indexOf(getByte(index)) < 0 && parseEscapedCodePoint(index) < 0;
+        irregular |= !isStringEscape(index);
         index++;
       } else if (value == '\n' || value == '\r') {
         irregular |= quoteCount == 1;
@@ -258,7 +273,7 @@ final class Lexer {
     return getByte(index) == 'u' ? 5 : getByte(index) == 'U' ? 9 : 1;
   }
 
-  /** Returns the non-ASCII scalar value whose escape has its letter at {@code index}, or -1. */
+  /** Returns the scalar value whose escape has its letter at {@code index}, or -1. */
   int parseEscapedCodePoint(int index) {
     long value = 0;
     for (int offset = 1; offset < getEscapeLength(index); offset++) {
@@ -268,7 +283,9 @@ final class Lexer {
       value = 16 * value + HexFormat.fromHexDigit(getByte(index + offset));
     }
     boolean isSurrogate = value >= Character.MIN_SURROGATE && value <= Character.MAX_SURROGATE;
-    return value >= 128 && value <= Character.MAX_CODE_POINT && !isSurrogate ? (int) value : -1;
+    return getEscapeLength(index) > 1 && value <= Character.MAX_CODE_POINT && !isSurrogate
+        ? (int) value
+        : -1;
   }
 
   /** Returns 3 if a long string's delimiter starts at {@code index}, otherwise 1. */
