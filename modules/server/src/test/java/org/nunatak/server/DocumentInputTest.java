@@ -3,6 +3,7 @@ package org.nunatak.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,6 +16,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.jena.datatypes.TypeMapper;
+import org.apache.jena.rdfpatch.RDFPatchOps;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.lang.LabelToNode;
+import org.apache.jena.sparql.core.DatasetGraph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -190,6 +196,40 @@ class DocumentInputTest {
         .containsExactlyInAnyOrder(
             "D <u:s> <u:p> <u:old> <u:large> .", "A <u:s> <u:p> <u:new> <u:large> .");
     assertThat(readGraph("u:large")).hasSize(Transaction.QUAD_LIMIT + 1);
+  }
+
+  @Test
+  void jenaAppliesTheChangeFeedToAnExportWithBlankNodes() throws Exception {
+    putGraph("u:patched", "text/turtle", "_:a <u:p> 1, 2, [ <u:p> 1 ] .");
+    TestClient client = CLUSTER.createClient(1);
+    HttpResponse<String> before = client.sendRequest("GET", "/export?graph=u:patched");
+    assertThat(
+            client
+                .sendUpdate(
+                    "WITH <u:patched> DELETE { ?s <u:p> 1 } INSERT { ?s <u:q> [] } WHERE { ?s <u:p> 1 }")
+                .statusCode())
+        .isEqualTo(204);
+
+    DatasetGraph dataset = parseExport(before.body());
+    String patch =
+        client
+            .sendRequest(
+                "GET",
+                "/changes?after=" + before.headers().firstValue("Nunatak-Snapshot").orElseThrow())
+            .body();
+    RDFPatchOps.applyChange(
+        dataset, new ByteArrayInputStream(patch.getBytes(StandardCharsets.UTF_8)));
+    assertThat(dataset.stream())
+        .hasSize(4)
+        .containsExactlyInAnyOrderElementsOf(
+            parseExport(client.sendRequest("GET", "/export?graph=u:patched").body()).stream()
+                .toList());
+  }
+
+  private static DatasetGraph parseExport(String text) {
+    return RDFParser.fromString(text, Lang.NQUADS)
+        .labelToNode(LabelToNode.createUseLabelAsGiven())
+        .toDatasetGraph();
   }
 
   @Test
