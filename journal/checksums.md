@@ -45,3 +45,19 @@ That is 50 to 100 ns per block visit, or 0.3 ns per scanned row. The effect on w
 
 On three real processes under 500 queries/s, 200 bits were flipped in each lexicon file of one running node, and later
 in each segment of another. Both nodes halted at their first damaged read, and no answer was wrong.
+
+## Temporary files
+
+Spill files were left out at first because they live for seconds. But they exist exactly when memory is short, so their
+pages are the likeliest to be evicted and read back. Spilled memtables and the text index are immutable and use the
+checksummed lines; the text index grows by a seventh. Query spills are hash tables that many threads write word by word:
+
+| Option | Verdict |
+|---|---|
+| A checksum per line or page | Not built. Threads that write neighbouring words would need a lock |
+| Our own page cache over `pread` and `pwrite` | Not built. Each random probe would copy and verify 4 KiB, even while the file is cached |
+| One sum on the heap, compared when the query ends | Not built. Rows have been sent by then |
+| 32 bits beside each word | Chosen. No lock and nearly always the same cache line, for 50% more disk space |
+
+The files are sparse, so a zeroed page looked like an unused one, and a failed writeback produces just that. One flag on the
+heap per 1,024 words records which groups were written. An earlier intact version of a page remains undetected.

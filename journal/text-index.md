@@ -89,8 +89,7 @@ time. The index takes about 7% of a node's CPU time for a load (3.9 of 55 s, fro
 
 ## Not built
 
-- Files that survive a restart. They would need a format, checksums and a proof that they belong to this cluster's
+- Files that survive a restart. They would need a format and a proof that they belong to this cluster's
   lexicon. The price is a rebuild at each start, minutes of one background thread at production size.
-- Like spill files, the index has no checksums.
 - A search looks a few grams up in every segment, of about 2 MB of text, so a small part of its time follows the store.
 - Required text inside groups, as in `(kinase|receptor)`, and filters on subjects.

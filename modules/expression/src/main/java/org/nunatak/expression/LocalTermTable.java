@@ -1,7 +1,5 @@
 package org.nunatak.expression;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.nunatak.runtime.StoreException;
 
@@ -30,13 +28,13 @@ final class LocalTermTable {
 
   /** Returns the entry of the term {@code data[start, end)}, and adds it if necessary. */
   long addTerm(byte[] data, int start, int end, long hash) {
-    MemorySegment table = slots.segment();
+
     long mask = (1L << slotBits) - 1;
     for (long slot = hash >>> -slotBits; ; slot = (slot + 1) & mask) {
-      long value = table.getAtIndex(ValueLayout.JAVA_LONG, slot);
+      long value = slots.getWord(slot);
       if (value == 0) {
         long entry = terms.appendRecord(data, start, end);
-        table.setAtIndex(ValueLayout.JAVA_LONG, slot, (hash & ~ADDRESS_MASK) | entry);
+        slots.setWord(slot, (hash & ~ADDRESS_MASK) | entry);
         if (2L * ++entryCount > mask) {
           growTable();
         }
@@ -76,18 +74,18 @@ final class LocalTermTable {
           StoreException.Code.LIMIT_EXCEEDED, "the query computes too many distinct terms");
     }
     TermMemory.Block newSlots = memory.allocateBlock((long) Long.BYTES << newBits);
-    MemorySegment table = newSlots.segment();
+
     for (long index = 0; index < 1L << slotBits; index++) {
-      long value = slots.segment().getAtIndex(ValueLayout.JAVA_LONG, index);
+      long value = slots.getWord(index);
       if (value != 0) {
         long slot = value >>> -newBits;
-        while (table.getAtIndex(ValueLayout.JAVA_LONG, slot) != 0) {
+        while (newSlots.getWord(slot) != 0) {
           slot = (slot + 1) & ((1L << newBits) - 1);
         }
-        table.setAtIndex(ValueLayout.JAVA_LONG, slot, value);
+        newSlots.setWord(slot, value);
       }
     }
-    slots.releaser().run();
+    slots.releaseMemory();
     slots = newSlots;
     slotBits = newBits;
   }

@@ -1,13 +1,11 @@
 package org.nunatak.expression;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.nunatak.runtime.StoreException;
 
 /**
  * An append-only list of byte strings that can spill. A record is a link (8 bytes, for its user), a
- * length (4) and the bytes. One thread appends at a time, while any may read earlier records.
+ * length (8) and the bytes. One thread appends at a time, while any may read earlier records.
  */
 final class TextLog {
   /** The number of bits in an address. No record has address 0. */
@@ -16,7 +14,7 @@ final class TextLog {
   private static final int OFFSET_BITS = 19;
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = Long.BYTES << OFFSET_BITS;
-  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int HEADER_WORD_COUNT = 2;
 
   private final TermMemory memory;
 
@@ -33,60 +31,53 @@ final class TextLog {
 
   /** Appends {@code data[start, end)} with link 0 and returns its address. */
   long appendRecord(byte[] data, int start, int end) {
-    long recordBytes = Math.ceilDiv(HEADER_BYTES + (long) end - start, Long.BYTES) * Long.BYTES;
+    long recordBytes =
+        (HEADER_WORD_COUNT + Math.ceilDiv((long) end - start, Long.BYTES)) * Long.BYTES;
     if (usedByteCount + recordBytes > chunkByteCount) {
       addChunk(recordBytes);
     }
-    MemorySegment chunk = chunks[lastChunk].segment();
-    long offset = usedByteCount;
-    chunk.set(ValueLayout.JAVA_INT, offset + Long.BYTES, end - start);
-    MemorySegment.copy(
-        data, start, chunk, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, end - start);
+    long wordIndex = usedByteCount / Long.BYTES;
+    chunks[lastChunk].setWord(wordIndex + 1, end - start);
+    chunks[lastChunk].writeBytes(wordIndex + HEADER_WORD_COUNT, data, start, end);
     usedByteCount += recordBytes;
-    return (long) lastChunk << OFFSET_BITS | offset / Long.BYTES;
+    return (long) lastChunk << OFFSET_BITS | wordIndex;
   }
 
   long getLink(long address) {
-    return getChunk(address).get(ValueLayout.JAVA_LONG, getOffset(address));
+    return getChunk(address).getWord(getWordIndex(address));
   }
 
   void setLink(long address, long link) {
-    getChunk(address).set(ValueLayout.JAVA_LONG, getOffset(address), link);
+    getChunk(address).setWord(getWordIndex(address), link);
   }
 
   int getLength(long address) {
-    return getChunk(address).get(ValueLayout.JAVA_INT, getOffset(address) + Long.BYTES);
+    return (int) getChunk(address).getWord(getWordIndex(address) + 1);
   }
 
   /** Points {@code target} at a copy of the record, in the array that it has or a longer one. */
   void readRecord(long address, Text target) {
     int length = getLength(address);
     byte[] data = target.data.length >= length ? target.data : new byte[length + length / 2];
-    MemorySegment.copy(
-        getChunk(address),
-        ValueLayout.JAVA_BYTE,
-        getOffset(address) + HEADER_BYTES,
-        data,
-        0,
-        length);
+    getChunk(address).readBytes(getWordIndex(address) + HEADER_WORD_COUNT, data, length);
     target.setRange(data, 0, length);
   }
 
   /** Frees all records. */
   void releaseChunks() {
     for (; lastChunk > 0; lastChunk--) {
-      chunks[lastChunk].releaser().run();
+      chunks[lastChunk].releaseMemory();
     }
     chunks = new TermMemory.Block[2];
     chunkByteCount = 0;
   }
 
-  private MemorySegment getChunk(long address) {
-    return chunks[(int) (address >>> OFFSET_BITS)].segment();
+  private TermMemory.Block getChunk(long address) {
+    return chunks[(int) (address >>> OFFSET_BITS)];
   }
 
-  private static long getOffset(long address) {
-    return (address & ((1L << OFFSET_BITS) - 1)) * Long.BYTES;
+  private static long getWordIndex(long address) {
+    return address & ((1L << OFFSET_BITS) - 1);
   }
 
   private void addChunk(long recordBytes) {

@@ -36,8 +36,13 @@ public final class CheckedLines {
 
   /** Writes the checksum of each line into its last element, and returns {@code lines}. */
   public static long[] addChecksums(long[] lines) {
+    return addChecksums(lines, 0);
+  }
+
+  /** Adds the checksums to a part of an array that starts at the line {@code firstLine}. */
+  public static long[] addChecksums(long[] lines, int firstLine) {
     for (int start = 0; start < lines.length; start += STRIDE) {
-      long checksum = getSeed(start / STRIDE);
+      long checksum = getSeed(firstLine + start / STRIDE);
       for (int i = 0; i < WORD_COUNT; i++) {
         checksum = mixWord(checksum, lines[start + i]);
       }

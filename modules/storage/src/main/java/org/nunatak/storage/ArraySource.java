@@ -1,7 +1,5 @@
 package org.nunatak.storage;
 
-import java.nio.LongBuffer;
-
 /**
  * The versions in a key range of one memtable run. It never holds the run, which may be spilled.
  */
@@ -23,13 +21,13 @@ final class ArraySource extends RowSource {
 
   /** Positions the source as {@link SegmentSource#seek} does. */
   boolean seek(KeyRange range, boolean isAhead) {
-    LongBuffer run = getRun();
+    MemtableRun run = memtable.getRun(runIndex);
     startRow =
         isAhead && startRow >= 0
-            ? SortedRows.findRowAhead(run, range.start, startRow)
-            : SortedRows.findRow(run, range.start);
+            ? run.findRowAhead(range.start, startRow)
+            : run.findRow(range.start);
     nextRow = startRow;
-    endRow = SortedRows.findRowAhead(run, range.end, startRow);
+    endRow = run.findRowAhead(range.end, startRow);
     resetBuffer();
     return nextRow < endRow;
   }
@@ -38,16 +36,12 @@ final class ArraySource extends RowSource {
   boolean fillBuffer() {
     while (nextRow < endRow) {
       int rowCount = prepareBuffer(endRow - nextRow);
-      getRun().get(nextRow * Rows.WIDTH, rows, 0, rowCount * Rows.WIDTH);
+      memtable.getRun(runIndex).copyRows(nextRow, rowCount, rows);
       nextRow += rowCount;
       if (filterRows(rowCount)) {
         return true;
       }
     }
     return false;
-  }
-
-  private LongBuffer getRun() {
-    return memtable.getView().runs()[runIndex];
   }
 }

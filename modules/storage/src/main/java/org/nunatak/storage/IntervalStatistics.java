@@ -2,7 +2,6 @@ package org.nunatak.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,9 +18,9 @@ final class IntervalStatistics {
   private record WeightedKey(Key key, double weight) {}
 
   /** The rows [firstRow, firstRow + rowCount) of a memtable run. */
-  private record RunPart(LongBuffer run, int firstRow, int rowCount) {
+  private record RunPart(MemtableRun run, int firstRow, int rowCount) {
     Key getKey(int index) {
-      return SortedRows.getKey(run, firstRow + index);
+      return run.getKey(firstRow + index);
     }
   }
 
@@ -32,12 +31,12 @@ final class IntervalStatistics {
   IntervalStatistics(SegmentIndex index, List<MemtableReference> memtables, KeyInterval interval) {
     KeyRange range = KeyRange.of(interval);
     slices = index.clipSlices(range);
-    for (MemtableReference reference : memtables) {
-      MemtableView memtable = reference.getView();
+    for (MemtableReference memtable : memtables) {
       if (memtable.mayContainPrefix(range.prefixHash)) {
-        for (LongBuffer run : memtable.runs()) {
-          int firstRow = SortedRows.findRow(run, range.start);
-          int rowCount = SortedRows.findRowAhead(run, range.end, firstRow) - firstRow;
+        for (int runIndex = 0; runIndex < memtable.getRunCount(); runIndex++) {
+          MemtableRun run = memtable.getRun(runIndex);
+          int firstRow = run.findRow(range.start);
+          int rowCount = run.findRowAhead(range.end, firstRow) - firstRow;
           if (rowCount > 0) {
             runParts.add(new RunPart(run, firstRow, rowCount));
             memtableRowCount += rowCount;

@@ -1,19 +1,49 @@
 package org.nunatak.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.LongBuffer;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** A reader's only path to a memtable view, so that a {@link MemtableSpiller} can replace it. */
 final class MemtableReference {
-  private volatile MemtableView view;
+  private volatile @Nullable MemtableView view;
+
+  /** Published by the write that clears {@link #view}. */
+  private List<SpilledRun> spilledRuns = List.of();
 
   MemtableReference(MemtableView view) {
     this.view = view;
   }
 
+  /** Requires that the memtable is not spilled. */
   MemtableView getView() {
-    return view;
+    return requireNonNull(view);
   }
 
-  /** Replaces the view by one with the same rows at the same positions. */
-  void setView(MemtableView newView) {
-    view = newView;
+  boolean mayContainPrefix(long prefixHash) {
+    MemtableView current = view;
+    return current == null || current.mayContainPrefix(prefixHash);
+  }
+
+  int getRunCount() {
+    MemtableView current = view;
+    return current == null ? spilledRuns.size() : current.runs().length;
+  }
+
+  MemtableRun getRun(int index) {
+    MemtableView current = view;
+    return current == null
+        ? spilledRuns.get(index)
+        : new MemtableRun.HeapRun(current.runs()[index]);
+  }
+
+  /** Replaces each run by its copy in a file. */
+  void replaceRuns(Function<LongBuffer, SpilledRun> findCopy) {
+    spilledRuns = Stream.of(getView().runs()).map(findCopy).toList();
+    view = null;
   }
 }

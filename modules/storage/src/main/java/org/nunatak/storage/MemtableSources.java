@@ -20,7 +20,7 @@ final class MemtableSources {
 
   /** Precedes {@link #addSources} for the same range. */
   void testFilter(KeyRange range) {
-    isCandidate = memtable.getView().mayContainPrefix(range.prefixHash);
+    isCandidate = memtable.mayContainPrefix(range.prefixHash);
   }
 
   /** Adds the sources that have rows in {@code range}; see {@link SegmentSource#seek}. */
@@ -38,7 +38,7 @@ final class MemtableSources {
 
   private ArraySource[] getSources() {
     if (sources == null) {
-      sources = new ArraySource[memtable.getView().runs().length];
+      sources = new ArraySource[memtable.getRunCount()];
       for (int i = 0; i < sources.length; i++) {
         sources[i] = new ArraySource(filter, memtable, i);
       }

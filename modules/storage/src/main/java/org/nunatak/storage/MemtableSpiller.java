@@ -1,9 +1,6 @@
 package org.nunatak.storage;
 
 import com.google.common.collect.Sets;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -11,8 +8,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.MappedFile;
 
@@ -21,7 +19,6 @@ import org.nunatak.runtime.MappedFile;
  * has flushed since. Beyond a limit, those are replaced by mapped temporary files. Thread-safe.
  */
 final class MemtableSpiller {
-  private static final int WRITE_BUFFER_BYTES = 1 << 18;
 
   /** The memtables of one open view. */
   static final class Registration {
@@ -97,42 +94,37 @@ final class MemtableSpiller {
 
   private void spillRuns(List<Registration> views, List<LongBuffer> runs) {
     String name = directory.createTemporaryName();
-    writeRuns(name, runs);
+    int lineCount = writeRuns(name, runs);
     SpillFile file = new SpillFile(name, directory.getDisk().mapFile(name), new AtomicInteger(1));
-    IdentityHashMap<LongBuffer, LongBuffer> mappedRuns = new IdentityHashMap<>();
-    long offset = 0;
+    CheckedLines lines = new CheckedLines(file.mappedFile(), 0, lineCount, name);
+    IdentityHashMap<LongBuffer, SpilledRun> mappedRuns = new IdentityHashMap<>();
+    int firstLine = 0;
     for (LongBuffer run : runs) {
-      MemorySegment memory =
-          file.mappedFile().getMemory().asSlice(offset, (long) run.limit() * Long.BYTES);
-      mappedRuns.put(run, ByteBuffers.wrapMemory(memory).asLongBuffer());
-      offset += memory.byteSize();
+      mappedRuns.put(run, new SpilledRun(lines, firstLine, SortedRows.getRowCount(run)));
+      firstLine += SortedRows.getRowCount(run);
     }
     views.forEach(view -> replaceRuns(view, file, mappedRuns::get));
     releaseFile(file);
   }
 
-  private void writeRuns(String name, List<LongBuffer> runs) {
-    ByteBuffer buffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  /** Returns the number of lines in the file. */
+  private int writeRuns(String name, List<LongBuffer> runs) {
+    int lineCount = 0;
     try (DiskFile file = directory.getDisk().openFile(name)) {
-      long offset = 0;
       for (LongBuffer run : runs) {
-        for (int start = 0, length; start < run.limit(); start += length) {
-          length = Math.min(run.limit() - start, WRITE_BUFFER_BYTES / Long.BYTES);
-          buffer.clear().asLongBuffer().put(run.slice(start, length));
-          file.write(offset, buffer.limit(length * Long.BYTES));
-          offset += (long) length * Long.BYTES;
-        }
+        SpilledRun.writeRun(run, file, lineCount);
+        lineCount += SortedRows.getRowCount(run);
       }
     }
+    return lineCount;
   }
 
   private synchronized void replaceRuns(
-      Registration view, SpillFile file, UnaryOperator<LongBuffer> mapRun) {
+      Registration view, SpillFile file, Function<LongBuffer, SpilledRun> findCopy) {
     if (registrations.remove(view)) {
       file.referenceCount().incrementAndGet();
       view.file = file;
-      view.memtables.forEach(
-          memtable -> memtable.setView(memtable.getView().mapRunsWithoutFilter(mapRun)));
+      view.memtables.forEach(memtable -> memtable.replaceRuns(findCopy));
     }
   }
 

@@ -2,7 +2,6 @@ package org.nunatak.storage;
 
 import java.nio.LongBuffer;
 import java.util.Collections;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -42,17 +41,9 @@ record MemtableView(LongBuffer[] runs, long[] filter, long minTimestamp) {
     return new MemtableView(newRuns, filter, minTimestamp);
   }
 
-  /** Returns a view of the mapped runs whose filter admits every prefix. */
-  MemtableView mapRunsWithoutFilter(UnaryOperator<LongBuffer> mapRun) {
-    return new MemtableView(mapRuns(mapRun), new long[] {-1}, minTimestamp);
-  }
-
   MemtableView dropInterval(KeyInterval interval) {
     KeyRange range = KeyRange.of(interval);
-    return withRuns(mapRuns(run -> SortedRows.removeRange(run, range)));
-  }
-
-  private LongBuffer[] mapRuns(UnaryOperator<LongBuffer> mapRun) {
-    return Stream.of(runs).map(mapRun).toArray(LongBuffer[]::new);
+    return withRuns(
+        Stream.of(runs).map(run -> SortedRows.removeRange(run, range)).toArray(LongBuffer[]::new));
   }
 }

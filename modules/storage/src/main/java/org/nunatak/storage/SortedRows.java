@@ -14,11 +14,6 @@ final class SortedRows {
     return run.limit() / Rows.WIDTH;
   }
 
-  static Key getKey(LongBuffer run, int row) {
-    int offset = row * Rows.WIDTH;
-    return new Key(run.get(offset), run.get(offset + 1), run.get(offset + 2), run.get(offset + 3));
-  }
-
   /** Returns the first {@code rowCount} of {@code rows}, sorted and without duplicates. */
   static long[] sortRows(long[] rows, int rowCount) {
     long[] sorted = new long[rowCount * Rows.WIDTH];
@@ -33,23 +28,6 @@ final class SortedRows {
     return length == sorted.length ? sorted : Arrays.copyOf(sorted, length);
   }
 
-  /** Returns the first row whose key is at least {@code key}, or the row count. */
-  static int findRow(LongBuffer run, long[] key) {
-    return findRow(run, key, 0, getRowCount(run));
-  }
-
-  /** Like {@link #findRow}, for a result at or probably shortly after {@code from}. */
-  static int findRowAhead(LongBuffer run, long[] key, int from) {
-    int rowCount = getRowCount(run);
-    int low = from;
-    int high = from;
-    for (int step = 1; high < rowCount && isRowBelow(run, high, key); step *= 4) {
-      low = high + 1;
-      high += step;
-    }
-    return findRow(run, key, low, Math.min(high, rowCount));
-  }
-
   /** Merges two runs on the heap, of which the second should have far fewer rows. */
   @SuppressWarnings("ByteBufferBackingArray") // Runs on the heap wrap whole arrays.
   static LongBuffer mergeRuns(LongBuffer longer, LongBuffer shorter) {
@@ -61,9 +39,10 @@ final class SortedRows {
 
   /** Returns the rows outside {@code range}. */
   static LongBuffer removeRange(LongBuffer run, KeyRange range) {
-    int startRow = findRow(run, range.start);
+    MemtableRun searchedRun = new MemtableRun.HeapRun(run);
+    int startRow = searchedRun.findRow(range.start);
     int start = startRow * Rows.WIDTH;
-    int end = findRowAhead(run, range.end, startRow) * Rows.WIDTH;
+    int end = searchedRun.findRowAhead(range.end, startRow) * Rows.WIDTH;
     if (start == end) {
       return run;
     }
@@ -86,29 +65,6 @@ final class SortedRows {
         ? comparison
         : Long.compare(
             right[rightOffset + Rows.VERSION_COLUMN], left[leftOffset + Rows.VERSION_COLUMN]);
-  }
-
-  private static int findRow(LongBuffer run, long[] key, int from, int to) {
-    int low = from;
-    for (int high = to; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (isRowBelow(run, middle, key)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private static boolean isRowBelow(LongBuffer run, int row, long[] key) {
-    for (int column = 0; column < Rows.KEY_WIDTH; column++) {
-      long value = run.get(row * Rows.WIDTH + column);
-      if (value != key[column]) {
-        return value < key[column];
-      }
-    }
-    return false;
   }
 
   private static long[] mergeRows(long[] longer, long[] shorter) {

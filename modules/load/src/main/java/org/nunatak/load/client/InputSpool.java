@@ -69,11 +69,12 @@ final class InputSpool implements AutoCloseable {
       // Streams on the descriptor are not interruptible, and closing one would close the file.
       copy =
           new ZstdOutputStreamNoFinalizer(
-              new FileOutputStream(file.getFD()) {
-                @Override
-                public void close() {}
-              },
-              COMPRESSION_LEVEL);
+                  new FileOutputStream(file.getFD()) {
+                    @Override
+                    public void close() {}
+                  },
+                  COMPRESSION_LEVEL)
+              .setChecksum(true);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.nunatak.query.table;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +13,7 @@ public final class LongStore implements AutoCloseable {
 
   private static final int MAX_HEAP_LENGTH = 1 << 30;
   private static final int WRITES_PER_DEADLINE_CHECK = 16;
-  private static final long COPIED_BYTES_PER_DEADLINE_CHECK = 4 << 20;
+  private static final long COPIED_WORDS_PER_DEADLINE_CHECK = 1 << 18;
 
   private final QueryMemory memory;
   private final boolean isZeroFilled;
@@ -50,9 +48,7 @@ public final class LongStore implements AutoCloseable {
   }
 
   public long getValue(long index) {
-    return file == null
-        ? array[(int) index]
-        : file.memory().getAtIndex(ValueLayout.JAVA_LONG, index);
+    return file == null ? array[(int) index] : file.getWord(index);
   }
 
   public void setValue(long index, long value) {
@@ -62,7 +58,7 @@ public final class LongStore implements AutoCloseable {
       if (index % WRITES_PER_DEADLINE_CHECK == 0) {
         memory.checkDeadline();
       }
-      file.memory().setAtIndex(ValueLayout.JAVA_LONG, index, value);
+      file.setWord(index, value);
     }
   }
 
@@ -87,16 +83,12 @@ public final class LongStore implements AutoCloseable {
       close();
       array = newArray;
     } else {
-      SpillFile newFile = memory.createSpillFile(newCapacity * Long.BYTES);
-      MemorySegment source = file == null ? MemorySegment.ofArray(array) : file.memory();
-      for (long offset = 0; offset < source.byteSize(); offset += COPIED_BYTES_PER_DEADLINE_CHECK) {
-        memory.checkDeadline();
-        MemorySegment.copy(
-            source,
-            offset,
-            newFile.memory(),
-            offset,
-            Math.min(COPIED_BYTES_PER_DEADLINE_CHECK, source.byteSize() - offset));
+      SpillFile newFile = memory.createSpillFile(newCapacity);
+      for (long index = 0; index < capacity; index++) {
+        if (index % COPIED_WORDS_PER_DEADLINE_CHECK == 0) {
+          memory.checkDeadline();
+        }
+        newFile.setWord(index, getValue(index));
       }
       close();
       file = newFile;

@@ -52,10 +52,9 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     }
     checkDeadline();
     if (byteCount < Integer.MAX_VALUE && tryReserveBytes(byteCount)) {
-      return new Block(Block.allocateOnHeap(byteCount).segment(), () -> releaseBytes(byteCount));
+      return Block.allocateOnHeap(byteCount, () -> releaseBytes(byteCount));
     }
-    SpillFile file = createSpillFile(byteCount);
-    return new Block(file.memory(), () -> deleteSpillFile(file));
+    return createSpillFile(Math.ceilDiv(byteCount, Long.BYTES));
   }
 
   /** Reserves heap for state that cannot spill, or fails the query. */
@@ -111,14 +110,16 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     arrayPool.returnArray(array);
   }
 
-  synchronized SpillFile createSpillFile(long byteCount) {
+  synchronized SpillFile createSpillFile(long wordCount) {
+    long byteCount = SpillFile.getFileSize(wordCount);
     if (spillByteCount + byteCount > limits.spillByteLimit()) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           "the intermediate results of the query exceed its spill limit of %d bytes"
               .formatted(limits.spillByteLimit()));
     }
-    SpillFile file = SpillFile.createFile(limits.spillDirectory(), byteCount);
+    SpillFile file =
+        SpillFile.createFile(limits.spillDirectory(), wordCount, this::deleteSpillFile);
     spillFiles.add(file);
     spillByteCount += byteCount;
     peakSpillByteCount = Math.max(peakSpillByteCount, spillByteCount);
@@ -127,13 +128,13 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
 
   synchronized void deleteSpillFile(SpillFile file) {
     if (spillFiles.remove(file)) {
-      spillByteCount -= file.memory().byteSize();
-      deleteFiles(List.of(file), file.memory().byteSize());
+      spillByteCount -= file.getMemory().byteSize();
+      deleteFiles(List.of(file), file.getMemory().byteSize());
     }
   }
 
   private static void deleteFiles(List<SpillFile> files, long byteCount) {
-    Runnable deletion = () -> files.forEach(file -> file.arena().close());
+    Runnable deletion = () -> files.forEach(SpillFile::deleteFile);
     if (byteCount < MIN_DEFERRED_DELETION_BYTES) {
       deletion.run();
     } else {

@@ -42,7 +42,7 @@ final class TextIndex {
     static final State EMPTY = new State(List.of(), new long[TermIds.SHARD_COUNT]);
 
     long getByteCount() {
-      return segments.stream().mapToLong(segment -> segment.memory().byteSize()).sum();
+      return segments.stream().mapToLong(segment -> segment.bytes().getMemory().byteSize()).sum();
     }
   }
 
@@ -63,6 +63,12 @@ final class TextIndex {
 
   State getState() {
     return current;
+  }
+
+  /** Forgets all segments, so that they are built again. */
+  void discardSegments() {
+    sealed = State.EMPTY;
+    current = State.EMPTY;
   }
 
   long countUnindexedTerms() {
@@ -139,7 +145,7 @@ final class TextIndex {
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE)) {
-      ByteBuffer bytes = segment.memory().asByteBuffer();
+      ByteBuffer bytes = segment.bytes().getMemory().asByteBuffer();
       while (bytes.hasRemaining()) {
         // The channel copies a heap buffer to a direct one of the same size, which it keeps.
         int length = file.write(bytes.slice().limit(Math.min(bytes.remaining(), 1 << 16)));

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
@@ -21,6 +22,8 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RangeReader;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.nunatak.term.TermIds;
@@ -55,6 +58,7 @@ public final class TextSearch implements AutoCloseable {
           ThreadClass.REQUEST.createDaemonFactory("text-search-"));
   private final RangeReader.Operation<Request, Matches> operation;
   private final LongAdder searchCount = new LongAdder();
+  private final AtomicBoolean isDamaged = new AtomicBoolean();
   private volatile boolean isEnabled = true;
   private long nextUpdateNanos = System.nanoTime();
 
@@ -141,9 +145,12 @@ public final class TextSearch implements AutoCloseable {
       return new Matches(
           new ShardSearch(lexicon, index.getState(), shards, request.query, matchLimit)
               .findMatches());
-    } catch (InternalError error) {
-      // The JVM reports a disk error under a mapping this way.
-      LOGGER.warn("cannot read the text index, so the query scans: {}", error.getMessage());
+    } catch (DamagedReplicaException failure) {
+      throw failure;
+    } catch (CorruptDataException | InternalError failure) {
+      // The JVM reports a disk error under a mapping as an InternalError.
+      LOGGER.warn("rebuilding the text index, which cannot be read: {}", failure.getMessage());
+      isDamaged.set(true);
       return new Matches(null);
     }
   }
@@ -152,6 +159,9 @@ public final class TextSearch implements AutoCloseable {
     try {
       boolean hasAdded = System.nanoTime() - nextUpdateNanos >= 0;
       while (hasAdded && isEnabled && !updateExecutor.isShutdown()) {
+        if (isDamaged.getAndSet(false)) {
+          index.discardSegments();
+        }
         hasAdded = index.addSegment();
       }
     } catch (IOException | RuntimeException failure) {

@@ -1,9 +1,5 @@
 package org.nunatak.query.text;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -26,7 +22,7 @@ import org.nunatak.term.TermKind;
  * @param sliceKeys the payload of the ID of that term
  */
 record TextSegment(
-    MemorySegment memory,
+    CheckedBytes bytes,
     int bucketBits,
     int termCount,
     int textByteCount,
@@ -59,7 +55,7 @@ record TextSegment(
   /** The memory that one search reuses for all segments. */
   static final class Buffers {
     private final long[] bitmap = new long[MAX_TERM_COUNT / Long.SIZE];
-    private final byte[] gaps = new byte[MAX_TERM_COUNT / Byte.SIZE];
+    private final byte[] list = CheckedBytes.createBuffer(MAX_TERM_COUNT / Byte.SIZE);
     private char[] candidates = new char[64];
   }
 
@@ -69,7 +65,8 @@ record TextSegment(
   }
 
   TextSegment withMemory(MemorySegment copy) {
-    return new TextSegment(copy, bucketBits, termCount, textByteCount, sliceStarts, sliceKeys);
+    return new TextSegment(
+        new CheckedBytes(copy), bucketBits, termCount, textByteCount, sliceStarts, sliceKeys);
   }
 
   /**
@@ -122,23 +119,19 @@ record TextSegment(
   }
 
   private int readList(int list, Buffers buffers) {
-    int length = copyGaps(list, buffers.gaps);
+    int length = getLength(list);
+    int start = bytes.copyBytes(getOffset(list), length, buffers.list);
     if (buffers.candidates.length < length) {
       buffers.candidates = new char[2 * length];
     }
     int count = 0;
-    for (int index = 0, term = -1; index < length; index += getGapLength(buffers.gaps, index)) {
-      term += 1 + getGap(buffers.gaps, index);
+    for (int index = start, term = -1;
+        index < start + length;
+        index += getGapLength(buffers.list, index)) {
+      term += 1 + getGap(buffers.list, index);
       buffers.candidates[count++] = (char) term;
     }
     return count;
-  }
-
-  /** Returns the length of the list, which is less than that of {@code gaps}. */
-  private int copyGaps(int list, byte[] gaps) {
-    int length = getLength(list);
-    MemorySegment.copy(memory, JAVA_BYTE, getOffset(list), gaps, 0, length);
-    return length;
   }
 
   // Neither method has a branch, which would be mispredicted in a list of both lengths.
@@ -157,9 +150,9 @@ record TextSegment(
     int wordCount = Math.ceilDiv(termCount, Long.SIZE);
     Arrays.fill(bitmap, 0, wordCount, -1);
     for (long list : lists) {
-      long offset = getOffset((int) list);
+      int start = bytes.copyBytes(getOffset((int) list), wordCount * Long.BYTES, buffers.list);
       for (int word = 0; word < wordCount; word++) {
-        bitmap[word] &= memory.get(JAVA_LONG_UNALIGNED, offset + (long) word * Long.BYTES);
+        bitmap[word] &= CheckedBytes.readLong(buffers.list, start + word * Long.BYTES);
       }
     }
     int count = 0;
@@ -175,7 +168,7 @@ record TextSegment(
   }
 
   private int retainBitmapMembers(int list, int count, char[] candidates) {
-    long offset = getOffset(list);
+    int offset = getOffset(list);
     int keptCount = 0;
     for (int index = 0; index < count; index++) {
       candidates[keptCount] = candidates[index];
@@ -193,21 +186,21 @@ record TextSegment(
       bitmap[candidates[index] >>> 6] |= 1L << candidates[index];
     }
     int lastCandidate = candidates[count - 1];
-    int length = copyGaps(list, buffers.gaps);
+    int length = getLength(list);
+    int start = bytes.copyBytes(getOffset(list), length, buffers.list);
     int keptCount = 0;
-    for (int index = 0, term = -1;
-        index < length && term < lastCandidate && keptCount < count;
-        index += getGapLength(buffers.gaps, index)) {
-      term += 1 + getGap(buffers.gaps, index);
+    for (int index = start, term = -1;
+        index < start + length && term < lastCandidate && keptCount < count;
+        index += getGapLength(buffers.list, index)) {
+      term += 1 + getGap(buffers.list, index);
       candidates[keptCount] = (char) term;
       keptCount += (int) (bitmap[term >>> 6] >>> term) & 1;
     }
     return keptCount;
   }
 
-  private int getBit(long bitmapOffset, int term) {
-    long word = memory.get(JAVA_LONG_UNALIGNED, bitmapOffset + (long) (term >>> 6) * Long.BYTES);
-    return (int) (word >>> term) & 1;
+  private int getBit(int bitmapOffset, int term) {
+    return bytes.getByte(bitmapOffset + term / Byte.SIZE) >>> (term % Byte.SIZE) & 1;
   }
 
   private boolean isBitmap(int list) {
@@ -215,11 +208,10 @@ record TextSegment(
   }
 
   private int getLength(int list) {
-    return memory.getAtIndex(JAVA_INT_UNALIGNED, list + 1L)
-        - memory.getAtIndex(JAVA_INT_UNALIGNED, list);
+    return getOffset(list + 1) - getOffset(list);
   }
 
-  private long getOffset(int list) {
-    return memory.getAtIndex(JAVA_INT_UNALIGNED, list);
+  private int getOffset(int list) {
+    return bytes.getInt(list);
   }
 }

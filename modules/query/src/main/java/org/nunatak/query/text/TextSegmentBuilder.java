@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.chars.CharArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -110,7 +109,7 @@ final class TextSegmentBuilder {
       extraLists[extra].stream().forEach(term -> lists.addTerm(list, term));
     }
     return new TextSegment(
-        MemorySegment.ofArray(lists.output.array()),
+        new CheckedBytes(CheckedBytes.encodeBytes(lists.output.array())),
         bucketBits,
         texts.getCount(),
         texts.getSizeInBytes(),
@@ -160,7 +159,7 @@ final class TextSegmentBuilder {
       int bitmapLength = TextSegment.getBitmapLength(termCount);
       int offset = (gapLengths.length + 1) * Integer.BYTES;
       int listBytes = Arrays.stream(gapLengths).map(length -> Math.min(length, bitmapLength)).sum();
-      output = ByteBuffer.allocate(offset + listBytes).order(ByteOrder.nativeOrder());
+      output = ByteBuffer.allocate(offset + listBytes).order(ByteOrder.LITTLE_ENDIAN);
       positions = new int[gapLengths.length];
       nextTerms = new int[gapLengths.length];
       for (int list = 0; list < gapLengths.length; list++) {

@@ -7,6 +7,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
@@ -70,7 +73,8 @@ class TextIndexTest {
       } while (index.addSegment());
       assertThat(index.countUnindexedTerms()).isLessThan(TextIndex.MIN_SEGMENT_TERM_COUNT);
     }
-    assertThat(index.getState().segments()).anyMatch(segment -> segment.memory().isMapped());
+    assertThat(index.getState().segments())
+        .anyMatch(segment -> segment.bytes().getMemory().isMapped());
   }
 
   @Test
@@ -92,6 +96,34 @@ class TextIndexTest {
     addTerms(100_000);
     assertThatThrownBy(index::addSegment).isInstanceOf(IOException.class);
     checkSearches();
+  }
+
+  @Test
+  void damageAnywhereGivesTheRightMatchesOrAnException() throws IOException {
+    addTerms(1500);
+    index.addSegment();
+    Fragment fragment = new Fragment("Kinase", false, false);
+    long[] expectedBounds = searchShards(fragment, selectAllShards(), 1 << 20);
+    assertThat(expectedBounds).isNotEmpty();
+    MemorySegment memory = index.getState().segments().getFirst().bytes().getMemory();
+    int failureCount = 0;
+    for (long offset = 0; offset < memory.byteSize(); offset += Long.BYTES) {
+      long word = memory.get(ValueLayout.JAVA_LONG_UNALIGNED, offset);
+      memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, 0);
+      try {
+        assertThat(searchShards(fragment, selectAllShards(), 1 << 20)).isEqualTo(expectedBounds);
+      } catch (CorruptDataException _) {
+        failureCount++;
+      }
+      memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, word);
+    }
+    assertThat(failureCount).isPositive();
+
+    memory.fill((byte) 0);
+    index.discardSegments();
+    do {
+      checkSearches();
+    } while (index.addSegment());
   }
 
   @Test

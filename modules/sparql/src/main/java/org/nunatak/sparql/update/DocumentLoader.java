@@ -1,12 +1,9 @@
 package org.nunatak.sparql.update;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.UpdateLoad;
@@ -30,17 +27,10 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
           .collect(Collectors.joining(", ", "", ", */*;q=0.1"));
 
   void loadDocument(UpdateLoad load, UpdateTransaction transaction) {
-    try {
-      Path file = client.createDownloadFile();
-      try {
-        RdfSource source = downloadDocument(load, file, transaction.getOptions().deadline());
-        if (source != null) {
-          try (InputStream content = Files.newInputStream(file)) {
-            transaction.addDocument(content, source);
-          }
-        }
-      } finally {
-        Files.delete(file);
+    try (DownloadFile file = new DownloadFile(client.createDownloadFile())) {
+      RdfSource source = downloadDocument(load, file, transaction.getOptions().deadline());
+      if (source != null) {
+        file.readContent(content -> transaction.addDocument(content, source));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -48,15 +38,16 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
   }
 
   /** Returns how to parse {@code file}, or null if a SILENT operation failed. */
-  private @Nullable RdfSource downloadDocument(UpdateLoad load, Path file, Deadline deadline)
-      throws IOException {
+  private @Nullable RdfSource downloadDocument(
+      UpdateLoad load, DownloadFile file, Deadline deadline) throws IOException {
     String url = load.getSource();
     try {
-      HttpResponse<Path> response =
+      HttpResponse<Void> response =
           client.sendRequest(
               url,
               HttpRequest.newBuilder().header("Accept", ACCEPTED_TYPES),
-              HttpResponse.BodyHandlers.ofFile(file),
+              HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                  bytes -> bytes.ifPresent(file::appendBytes)),
               BYTE_LIMIT,
               deadline);
       String graphIri = load.getDest() == null ? null : load.getDest().getURI();
@@ -64,9 +55,8 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
           encoder.addNodeContexts(
               RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri));
       if (load.isSilent()) {
-        try (InputStream content = Files.newInputStream(file)) {
-          RdfParser.parseDocument(content, source, _ -> deadline.checkActive());
-        }
+        file.readContent(
+            content -> RdfParser.parseDocument(content, source, _ -> deadline.checkActive()));
       }
       return source;
     } catch (StoreException failure) {

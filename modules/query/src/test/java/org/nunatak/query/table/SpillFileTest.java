@@ -1,0 +1,80 @@
+package org.nunatak.query.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpillFileTest {
+  private static final int WORD_COUNT = 5000;
+
+  private SpillFile file;
+
+  @BeforeEach
+  void createFile(@TempDir Path directory) {
+    file = SpillFile.createFile(directory, WORD_COUNT, SpillFile::deleteFile);
+  }
+
+  @AfterEach
+  void deleteFile() {
+    file.releaseMemory();
+  }
+
+  @Test
+  void threadsWriteInterleavedWordsAndTheOthersAreZero() {
+    IntStream.range(0, 4)
+        .parallel()
+        .forEach(thread -> {
+          for (int index = thread; index < 3000; index += 5) {
+            file.setWord(index, ~index);
+          }
+        });
+    for (int index = 0; index < WORD_COUNT; index++) {
+      assertThat(file.getWord(index)).isEqualTo(index < 3000 && index % 5 < 4 ? ~index : 0);
+    }
+  }
+
+  @Test
+  void bytesOfEveryLengthRoundTrip() {
+    byte[] source = new byte[40];
+    new Random(1).nextBytes(source);
+    for (int length = 0; length < 30; length++) {
+      file.writeBytes(4L * length, source, 3, 3 + length);
+      byte[] actual = new byte[length];
+      file.readBytes(4L * length, actual, length);
+      assertThat(actual).isEqualTo(Arrays.copyOfRange(source, 3, 3 + length));
+    }
+  }
+
+  @Test
+  void everyFlippedBitFailsTheRead() {
+    file.setWord(0, 42);
+    for (int bit = 0; bit < SpillFile.getFileSize(1) * Byte.SIZE; bit++) {
+      flipBit(bit);
+      assertThatThrownBy(() -> file.getWord(0)).hasMessageContaining("checksum mismatch");
+      flipBit(bit);
+    }
+    assertThat(file.getWord(0)).isEqualTo(42);
+  }
+
+  @Test
+  void zeroedPageIsNotTakenForAnUnusedOne() {
+    file.setWord(7, 42);
+    file.getMemory().fill((byte) 0);
+    assertThatThrownBy(() -> file.getWord(7)).hasMessageContaining("checksum mismatch");
+  }
+
+  private void flipBit(int bit) {
+    byte value = file.getMemory().get(ValueLayout.JAVA_BYTE, bit / Byte.SIZE);
+    file.getMemory()
+        .set(ValueLayout.JAVA_BYTE, bit / Byte.SIZE, (byte) (value ^ (1 << (bit % Byte.SIZE))));
+  }
+}

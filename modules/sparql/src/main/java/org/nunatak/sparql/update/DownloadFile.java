@@ -1,0 +1,70 @@
+package org.nunatak.sparql.update;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+import org.nunatak.runtime.StoreException;
+
+/** A temporary file whose checksum is on the heap. It is written once, and then read. */
+final class DownloadFile implements AutoCloseable {
+  /** Reads a document. */
+  interface ContentReader {
+    void readContent(InputStream content) throws IOException;
+  }
+
+  private final Path path;
+  private final CheckedOutputStream output;
+
+  DownloadFile(Path path) throws IOException {
+    this.path = path;
+    output = new CheckedOutputStream(Files.newOutputStream(path), new CRC32C());
+  }
+
+  synchronized void appendBytes(byte[] bytes) {
+    try {
+      output.write(bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Runs {@code reader}, and afterwards throws if it has been given damaged bytes. */
+  synchronized void readContent(ContentReader reader) throws IOException {
+    try (InputStream file = Files.newInputStream(path)) {
+      CheckedInputStream content =
+          new CheckedInputStream(file, new CRC32C()) {
+            @Override
+            public void close() {}
+          };
+      try {
+        reader.readContent(content);
+      } catch (StoreException failure) {
+        // Damage must not pass for a syntax error, which LOAD SILENT ignores.
+        verifyChecksum(content);
+        throw failure;
+      }
+      verifyChecksum(content);
+    }
+  }
+
+  private void verifyChecksum(CheckedInputStream content) throws IOException {
+    content.transferTo(OutputStream.nullOutputStream());
+    if (content.getChecksum().getValue() != output.getChecksum().getValue()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "checksum mismatch in %s; the disk of this node is faulty".formatted(path.getFileName()));
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    output.close();
+    Files.deleteIfExists(path);
+  }
+}

@@ -1,0 +1,28 @@
+package org.nunatak.sparql.update;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DownloadFileTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"<a> <b> <x> .", "<a> <b>", ""})
+  void damageFailsTheReadEvenIfTheParserStopsEarly(String damagedText, @TempDir Path directory)
+      throws IOException {
+    Path path = directory.resolve("download");
+    try (DownloadFile file = new DownloadFile(path)) {
+      file.appendBytes("<a> <b> <c> .".getBytes(UTF_8));
+      file.readContent(InputStream::close);
+      Files.writeString(path, damagedText);
+      assertThatThrownBy(() -> file.readContent(InputStream::close))
+          .hasMessageContaining("checksum mismatch");
+    }
+  }
+}
