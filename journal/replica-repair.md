@@ -36,7 +36,7 @@ the lexicon. Until then an empty lexicon beside stored statements counts as lost
 
 | Option | Verdict |
 |---|---|
-| Halt, and repair at the next start | Kept only for a flush or publication that meets a bad block. With a scrub it would turn harmless cold damage into an outage wherever nothing restarts the node |
+| Halt, and repair at the next start | The fallback for anything unforeseen. With a scrub it would turn harmless cold damage into an outage wherever nothing restarts the node |
 | One block | Not built. The file would stay in use with a hole that zone maps, compaction and the scrub must all avoid |
 | Only the timestamps of the damaged file | Not built. Its versions have already pushed older ones into the history, and either side may have collected retractions |
 | All versions in the key intervals of the file; one shard of the lexicon | Chosen. It is the state of a newly assigned range, which the gap mechanism already handles |
@@ -54,6 +54,33 @@ Three things were easy to get wrong:
 The JVM reports a truncated mapping as an `InternalError` at some later safepoint, possibly outside the code that knows
 the file. Catching it is therefore only a shortcut; a comparison of all file sizes every 5 seconds is what finds it.
 
+## Writers that meet damage
+
+At first only reads, compactions and the scrub survived a bad block; anything else halted the node. We expected flushes
+and publications to be the cause. The first such halt in a sweep came from neither, but from the range statistics that
+each node reports once a second.
+
+| Who reads old blocks | Now |
+|---|---|
+| A flush, to learn whether a retraction still hides an add | Assumes that it does, which only keeps a row longer |
+| A flush or publication, to split a partition | Does not split |
+| A publication, in the load's own files | Opens a gap for the load's timestamp |
+| Dropping a range, a late commit, or a repair that cuts a second damaged file | Repairs that file first, and repeats |
+| Range statistics | Skips the report |
+
+Keeping an uncut slice and marking its file unreadable would have covered all five at once. It was not built: a checkpoint
+would save the oversized slice, and if the file were then put back, dropped rows would return.
+
+## The only copy
+
+- A missing `.load` file was noticed only if its publication was already in the write-ahead log, which a voter writes every
+  100 ms. Otherwise the start deleted the load's segments as unused, and the replay opened a gap that nobody could fill.
+  The check is now where the gap opens, and such a node deletes unused files only after it has caught up.
+  A node with peers must not apply the check: it may be replaying the time when it was alone.
+- The replication factor was known only from the checkpoint, so a node without one assumed that peers had its data. So did a
+  node without an identity file. An empty marker file now records a factor of 1; a field in the identity would be lost with it.
+
 ## Not covered
 
-Memtables that are spilled for long-running requests have no checksum. The scrub reads through the page cache.
+The scrub reads through the page cache. A flush still halts the node if the file that it has just written is damaged, or a
+history file that a concurrent copy makes current again.

@@ -74,7 +74,7 @@ final class ClusterNode implements Node {
             environment,
             directory,
             peer.nodeId(),
-            hasPeers,
+            hasPeers && !UnreplicatedMarker.isPresent(environment.getDisk()),
             settings.memtableBytes(),
             settings.lexiconBytes());
     transport.setIdentity(identity.clusterId(), identity.nodeId());

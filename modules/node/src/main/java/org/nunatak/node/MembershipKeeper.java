@@ -45,6 +45,7 @@ final class MembershipKeeper {
   private volatile NodeIdentity identity;
   private long stableTickCount;
   private boolean areOldStoresDeleted;
+  private boolean isMarkedUnreplicated;
 
   MembershipKeeper(
       Environment environment,
@@ -176,14 +177,19 @@ final class MembershipKeeper {
     boolean deletesOldStores =
         !areOldStoresDeleted
             && state.getNodes().stream().noneMatch(node -> node.state() == NodeInfo.State.LOST);
-    if (!isChanged && !deletesOldStores) {
+    boolean writesMarker = state.getReplicationFactor() == 1 && !isMarkedUnreplicated;
+    if (!isChanged && !deletesOldStores && !writesMarker) {
       return CompletableFuture.completedFuture(null);
     }
     identity = updated;
     areOldStoresDeleted |= deletesOldStores;
+    isMarkedUnreplicated |= writesMarker;
     Disk disk = environment.getDisk();
     return CompletableFuture.runAsync(
         () -> {
+          if (writesMarker) {
+            UnreplicatedMarker.writeMarker(disk);
+          }
           if (isChanged) {
             updated.write(disk);
           }

@@ -136,6 +136,12 @@ public final class NodeFactory {
     if (!hasPeers && getOtherSeeds().isEmpty()) {
       throw failure;
     }
+    if (UnreplicatedMarker.isPresent(disk)) {
+      throw new CorruptDataException(
+          "with replication factor 1 no other node can replace this node's files; put them back or restore a backup: "
+              + failure.getMessage(),
+          failure);
+    }
     LOGGER.error("the data directory is damaged; rejoining as a new node", failure);
     if (damaged == null) {
       discoverCluster();

@@ -3,28 +3,28 @@ package org.nunatak.replica;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LeaderTracker;
-import org.nunatak.storage.StoreDamage;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns the damage that a running node finds into gaps, and deletes quarantined files once they are
- * replaced. Confined to the apply loop, apart from the getters.
+ * Turns the damage that a running node finds into gaps, and deletes quarantined and unused files
+ * once it has caught up. Confined to the apply loop, apart from the getters.
  */
 final class DamageRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepairer.class);
 
   private final ReplicaContext context;
   private final GapFiller filler;
-  private boolean hasQuarantinedFiles;
+  private boolean hasUnusedFiles = true;
   private volatile boolean hasUnrepairedDamage;
   private final AtomicLong repairCount = new AtomicLong();
 
   DamageRepairer(ReplicaContext context, GapFiller filler) {
     this.context = context;
     this.filler = filler;
-    hasQuarantinedFiles = context.storage().directory.hasQuarantinedFiles();
-    context.storage().applier.setShardRepairer(this::repairShards);
+
+    context.storage().applier.setRepairer(this::repairAtOnce);
   }
 
   boolean hasUnrepairedDamage() {
@@ -42,19 +42,20 @@ final class DamageRepairer {
     if (!damage.isEmpty() && !hasUnrepairedDamage) {
       repairDamage(damage);
     }
-    if (hasQuarantinedFiles && isComplete()) {
-      hasQuarantinedFiles = false;
+    if (hasUnusedFiles && isComplete()) {
+      hasUnusedFiles = false;
       context
           .environment()
           .getBackgroundExecutor()
-          .execute(storage.directory::deleteQuarantinedFiles);
+          .execute(() -> {
+            storage.directory.deleteQuarantinedFiles();
+            storage.store.deleteUnusedFiles();
+          });
     }
   }
 
-  /** The log cannot be applied to a damaged shard, so this does not wait for a reachable peer. */
-  private boolean repairShards() {
-    ReplicaDamage damage =
-        new ReplicaDamage(StoreDamage.NONE, context.storage().lexicon.findDamagedShards());
+  /** The log cannot be applied to {@code damage}, so this does not wait for a reachable peer. */
+  private boolean repairAtOnce(ReplicaDamage damage) {
     if (damage.isEmpty()
         || !context.getState().hasOtherReplicas(damage.getSpans(), context.self().nodeId())) {
       return false;
@@ -67,7 +68,11 @@ final class DamageRepairer {
     LOGGER.warn("copying from the other nodes what is damaged: {}", damage);
     ReplicaStorage storage = context.storage();
     filler.cancelCopies();
-    damage.replaceByGaps(storage.applier, storage.store, storage.lexicon);
+    try {
+      damage.replaceByGaps(storage.applier, storage.store, storage.lexicon);
+    } catch (DamagedReplicaException failure) {
+      LOGGER.warn("the next repair includes another file: {}", failure.getMessage());
+    }
     context.writer().publishProgress();
     repairCount.incrementAndGet();
   }

@@ -3,7 +3,7 @@ package org.nunatak.replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Gap;
@@ -16,7 +16,9 @@ import org.nunatak.cluster.TermShards;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.storage.StatementStore;
+import org.nunatak.storage.StoreDamage;
 import org.nunatak.storage.VersionBatch;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -29,6 +31,7 @@ import org.nunatak.term.TermIds;
 final class RecordApplier {
 
   private final long nodeId;
+  private final boolean isReplicated;
   private final StatementStore store;
   private final Lexicon lexicon;
   private final StagedBatches stagedBatches = new StagedBatches();
@@ -39,12 +42,19 @@ final class RecordApplier {
   private final VersionBatch versions = new VersionBatch();
 
   private volatile AppliedState state;
-  private BooleanSupplier shardRepairer = () -> false;
+  private Predicate<ReplicaDamage> repairer = _ -> false;
 
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
 
-  RecordApplier(long nodeId, StatementStore store, Lexicon lexicon, ReplicaCheckpoint checkpoint) {
+  /** Creates an applier. {@code isReplicated} tells whether peers may have this node's data. */
+  RecordApplier(
+      long nodeId,
+      boolean isReplicated,
+      StatementStore store,
+      Lexicon lexicon,
+      ReplicaCheckpoint checkpoint) {
+    this.isReplicated = isReplicated;
     this.nodeId = nodeId;
     this.store = store;
     this.lexicon = lexicon;
@@ -88,9 +98,9 @@ final class RecordApplier {
     state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
   }
 
-  /** Sets the action that turns damaged lexicon shards into gaps, and returns whether it did. */
-  void setShardRepairer(BooleanSupplier repairer) {
-    shardRepairer = repairer;
+  /** Sets the action that turns damage into gaps, and returns whether it did. */
+  void setRepairer(Predicate<ReplicaDamage> newRepairer) {
+    repairer = newRepairer;
   }
 
   StagedBatches getStagedBatches() {
@@ -170,8 +180,22 @@ final class RecordApplier {
   }
 
   private void flushVersions() {
-    store.addVersions(versions);
+    changeStore(() -> store.addVersions(versions));
     versions.clear();
+  }
+
+  /** Runs an idempotent change, and repeats it after removing each damaged file that it meets. */
+  private void changeStore(Runnable change) {
+    while (true) {
+      try {
+        change.run();
+        return;
+      } catch (DamagedReplicaException failure) {
+        if (!repairer.test(ReplicaDamage.find(store, lexicon))) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Minting depends on order, so a shard with a gap must not see the batch. */
@@ -185,7 +209,7 @@ final class RecordApplier {
         return;
       } catch (CorruptDataException failure) {
         // Interning is idempotent, so the shards that remain can see the batch again.
-        if (!shardRepairer.getAsBoolean()) {
+        if (!repairer.test(new ReplicaDamage(StoreDamage.NONE, lexicon.findDamagedShards()))) {
           throw failure;
         }
       }
@@ -225,13 +249,22 @@ final class RecordApplier {
     // The node has lost the batch, or was assigned a range after the batch was staged.
     List<Span> missingSpans = missing.intersect(state.coverage().stored());
     if (!missingSpans.isEmpty()) {
+      checkReplaceable(
+          missingSpans, "terms that a load has staged in the write-ahead log", position);
       recordedTerms = null;
       openGaps(missing.intersect(state.coverage().served()), position - 1, position);
     }
   }
 
   private void publishLoad(LogRecord.Publish publish, long position) {
-    boolean isSealed = store.publishLoad(publish.loadId(), position);
+    boolean isSealed = false;
+    boolean isDamaged = false;
+    try {
+      isSealed = store.publishLoad(publish.loadId(), position);
+    } catch (DamagedReplicaException _) {
+      // Some orders may have the rows already, which a copy then repeats.
+      isDamaged = true;
+    }
     SpanSet stored = state.coverage().stored();
     List<Span> missingSpans = new ArrayList<>();
     for (LogRecord.StagedSpan staged : publish.spans()) {
@@ -239,12 +272,29 @@ final class RecordApplier {
         missingSpans.addAll(stored.intersect(staged.span()));
       }
     }
+    checkReplaceable(
+        missingSpans, "the file %d.load or its segments".formatted(publish.loadId()), position);
     openGaps(SpanSet.of(missingSpans).getSpans(), position - 1, position);
-    if (isSealed) {
+    if (isSealed || isDamaged) {
       // A segment may extend past this node's ranges, or its range may have moved away.
       SpanSet loaded =
           SpanSet.of(publish.spans().stream().map(LogRecord.StagedSpan::span).toList());
       dropStatements(loaded.subtract(stored).getSpans());
+    }
+  }
+
+  /** A gap that no node can fill would never close, and a checkpoint would make that final. */
+  private void checkReplaceable(List<Span> missingSpans, String missingData, long position) {
+    // With peers, this may be a replay of the time before they copied the ranges.
+    if (isReplicated && state.cluster().getReplicationFactor() > 1) {
+      return;
+    }
+    if (missingSpans.stream()
+        .flatMap(span -> state.cluster().getRangeMap().findRanges(span).stream())
+        .anyMatch(range -> range.getReplicas().equals(List.of(nodeId)))) {
+      throw new CorruptDataException(
+          "the log record at position %d needs data that is missing or damaged, and that no other node has: %s"
+              .formatted(position, missingData));
     }
   }
 
@@ -269,7 +319,7 @@ final class RecordApplier {
   private void dropStatements(List<Span> spans) {
     for (Span span : spans) {
       if (!span.isLexicon()) {
-        store.dropInterval(span.keyspace().getOrder(), span.interval());
+        changeStore(() -> store.dropInterval(span.keyspace().getOrder(), span.interval()));
       }
     }
   }

@@ -1,7 +1,6 @@
 package org.nunatak.replica;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.nunatak.runtime.Disk;
 
 /**
@@ -30,21 +29,15 @@ record ReplicaDirectory(Disk disk) {
     }
   }
 
-  boolean hasQuarantinedFiles() {
-    return streamQuarantinedNames().findAny().isPresent();
-  }
-
   void deleteQuarantinedFiles() {
-    streamQuarantinedNames().forEach(disk::delete);
+    disk.listNames().stream()
+        .filter(name -> name.endsWith(QUARANTINE_SUFFIX))
+        .forEach(disk::delete);
   }
 
   /** Returns whether a subdirectory has no file, apart from temporary ones. */
   boolean isEmpty(String directoryName) {
     return disk.openDirectory(directoryName).listNames().stream()
         .allMatch(name -> name.endsWith(".tmp"));
-  }
-
-  private Stream<String> streamQuarantinedNames() {
-    return disk.listNames().stream().filter(name -> name.endsWith(QUARANTINE_SUFFIX));
   }
 }

@@ -34,7 +34,7 @@ final class ReplicaRecovery {
   private final long memtableBytes;
   private final long lexiconBytes;
   private final List<Runnable> closeActions = new ArrayList<>();
-  private final boolean hasPeers;
+  private final boolean isReplicated;
   private boolean hasSingleReplicas;
   private boolean verifiesAllFiles;
 
@@ -45,7 +45,7 @@ final class ReplicaRecovery {
       Environment environment,
       Disk directory,
       long nodeId,
-      boolean hasPeers,
+      boolean isReplicated,
       long memtableBytes,
       long lexiconBytes) {
     this.environment = environment;
@@ -53,7 +53,7 @@ final class ReplicaRecovery {
     this.nodeId = nodeId;
     this.memtableBytes = memtableBytes;
     this.lexiconBytes = lexiconBytes;
-    this.hasPeers = hasPeers;
+    this.isReplicated = isReplicated;
     verifiesAllFiles = DamageMarker.isPresent(environment.getDisk());
   }
 
@@ -68,7 +68,9 @@ final class ReplicaRecovery {
           // A replay also fails at a damaged block of a segment.
           LOGGER.error("verifying all files of the replica: {}", failure.getMessage());
           verifiesAllFiles = true;
-        } else if (!hasPeers || hasSingleReplicas || quarantinedNames.containsAll(suspectNames)) {
+        } else if (!isReplicated
+            || hasSingleReplicas
+            || quarantinedNames.containsAll(suspectNames)) {
           throw new CorruptDataException(
               "the files in %s are damaged, and no other node can replace them; put them back or restore a backup: %s"
                   .formatted(directory.disk(), failure.getMessage()),
@@ -101,7 +103,8 @@ final class ReplicaRecovery {
     Disk lexiconDirectory = disk.openDirectory(ReplicaDirectory.LEXICON);
     Lexicon lexicon = LexiconStore.open(environment, lexiconDirectory, lexiconBytes);
     closeActions.add(lexicon::close);
-    RecordApplier applier = new RecordApplier(nodeId, store, lexicon, checkpoint.replica());
+    RecordApplier applier =
+        new RecordApplier(nodeId, isReplicated, store, lexicon, checkpoint.replica());
     if (verifiesAllFiles) {
       store.verifyAllFiles();
       lexicon.verifyAllFiles();
@@ -128,17 +131,13 @@ final class ReplicaRecovery {
             environment.createSyncExecutor("wal-sync"),
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
-    if (!hasPeers
-        && cluster.getNodes().size() <= 1
-        && checkpoint.replica().gaps().isEmpty()
-        && applier.getState().cluster().getNodes().size() == 1
-        && !applier.getState().coverage().gaps().isEmpty()) {
-      throw new CorruptDataException("the staged files of a published load are missing");
-    }
 
     applier.discardEndedLoads(applier.getState().position());
     wal.deleteFilesBefore(checkpoint.replica().walFileNumber());
-    store.deleteUnusedFiles();
+    // Otherwise the files stay until the log has shown that no load needs them.
+    if (isReplicated && !hasSingleReplicas) {
+      store.deleteUnusedFiles();
+    }
     lexicon.deleteUnusedFiles();
     if (verifiesAllFiles) {
       DamageMarker.deleteMarker(environment.getDisk());
@@ -208,7 +207,7 @@ final class ReplicaRecovery {
 
   /** If the checkpoint names no other replica, the files are quarantined rather than cut. */
   private void checkReplaceable(AppliedState state, SpanSet lostSpans, String lostData) {
-    if (!hasPeers || hasSingleReplicas || !state.hasOtherReplicas(lostSpans, nodeId)) {
+    if (!isReplicated || hasSingleReplicas || !state.hasOtherReplicas(lostSpans, nodeId)) {
       suspectNames = ReplicaDirectory.ALL;
       throw new CorruptDataException("missing or damaged: " + lostData);
     }

@@ -35,18 +35,18 @@ public final class ReplicaStorage implements AutoCloseable {
    * Opens or creates the files in {@code directory}, and starts the repair of damaged ones.
    * Blocking.
    *
-   * @param hasPeers whether the cluster has other nodes
+   * @param isReplicated whether other nodes may have copies of this node's data
    * @throws CorruptDataException if the files are damaged and no other node has their data
    */
   public static ReplicaStorage open(
       Environment environment,
       Disk directory,
       long nodeId,
-      boolean hasPeers,
+      boolean isReplicated,
       long memtableBytes,
       long lexiconBytes) {
     return new ReplicaRecovery(
-            environment, directory, nodeId, hasPeers, memtableBytes, lexiconBytes)
+            environment, directory, nodeId, isReplicated, memtableBytes, lexiconBytes)
         .recover();
   }
 

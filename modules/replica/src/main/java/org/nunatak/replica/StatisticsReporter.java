@@ -12,6 +12,7 @@ import org.nunatak.cluster.NodeStatistics;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.StoreView;
@@ -73,6 +74,8 @@ final class StatisticsReporter {
         }
       }
       send(leader, ranges);
+    } catch (DamagedReplicaException _) {
+      // The damage is recorded, and the reports resume when its repair has begun.
     }
   }
 

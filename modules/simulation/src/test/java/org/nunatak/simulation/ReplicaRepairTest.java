@@ -3,16 +3,20 @@ package org.nunatak.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.CorruptDataException;
@@ -48,14 +52,8 @@ final class ReplicaRepairTest {
   void repairsEachKindOfFileAtTheStart(Damage damage) {
     Member victim = startCluster(3, 3).get(1);
     long nodeId = victim.getNodeId();
-    context
-        .cluster()
-        .setHaltListener((member, cause) -> {
-          // A flush or a published load cannot skip a damaged block.
-          assertThat(damage).isEqualTo(Damage.FLIP);
-          assertThat(Throwables.getRootCause(cause)).isInstanceOf(CorruptDataException.class);
-          simulation.schedule(Duration.ofSeconds(1), () -> context.cluster().startMember(member));
-        });
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
     for (String suffix : FILE_SUFFIXES) {
       writeUntilAllFilesExist(victim);
       SimulatedDisk olderDisk = victim.getMachine().getDisk().copy();
@@ -64,6 +62,7 @@ final class ReplicaRepairTest {
       damageFile(victim, suffix, damage, olderDisk);
       context.cluster().startMember(victim);
       scrubAndCheck(victim);
+      assertThat(haltCauses).isEmpty();
       assertThat(victim.getNodeId()).as(suffix).isEqualTo(nodeId);
       assertThat(victim.getMachine().getDisk().getFileSizes().keySet())
           .noneMatch(path -> path.contains("damaged"));
@@ -99,10 +98,10 @@ final class ReplicaRepairTest {
     member.getMachine().crash();
     SimulatedDisk disk = member.getMachine().getDisk();
     SimulatedDisk intactDisk = disk.copy();
-    // Without its checkpoint, a node with peers does not know the replication factor.
-    for (String suffix : FILE_SUFFIXES.subList(nodeCount == 1 ? 0 : 1, 4)) {
+    for (String suffix : Iterables.concat(FILE_SUFFIXES.subList(0, 4), List.of("identity"))) {
       disk.restoreFrom(intactDisk);
-      damageFile(member, suffix, Damage.DELETE, intactDisk);
+      member.markCorrupt();
+      disk.deletePath(findLargestFile(member, suffix));
       Map<String, Long> expectedSizes = disk.getFileSizes();
       context.cluster().startMember(member);
       simulation.runFor(Duration.ofSeconds(2));
@@ -111,6 +110,77 @@ final class ReplicaRepairTest {
       assertThat(haltCauses.removeLast()).rootCause().isInstanceOf(CorruptDataException.class);
       assertThat(disk.getFileSizes().keySet()).as(suffix).containsAll(expectedSizes.keySet());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, false", "1, 3, true", "3, 1, false", "3, 1, true"})
+  void aNodeWithTheOnlyCopyOfALoadStopsUntilItsFileIsBack(
+      int nodeCount, int replicationFactor, boolean isInWriteAheadLog) {
+    List<Member> members = startCluster(nodeCount, replicationFactor);
+    // A recent checkpoint delays the next one, which would cover the load.
+    members.forEach(member -> simulation.await(member.getSession().getNode().prepareShutdown()));
+    simulation.await(workload.getLoaders().runLoad(members.getFirst().getSession(), 0, true));
+    simulation.runFor(Duration.ofMillis(isInWriteAheadLog ? 300 : 0));
+    Member member =
+        members.stream()
+            .filter(candidate ->
+                candidate.getMachine().getDisk().getFileSizes().keySet().stream()
+                    .anyMatch(path -> path.endsWith(".load")))
+            .findFirst()
+            .orElseThrow();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    member.getMachine().crash();
+    member.markCorrupt();
+    List<String> names = List.of(findLargestFile(member, ".load").split("/"));
+    Disk directory =
+        member.getMachine().getDisk().openDirectory(names.get(0)).openDirectory(names.get(1));
+    directory.rename(names.get(2), "moved");
+    directory.syncDirectory();
+
+    for (int startCount = 1; startCount <= 2; startCount++) {
+      context.cluster().startMember(member);
+      simulation.runFor(Duration.ofSeconds(5));
+      assertThat(haltCauses).hasSize(startCount);
+      assertThat(Throwables.getRootCause(haltCauses.getLast())).hasMessageContaining(names.get(2));
+    }
+
+    member
+        .getMachine()
+        .getDisk()
+        .openDirectory(names.get(0))
+        .openDirectory(names.get(1))
+        .rename("moved", names.get(2));
+    context.cluster().startMember(member);
+    recovery.checkRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".terms"})
+  void aNodeKeepsRunningWhileItsNewFilesAreDamagedUnderLoad(String suffix) {
+    List<Member> members = startCluster(3, 3);
+    Member victim = members.get(1);
+    Session session = victim.getSession();
+    victim.markCorrupt();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    SimulatedDisk disk = victim.getMachine().getDisk();
+    Set<String> damagedPaths = new HashSet<>();
+    for (int round = 0; round < 30; round++) {
+      var _ = workload.getLoaders().runLoad(members.getFirst().getSession(), 0, true);
+      for (int step = 0; step < 40; step++) {
+        var _ = workload.getWriters().runPlainTransaction(members.getFirst().getSession());
+        simulation.runFor(Duration.ofMillis(25));
+        if (step == round) {
+          disk.getFileSizes().keySet().stream()
+              .filter(path -> path.endsWith(suffix) && damagedPaths.add(path))
+              .forEach(path -> disk.corruptByte(path, 20));
+        }
+      }
+      assertThat(haltCauses).isEmpty();
+    }
+    scrubAndCheck(victim);
+    assertThat(victim.getSession()).isSameAs(session);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.nunatak.storage;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.nunatak.runtime.DamagedReplicaException;
 
 /**
  * Tests ascending keys for a version in the current slices of an index. It remembers the next key
@@ -42,8 +43,16 @@ final class KeyProbe {
     this.index = index;
   }
 
-  /** Requires that {@code key} is not less than the previous one. */
-  boolean containsKey(long[] key) {
+  /** Requires that {@code key} is not less than the previous one. A damaged slice may hold any. */
+  boolean mayContainKey(long[] key) {
+    try {
+      return containsKey(key);
+    } catch (DamagedReplicaException _) {
+      return true;
+    }
+  }
+
+  private boolean containsKey(long[] key) {
     if (Rows.compareKeys(key, 0, partitionEnd, 0) >= 0) {
       int partitionIndex = index.findPartition(key);
       partitionEnd = index.getPartitionInterval(partitionIndex).end().toArray();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.nunatak.runtime.DamagedReplicaException;
 
 /**
  * The segment slices of one index order: current versions in key partitions, and beside them the
@@ -258,11 +259,7 @@ final class SegmentIndex {
     int index = Collections.binarySearch(Lists.transform(partitions, Partition::start), firstKey);
     if (index < 0) {
       index = -index - 2;
-      Partition partition = partitions.get(index);
-      if (index == previousIndex || isExtension(partition, slice, firstKey)) {
-        partitions.set(index, partition.clip(new KeyInterval(partition.start(), firstKey)));
-        partitions.add(++index, partition.clip(new KeyInterval(firstKey, Key.MAX)));
-      }
+      index += splitPartition(partitions, index, slice, index == previousIndex) ? 1 : 0;
     }
     for (int row = slice.firstRow(); ; index++) {
       long[] end = getInterval(partitions, index).end().toArray();
@@ -274,6 +271,25 @@ final class SegmentIndex {
       if (row == slice.rowLimit()) {
         return index;
       }
+    }
+  }
+
+  /** Returns whether it has split the partition at the first key of {@code slice}. */
+  private static boolean splitPartition(
+      List<Partition> partitions, int index, Slice slice, boolean hasPreviousSlice) {
+    Partition partition = partitions.get(index);
+    Key firstKey = slice.getSegment().getKey(slice.firstRow());
+    try {
+      if (!hasPreviousSlice && !isExtension(partition, slice, firstKey)) {
+        return false;
+      }
+      Partition left = partition.clip(new KeyInterval(partition.start(), firstKey));
+      partitions.add(index + 1, partition.clip(new KeyInterval(firstKey, Key.MAX)));
+      partitions.set(index, left);
+      return true;
+    } catch (DamagedReplicaException _) {
+      // A split only lowers the depth, and the damage is recorded for repair.
+      return false;
     }
   }
 

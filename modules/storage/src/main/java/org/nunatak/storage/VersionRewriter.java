@@ -63,7 +63,7 @@ record VersionRewriter(
       } else if (!Rows.isRetraction(version)) {
         current.addVersion(input.row, Math.max(version, minAddVersion));
       } else if (timestamp > flushedTimestamp
-          || (!isMajor && (!input.hasOlderVersion() || otherSlices.containsKey(input.row)))) {
+          || (!isMajor && (!input.hasOlderVersion() || otherSlices.mayContainKey(input.row)))) {
         // If the retracted add is not in the input, a search would nearly always find it.
         current.addVersion(input.row, version);
       } else if (timestamp > watermark || hasHistory) {

@@ -16,8 +16,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
@@ -171,6 +173,55 @@ class LsmStoreTest {
     }
     runMaintenance(Duration.ofSeconds(1));
     assertThat(node.getDisk().listNames()).noneMatch(name -> name.endsWith(".tmp"));
+  }
+
+  @Test
+  void damageToASpilledMemtableFailsOnlyTheViewsThatReadIt(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 10_000)), 1, false));
+    try (StoreView view = store.openView()) {
+      simulation.await(store.checkpoint(new byte[0], DONE));
+      simulation.await(store.checkpoint(new byte[0], DONE));
+      String name =
+          disk.listNames().stream().filter(other -> other.endsWith(".tmp")).findAny().orElseThrow();
+      try (DiskFile file = disk.openFile(name)) {
+        file.write(4096, ByteBuffer.allocate(8));
+      }
+      assertThatThrownBy(
+              () -> StoreReads.readKeys(view.openCursor(ORDER, 1), KeyInterval.ALL, 1000))
+          .isInstanceOf(DamagedReplicaException.class);
+    }
+    assertThat(readKeys(1)).isEqualTo(createKeys(0, 10_000));
+    store.close();
+  }
+
+  @Test
+  void aFlushAndAPublicationSucceedBesideADamagedBlock(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 24, 8192);
+    loadKeys(1, createKeys(8100, 8300));
+    String name = findSegmentName(disk);
+    try (DiskFile file = disk.openFile(name)) {
+      file.write(100, ByteBuffer.allocate(100));
+    }
+
+    // The retraction of a flushed add probes the block, and a second segment splits its partition.
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 20_000)), 2, false));
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(8200, 8201)), 3, true));
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    loadKeys(4, createKeys(10, 30_000));
+
+    assertThat(store.findDamage().fileNames()).containsExactly(name);
+    store.dropDamage(store.findDamage());
+    assertThat(readKeys(4))
+        .isEqualTo(
+            Stream.concat(createKeys(0, 8100).stream(), createKeys(8300, 30_000).stream())
+                .toList());
+    store.close();
   }
 
   @Test

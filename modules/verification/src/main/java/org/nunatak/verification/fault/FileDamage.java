@@ -29,13 +29,14 @@ enum FileDamage {
    * @param olderFile the source of {@link #REPLACE}
    * @param unusedPath a path outside the data directory, on the same file system
    */
-  String apply(Path file, Path olderFile, Path unusedPath, RandomGenerator random) throws IOException {
+  String apply(Path file, Path olderFile, Path unusedPath, RandomGenerator random)
+      throws IOException {
     switch (this) {
       case DELETE -> {
- // A running node creates and deletes files in a directory until it is renamed.
- Files.move(file, unusedPath, StandardCopyOption.ATOMIC_MOVE);
- MoreFiles.deleteRecursively(unusedPath, RecursiveDeleteOption.ALLOW_INSECURE);
-}
+        // A running node creates and deletes files in a directory until it is renamed.
+        Files.move(file, unusedPath, StandardCopyOption.ATOMIC_MOVE);
+        MoreFiles.deleteRecursively(unusedPath, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
       case REPLACE -> Files.copy(olderFile, file, StandardCopyOption.REPLACE_EXISTING);
       case TRUNCATE -> {
         long size = random.nextInt(4) == 0 ? 0 : chooseOffset(file, random);

@@ -90,7 +90,11 @@ public final class FileSweep {
           (random.nextBoolean() ? entries.getLast() : entries.get(random.nextInt(entries.size())))
               .path();
       try {
-        String description = chosen.damage().apply(file, findOlderFile(chosen, file), sampleDirectory.resolve("deleted"), random);
+        String description =
+            chosen
+                .damage()
+                .apply(
+                    file, findOlderFile(chosen, file), sampleDirectory.resolve("deleted"), random);
         completedCases.add(chosen);
         return dataDirectory.relativize(file) + " " + description;
       } catch (IOException failure) {
