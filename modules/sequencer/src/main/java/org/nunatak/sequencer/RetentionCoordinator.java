@@ -37,7 +37,9 @@ final class RetentionCoordinator {
         nowNanos - lastStepNanos > settings.retention().toNanos() / STEP_COUNT
             || context.committedLog().getBytesSinceCheckpoint()
                 > settings.logByteLimit() / STEP_COUNT;
-    if (!isDue || isCheckpointPending) {
+    // After an upgrade from release 0.1.0, the history starts with this checkpoint.
+    boolean hasHistory = context.committedLog().getTimes().getFirstPosition() != 0;
+    if ((hasHistory && !isDue) || isCheckpointPending) {
       return;
     }
     lastStepNanos = nowNanos;
