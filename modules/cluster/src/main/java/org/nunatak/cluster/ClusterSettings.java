@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param copyBytesPerSecond the rate at which a node receives, and sends, copies of ranges that are
  *     not urgent; 0 is no limit. Each node applies its own value
  * @param relayThreshold the node count above which the cluster uses relays
+ * @param directEntryRate the log entries per second above which commits travel through the relays
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -32,10 +33,14 @@ public record ClusterSettings(
     boolean isBalancingEnabled,
     long localCopyByteLimit,
     long copyBytesPerSecond,
-    int relayThreshold) {
+    int relayThreshold,
+    int directEntryRate) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
   private static final int DEFAULT_RELAY_THRESHOLD = 16;
+
+  /** A commit with new terms takes two entries. */
+  private static final int DEFAULT_DIRECT_ENTRY_RATE = 6_000;
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -69,6 +74,7 @@ public record ClusterSettings(
         isBalancingEnabled,
         DEFAULT_LOCAL_COPY_BYTE_LIMIT,
         DEFAULT_COPY_BYTES_PER_SECOND,
-        DEFAULT_RELAY_THRESHOLD);
+        DEFAULT_RELAY_THRESHOLD,
+        DEFAULT_DIRECT_ENTRY_RATE);
   }
 }

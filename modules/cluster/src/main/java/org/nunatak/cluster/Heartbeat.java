@@ -12,6 +12,7 @@ import org.nunatak.rpc.Peer;
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param suspectedNodeIds the nodes that have missed several heartbeats
  * @param relayCount the number of relays, which is 0 in a small cluster
+ * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
  * @param isRelayed whether that relay forwarded this message
  */
@@ -22,6 +23,7 @@ public record Heartbeat(
     long snapshot,
     List<Long> suspectedNodeIds,
     int relayCount,
+    boolean relaysCommits,
     @Nullable Peer relay,
     boolean isRelayed) {
   public Heartbeat withRelay(@Nullable Peer newRelay, boolean newIsRelayed) {
@@ -32,6 +34,7 @@ public record Heartbeat(
         snapshot,
         suspectedNodeIds,
         relayCount,
+        relaysCommits,
         newRelay,
         newIsRelayed);
   }

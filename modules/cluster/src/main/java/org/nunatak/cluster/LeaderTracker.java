@@ -23,6 +23,9 @@ public final class LeaderTracker {
   /** The silence after which a leader is no longer addressed. */
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(600);
 
+  /** One missed heartbeat. */
+  private static final Duration RELAY_TIMEOUT = Duration.ofMillis(150);
+
   /** Longer than an election, so that only a side without a majority refuses requests. */
   private static final Duration CUT_OFF_TIMEOUT = Duration.ofSeconds(3);
 
@@ -61,6 +64,22 @@ public final class LeaderTracker {
   public @Nullable Peer getRelay() {
     Heartbeat heartbeat = lastHeartbeat;
     return heartbeat == null || isCutOff() ? null : heartbeat.relay();
+  }
+
+  /** Returns the relay of this node if it forwarded the last heartbeat and none is overdue. */
+  public @Nullable Peer getResponsiveRelay() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null
+            && heartbeat.isRelayed()
+            && getSilenceNanos() <= RELAY_TIMEOUT.toNanos()
+        ? heartbeat.relay()
+        : null;
+  }
+
+  /** Returns {@link Heartbeat#relaysCommits} of the last heartbeat. */
+  public boolean relaysCommits() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null && heartbeat.relaysCommits();
   }
 
   public int getRelayCount() {

@@ -20,6 +20,10 @@ public final class RelayMethods {
   public static final RpcMethod<ProgressReport, Empty> FORWARD_PROGRESS =
       RpcMethod.ofControl("relay.progress", ProgressReport.class, Empty.class);
 
+  /** Passes a {@link LeaderMethods#SUBMIT} on, once, in one packet with those of other members. */
+  public static final RpcMethod<Submission, Submission.Result> FORWARD_SUBMISSION =
+      RpcMethod.ofControl("relay.submit", Submission.class, Submission.Result.class);
+
   /** Returns a snapshot that the relay requested from the voters after this call arrived. */
   public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
       RpcMethod.ofControl("relay.snapshot", Empty.class, Long.class);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.RelayMethods;
 import org.nunatak.cluster.RequestBinding;
 import org.nunatak.cluster.Submission;
 import org.nunatak.rpc.Peer;
@@ -57,7 +58,7 @@ public final class LeaderClient {
   /** Like the other form, for a request that the leader may hold for {@code attemptTimeout}. */
   <Q, R> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration timeout, Duration attemptTimeout) {
-    return start(new Call<>(method, _ -> request, false, timeout, attemptTimeout));
+    return start(new Call<>(method, null, _ -> request, false, timeout, attemptTimeout));
   }
 
   /** Submits a record. Fails with {@code UNAVAILABLE} only if it certainly was not ordered. */
@@ -68,11 +69,11 @@ public final class LeaderClient {
       long validatedPosition,
       Submission.@Nullable Condition condition,
       Duration timeout) {
+    boolean isBulk = condition instanceof Submission.StagedOn;
     return start(
         new Call<>(
-            condition instanceof Submission.StagedOn
-                ? LeaderMethods.SUBMIT_BULK
-                : LeaderMethods.SUBMIT,
+            isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
+            isBulk || !leaderTracker.relaysCommits() ? null : RelayMethods.FORWARD_SUBMISSION,
             firstPosition ->
                 new Submission(record, binding, user, firstPosition, validatedPosition, condition),
             true,
@@ -120,6 +121,7 @@ public final class LeaderClient {
   private final class Call<Q, R> {
     final CompletableFuture<R> future = new CompletableFuture<>();
     private final RpcMethod<Q, R> method;
+    private final @Nullable RpcMethod<Q, R> relayMethod;
     private final LongFunction<Q> createRequest;
     private final boolean isSubmission;
     private final Duration timeout;
@@ -135,15 +137,20 @@ public final class LeaderClient {
     /** The term of the leader that has the current attempt. A node may lead again after a crash. */
     private long awaitedTerm = NO_TERM;
 
+    /** The relay that has the current attempt. Only the first attempt of a commit may use one. */
+    private @Nullable Peer awaitedRelay;
+
     private String lastProblem = "no leader is reachable";
 
     Call(
         RpcMethod<Q, R> method,
+        @Nullable RpcMethod<Q, R> relayMethod,
         LongFunction<Q> createRequest,
         boolean isSubmission,
         Duration timeout,
         Duration attemptTimeout) {
       this.method = method;
+      this.relayMethod = relayMethod;
       this.createRequest = createRequest;
       this.isSubmission = isSubmission;
       this.timeout = timeout;
@@ -155,13 +162,17 @@ public final class LeaderClient {
       // In this order, a change of leader in between causes one more attempt instead of a wait.
       long term = leaderTracker.getTerm();
       Peer leader = leaderTracker.getLeader();
+      Peer responsiveRelay = relayMethod == null ? null : leaderTracker.getResponsiveRelay();
+      Peer relay;
       StoreException failure;
       int number;
       long position;
       Duration currentTimeout;
       synchronized (LeaderClient.this) {
         failure = findReasonToStop();
-        if (!calls.contains(this) || (failure == null && (leader == null || term == awaitedTerm))) {
+        boolean isAwaited =
+            term == awaitedTerm && (awaitedRelay == null || awaitedRelay.equals(responsiveRelay));
+        if (!calls.contains(this) || (failure == null && (leader == null || isAwaited))) {
           return;
         }
         if (failure != null) {
@@ -172,6 +183,8 @@ public final class LeaderClient {
         }
         awaitedTerm = term;
         number = ++attemptNumber;
+        relay = number == 1 ? responsiveRelay : null;
+        awaitedRelay = relay;
         position = firstAttemptPosition;
         // Repeating a request at a fixed rate would keep an overloaded leader overloaded.
         currentTimeout =
@@ -181,7 +194,11 @@ public final class LeaderClient {
         future.completeExceptionally(failure);
       } else {
         transport
-            .call(requireNonNull(leader), method, createRequest.apply(position), currentTimeout)
+            .call(
+                relay == null ? requireNonNull(leader) : relay,
+                relay == null ? method : requireNonNull(relayMethod),
+                createRequest.apply(position),
+                currentTimeout)
             .whenComplete((response, error) -> handleResponse(number, response, error));
       }
     }

@@ -64,7 +64,7 @@ final class EngineCluster implements AutoCloseable {
         true,
         0,
         ClusterSettings.DEFAULTS.copyBytesPerSecond(),
-        defaults.relayThreshold());
+        defaults.relayThreshold(), ClusterSettings.DEFAULTS.directEntryRate());
   }
 
   static Query parseQuery(String text) {

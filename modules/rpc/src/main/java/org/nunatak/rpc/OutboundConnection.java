@@ -63,8 +63,10 @@ final class OutboundConnection extends Connection {
     }
     isAwaitingAnswer = true;
     RequestWindow currentWindow = window;
-    if (currentWindow == null || frame.kind() != Frame.Kind.CALL) {
+    if (frame.kind() != Frame.Kind.CALL) {
       writer.addFrame(frame);
+    } else if (currentWindow == null) {
+      writer.addCoalescedFrame(frame);
     } else {
       writer.queueFrame(frame);
       currentWindow.addCall();

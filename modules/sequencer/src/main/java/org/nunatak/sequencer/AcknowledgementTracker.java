@@ -73,10 +73,12 @@ final class AcknowledgementTracker {
     Pending entry =
         new Pending(
             result, ranges, nodes.getState().getRangeMap().getLastEpoch(), nodes.getNanoTime());
-    pending.add(entry);
-    // Only a repeated submission can be durable already.
-    if (entry.position <= committedLog.getHead().position()) {
-      acknowledgeDurable();
+    // A repeated submission can be durable already.
+    if (!tryAcknowledge(entry)) {
+      pending.add(entry);
+    }
+    if (!durablePositions.isEmpty()) {
+      durablePositions.clear();
     }
     return entry.future;
   }

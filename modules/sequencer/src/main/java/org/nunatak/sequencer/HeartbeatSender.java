@@ -39,12 +39,14 @@ final class HeartbeatSender {
   private List<List<Peer>> groups = List.of();
   private ClusterState groupedState = ClusterState.EMPTY;
   private long groupingNanos;
+  private long lastPosition;
 
   HeartbeatSender(Peer self, Transport transport, LeaderContext context) {
     this.self = self;
     this.transport = transport;
     this.context = context;
     startNanos = context.loop().getNanoTime();
+    lastPosition = context.committedLog().getHead().position();
   }
 
   void recordRelayedReport(long nodeId) {
@@ -59,6 +61,10 @@ final class HeartbeatSender {
         .values()
         .removeIf(nanos -> nowNanos - nanos > RELAY_SILENCE_TIMEOUT.toNanos());
     long position = context.committedLog().getHead().position();
+    long entryRate =
+        (position - lastPosition)
+            * Duration.ofSeconds(1).dividedBy(LeaderTracker.HEARTBEAT_INTERVAL);
+    lastPosition = position;
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -67,6 +73,7 @@ final class HeartbeatSender {
             snapshot,
             suspectedIds,
             groups.size(),
+            entryRate > context.settings().directEntryRate(),
             null,
             false);
     for (List<Peer> group : groups) {

@@ -1,32 +1,43 @@
 package org.nunatak.sequencer;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.Pacing;
 import org.nunatak.cluster.ProgressReport;
 import org.nunatak.cluster.RelayMethods;
+import org.nunatak.cluster.Submission;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 
 /**
  * The relay role of one node. It forwards the leader's heartbeats and the log to a group of nodes,
- * and their progress reports to the leader. Confined to the control loop.
+ * and their progress reports and submissions to the leader. Confined to the control loop.
  */
 public final class Relay {
+  private static final Duration SUBMISSION_TIMEOUT = Duration.ofSeconds(1);
+
+  private record HeldSubmission(
+      Submission submission, CompletableFuture<Submission.Result> result) {}
+
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
   private final ProgressBuffer reports;
+  private final Queue<HeldSubmission> submissions = new ArrayDeque<>();
   private @Nullable Cancellable flushTimer;
   private long flushNanos;
 
@@ -50,6 +61,7 @@ public final class Relay {
     Relay relay = new Relay(loop, transport, leaderTracker, self);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
     transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
+    transport.register(RelayMethods.FORWARD_SUBMISSION, loop, relay::addSubmission);
   }
 
   private CompletableFuture<Empty> forwardHeartbeat(RelayMethods.GroupHeartbeat group) {
@@ -65,24 +77,48 @@ public final class Relay {
   }
 
   private CompletableFuture<Empty> addReport(ProgressReport report) {
-    Duration delay =
-        reports.addReport(report, Pacing.getRoundInterval(leaderTracker.getRelayCount()));
-    long deadlineNanos = loop.getNanoTime() + delay.toNanos();
-    if (delay.isZero()) {
-      flushReports();
-    } else if (flushTimer == null || deadlineNanos - flushNanos < 0) {
-      cancelFlushTimer();
-      flushNanos = deadlineNanos;
-      flushTimer = loop.schedule(delay, this::flushReports);
-    }
+    flushWithin(reports.addReport(report, getRoundInterval()));
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
-  private void flushReports() {
+  private CompletableFuture<Submission.Result> addSubmission(Submission submission) {
+    HeldSubmission held = new HeldSubmission(submission, new CompletableFuture<>());
+    submissions.add(held);
+    flushWithin(getRoundInterval());
+    return held.result();
+  }
+
+  private Duration getRoundInterval() {
+    return Pacing.getRoundInterval(leaderTracker.getRelayCount());
+  }
+
+  private void flushWithin(Duration delay) {
+    long deadlineNanos = loop.getNanoTime() + delay.toNanos();
+    if (delay.isZero()) {
+      flushMessages();
+    } else if (flushTimer == null || deadlineNanos - flushNanos < 0) {
+      cancelFlushTimer();
+      flushNanos = deadlineNanos;
+      flushTimer = loop.schedule(delay, this::flushMessages);
+    }
+  }
+
+  private void flushMessages() {
     cancelFlushTimer();
-    LeaderMethods.GroupProgress progress = new LeaderMethods.GroupProgress(reports.removeReports());
     Peer leader = leaderTracker.getLeader();
-    if (leader != null) {
+    for (HeldSubmission held = submissions.poll(); held != null; held = submissions.poll()) {
+      if (leader == null) {
+        held.result()
+            .completeExceptionally(
+                new StoreException(StoreException.Code.WRONG_NODE, "the relay has no leader"));
+      } else {
+        Futures.forward(
+            transport.call(leader, LeaderMethods.SUBMIT, held.submission(), SUBMISSION_TIMEOUT),
+            held.result());
+      }
+    }
+    LeaderMethods.GroupProgress progress = new LeaderMethods.GroupProgress(reports.removeReports());
+    if (leader != null && !progress.reports().isEmpty()) {
       transport.send(leader, LeaderMethods.REPORT_GROUP_PROGRESS, progress);
     }
   }

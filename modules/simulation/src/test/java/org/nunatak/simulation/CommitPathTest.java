@@ -35,4 +35,25 @@ final class CommitPathTest {
     assertThat(result.getLatencyMillis(0.5)).isLessThan(17);
     assertThat(result.failureCount()).isZero();
   }
+
+  @Test
+  void relaysBatchFrequentCommitsAndAFailedRelayIsBypassed() {
+    int commitsPerSecond = 8000;
+    CommitTraffic traffic = new CommitTraffic(1, 20);
+    traffic.chargePackets();
+    traffic.runCommits(500, Duration.ofSeconds(4));
+
+    CommitTraffic.Result steady = traffic.runCommits(commitsPerSecond, Duration.ofSeconds(1));
+    traffic
+        .getContext()
+        .simulation()
+        .schedule(Duration.ofMillis(300), traffic.findRelay().getMachine()::crash);
+    CommitTraffic.Result failover = traffic.runCommits(commitsPerSecond, Duration.ofSeconds(1));
+    
+
+    // A direct submission and its answer would be two packets.
+    assertThat(steady.busiestNodePacketCount()).isLessThan(commitsPerSecond * 3 / 2);
+    assertThat(failover.getLatencyMillis(1)).isBetween(100.0, 250.0);
+    assertThat(failover.failureCount()).isZero();
+  }
 }

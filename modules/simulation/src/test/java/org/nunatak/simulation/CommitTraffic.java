@@ -11,9 +11,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
+import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Placeholders;
 import org.nunatak.cluster.Submission;
 import org.nunatak.gateway.BulkCommits;
@@ -29,7 +31,7 @@ import org.nunatak.term.TermBatch;
 /**
  * Open-loop commits on a simulated cluster with a round trip of 3 ms, whose ranges are spread over
  * all nodes. It measures latency, messages and repeated submissions, which simulated time makes
- * exact. The simulation charges nothing for CPU time.
+ * exact. Only {@link #chargePackets} makes any work take CPU time.
  */
 final class CommitTraffic {
   /**
@@ -37,14 +39,14 @@ final class CommitTraffic {
    *
    * @param latencyNanos sorted, of those that succeeded
    * @param messageCounts the requests and responses by method
-   * @param busiestNodeMessageCount the most messages that one node sent and received
+   * @param busiestNodePacketCount the most packets that one node sent and received
    */
   record Result(
       long[] latencyNanos,
       int failureCount,
       int repeatedLookupCount,
       Map<String, Long> messageCounts,
-      long busiestNodeMessageCount) {
+      long busiestNodePacketCount) {
     double getLatencyMillis(double quantile) {
       return latencyNanos[(int) (quantile * (latencyNanos.length - 1))] / 1e6;
     }
@@ -88,7 +90,8 @@ final class CommitTraffic {
             true,
             defaults.localCopyByteLimit(),
             0,
-            defaults.relayThreshold());
+            defaults.relayThreshold(),
+            defaults.directEntryRate());
     context = RunContext.create(Scenario.createLarge(seed, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     random = context.getRandom();
@@ -155,6 +158,24 @@ final class CommitTraffic {
     reusesTerms = true;
   }
 
+  /** Makes a packet cost about what it costs the control thread of a virtual machine. */
+  void chargePackets() {
+    simulation.getNetwork().setPacketCost(Duration.ofNanos(50_000), Duration.ofNanos(2));
+  }
+
+  /** Returns a relay: the first node of each zone that is no log voter is one. */
+  Member findRelay() {
+    ClusterState state = pickSession().getNode().getGateway().getClusterState();
+    return context
+        .cluster()
+        .findMember(
+            state.getNodes().stream()
+                .map(NodeInfo::getNodeId)
+                .filter(nodeId -> !state.getLogVoters().contains(nodeId))
+                .findFirst()
+                .orElseThrow());
+  }
+
   Member findLeader() {
     return context.cluster().findMember(waitUntilSettled().leaderId());
   }
@@ -163,7 +184,7 @@ final class CommitTraffic {
   Result runCommits(int commitsPerSecond, Duration duration) {
     SimulatedNetwork network = simulation.getNetwork();
     Map<String, Long> countsBefore = network.getMessageCounts();
-    Map<String, Long> hostCountsBefore = network.getMessageCountsByHost();
+    Map<String, Long> hostCountsBefore = network.getPacketCountsByHost();
     latencyNanos.clear();
     failureCount = 0;
     repeatedLookupCount = 0;
@@ -181,7 +202,7 @@ final class CommitTraffic {
         repeatedLookupCount,
         subtractCounts(network.getMessageCounts(), countsBefore),
         Collections.max(
-            subtractCounts(network.getMessageCountsByHost(), hostCountsBefore).values()));
+            subtractCounts(network.getPacketCountsByHost(), hostCountsBefore).values()));
   }
 
   private void startCommit() {

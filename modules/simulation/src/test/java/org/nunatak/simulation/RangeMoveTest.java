@@ -126,7 +126,8 @@ final class RangeMoveTest {
             true,
             0,
             bytesPerSecond,
-            defaults.relayThreshold());
+            defaults.relayThreshold(),
+            ClusterSettings.DEFAULTS.directEntryRate());
     context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     Checkers checkers = Checkers.start(context);

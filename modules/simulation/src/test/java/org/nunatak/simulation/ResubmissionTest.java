@@ -66,7 +66,7 @@ final class ResubmissionTest {
       transport.send(
           peer,
           LeaderTracker.HEARTBEAT,
-          new Heartbeat(peer, term, 1, 1, List.of(), 0, null, false));
+          new Heartbeat(peer, term, 1, 1, List.of(), 0, false, null, false));
       simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
 
       assertThat(attemptCount).hasValue((int) term);

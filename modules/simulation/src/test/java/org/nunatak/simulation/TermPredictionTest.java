@@ -28,6 +28,7 @@ final class TermPredictionTest {
   @Test
   void onlyAChangeOfLeaderRepeatsLookups() {
     CommitTraffic traffic = new CommitTraffic(1, 9);
+    traffic.chargePackets();
     traffic.setSeparateTermFraction(0.25);
     traffic.startLoad(Duration.ofMillis(50));
 
@@ -40,6 +41,8 @@ final class TermPredictionTest {
     // Only the commits that waited for the new leader repeat their lookups, once each.
     assertThat(failover.repeatedLookupCount()).isBetween(1, COMMITS_PER_SECOND);
     assertThat(recovered.repeatedLookupCount()).isZero();
+    assertThat(recovered.getLatencyMillis(0.99)).isLessThan(2 * steady.getLatencyMillis(0.99));
+    assertThat(failover.getLatencyMillis(1)).isLessThan(1500);
     assertThat(List.of(steady, failover, recovered)).allMatch(result -> result.failureCount() == 0);
   }
 }

@@ -2,6 +2,7 @@ package org.nunatak.simulator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,9 +25,10 @@ public final class SimulatedNetwork {
   private final Map<String, Long> messageCountsByMethod = new TreeMap<>();
   private final Map<String, Long> byteCountsByMethod = new TreeMap<>();
 
-  private final Map<String, Long> messageCountsByHost = new TreeMap<>();
+  private final Map<String, Long> packetCountsByHost = new TreeMap<>();
   private final Map<Link, Long> lastArrivalNanosByLink = new HashMap<>();
   private @Nullable Latency orderedLatency;
+  private @Nullable PacketQueues packetQueues;
   private Latency stragglerLatency = USUAL_LATENCY;
   private double stragglerProbability;
   private double lossProbability;
@@ -45,6 +47,11 @@ public final class SimulatedNetwork {
   /** Replaces the usual latency, and makes each link deliver in order, as one connection does. */
   public void setOrderedLatency(Latency latency) {
     orderedLatency = latency;
+  }
+
+  /** Makes sending and receiving take time, so that a node can be overloaded. */
+  public void setPacketCost(Duration packetCost, Duration byteCost) {
+    packetQueues = new PacketQueues(simulation, packetCost, byteCost);
   }
 
   public void setLossProbability(double probability) {
@@ -88,9 +95,9 @@ public final class SimulatedNetwork {
     return new TreeMap<>(byteCountsByMethod);
   }
 
-  /** Returns the number of messages that each host has sent or been sent so far. */
-  public Map<String, Long> getMessageCountsByHost() {
-    return new TreeMap<>(messageCountsByHost);
+  /** Returns the number of packets that each host has sent or been sent so far. */
+  public Map<String, Long> getPacketCountsByHost() {
+    return new TreeMap<>(packetCountsByHost);
   }
 
   void addNode(SimulatedNode node) {
@@ -111,13 +118,27 @@ public final class SimulatedNetwork {
     simulation.recordTrace(methodName.hashCode() + ((long) payload.length << 32));
   }
 
-  void transmitMessage(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
+  void transmitMessage(
+      SimulatedNode sender, SimulatedNode receiver, int byteCount, Runnable delivery) {
+    if (packetQueues == null) {
+      transmitPacket(sender, receiver, delivery);
+    } else {
+      packetQueues.addMessage(
+          sender.getHost(),
+          receiver.getHost(),
+          byteCount,
+          delivery,
+          arrival -> transmitPacket(sender, receiver, arrival));
+    }
+  }
+
+  private void transmitPacket(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
     Link link = new Link(sender, receiver);
     if (blockedLinks.contains(link) || drawEvent(lossProbability)) {
       return;
     }
-    messageCountsByHost.merge(sender.getHost(), 1L, Long::sum);
-    messageCountsByHost.merge(receiver.getHost(), 1L, Long::sum);
+    packetCountsByHost.merge(sender.getHost(), 1L, Long::sum);
+    packetCountsByHost.merge(receiver.getHost(), 1L, Long::sum);
     Latency latency =
         drawEvent(stragglerProbability)
             ? stragglerLatency

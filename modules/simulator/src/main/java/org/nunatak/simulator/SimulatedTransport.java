@@ -90,7 +90,10 @@ final class SimulatedTransport implements Transport {
         result == null ? null : new CallResponder<>(receiver, method, result);
     for (int copy = isDuplicated ? 2 : 1; copy > 0; copy--) {
       network.transmitMessage(
-          node, receiver, () -> receiver.getReceiver().receiveRequest(header, payload, responder));
+          node,
+          receiver,
+          payload.length,
+          () -> receiver.getReceiver().receiveRequest(header, payload, responder));
     }
   }
 
@@ -118,19 +121,20 @@ final class SimulatedTransport implements Transport {
     public void sendResponse(byte[] payload) {
       if (receiver.isRunning()) {
         network.recordMessage(method.name(), payload);
-        transmitOutcome(() -> result.complete(method.responseCodec().decode(payload)));
+        transmitOutcome(
+            payload.length, () -> result.complete(method.responseCodec().decode(payload)));
       }
     }
 
     @Override
     public void sendFailure(StoreException failure) {
       if (receiver.isPoweredOn()) {
-        transmitOutcome(() -> result.completeExceptionally(failure));
+        transmitOutcome(0, () -> result.completeExceptionally(failure));
       }
     }
 
-    private void transmitOutcome(Runnable completion) {
-      network.transmitMessage(receiver, node, () -> process.runTask(completion));
+    private void transmitOutcome(int byteCount, Runnable completion) {
+      network.transmitMessage(receiver, node, byteCount, () -> process.runTask(completion));
     }
   }
 }

@@ -165,7 +165,7 @@ class DifferentialTest {
         true,
         copyByteLimit,
         defaults.copyBytesPerSecond(),
-        defaults.relayThreshold());
+        defaults.relayThreshold(), ClusterSettings.DEFAULTS.directEntryRate());
   }
 
   private void assertNoDifferences() {

@@ -401,7 +401,7 @@ public final class SharedSettings {
         balancingEnabled,
         Objects.requireNonNullElse(maximumLocalCopyBytes, budget.getHeapBytes() * 8 / 3),
         maximumCopyBytesPerSecond,
-        relayThreshold);
+        relayThreshold, ClusterSettings.DEFAULTS.directEntryRate());
   }
 
   /** Reads the files that {@code jsonld-contexts} lists, which are relative to it. */
