@@ -23,7 +23,7 @@ class StoredLayoutTest {
       List.of(
           "admin.BackupFrame",
           "admin.BackupManifest",
-          "cluster.LogPayload",
+          "cluster.StoredPayload",
           "lexicon.SegmentSet$Manifest",
           "log.Entry",
           "log.LogFiles$StateFile",

@@ -2,12 +2,11 @@ package org.nunatak.cluster;
 
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codec;
-import org.nunatak.runtime.Codecs;
 
 /** The stored form of a log entry: a record, alone or with details that only log voters read. */
-public sealed interface LogPayload
+public sealed interface LogPayload extends StoredPayload
     permits LogRecord, LogPayload.BoundOutcome, LogPayload.AttributedRecord {
-  Codec<LogPayload> CODEC = Codecs.of(LogPayload.class);
+  Codec<LogPayload> CODEC = new LogPayloadCodec();
 
   /** An abort, or a commit of release 0.1.0, of a request with an idempotency key. */
   record BoundOutcome(LogRecord.Outcome outcome, RequestBinding binding) implements LogPayload {}

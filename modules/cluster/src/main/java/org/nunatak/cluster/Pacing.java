@@ -1,5 +1,6 @@
 package org.nunatak.cluster;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,9 @@ public final class Pacing {
   /** Bounds each kind of message at the leader or a relay to under 10,000 per second. */
   private static final Duration INTERVAL_PER_RELAY = Duration.ofNanos(100_000);
 
+  /** Bounds the batches and reports of all relays to about 5,000 per second at the leader. */
+  private static final Duration MIN_ROUND_INTERVAL_PER_RELAY = Duration.ofNanos(500_000);
+
   /** Bounds the requests at the voters to 17,000 per second even if all relays are bypassed. */
   private static final Duration BYPASS_INTERVAL_PER_NODE = Duration.ofNanos(60_000);
 
@@ -21,7 +25,9 @@ public final class Pacing {
    * Returns the interval between the leader's rounds, each of which sends a batch to every node.
    */
   public static Duration getRoundInterval(int relayCount) {
-    return relayCount == 0 ? Duration.ZERO : getInterval(relayCount).multipliedBy(2);
+    return Comparators.max(
+        getInterval(relayCount).multipliedBy(2),
+        MIN_ROUND_INTERVAL_PER_RELAY.multipliedBy(relayCount));
   }
 
   /** Returns the interval for the snapshot requests of a node that uses its relay. */

@@ -64,7 +64,8 @@ final class EngineCluster implements AutoCloseable {
         true,
         0,
         ClusterSettings.DEFAULTS.copyBytesPerSecond(),
-        defaults.relayThreshold(), ClusterSettings.DEFAULTS.directEntryRate());
+        defaults.relayThreshold(),
+        ClusterSettings.DEFAULTS.directEntryRate());
   }
 
   static Query parseQuery(String text) {

@@ -49,7 +49,6 @@ final class CommitPathTest {
         .simulation()
         .schedule(Duration.ofMillis(300), traffic.findRelay().getMachine()::crash);
     CommitTraffic.Result failover = traffic.runCommits(commitsPerSecond, Duration.ofSeconds(1));
-    
 
     // A direct submission and its answer would be two packets.
     assertThat(steady.busiestNodePacketCount()).isLessThan(commitsPerSecond * 3 / 2);

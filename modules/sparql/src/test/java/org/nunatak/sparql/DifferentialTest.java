@@ -165,7 +165,8 @@ class DifferentialTest {
         true,
         copyByteLimit,
         defaults.copyBytesPerSecond(),
-        defaults.relayThreshold(), ClusterSettings.DEFAULTS.directEntryRate());
+        defaults.relayThreshold(),
+        ClusterSettings.DEFAULTS.directEntryRate());
   }
 
   private void assertNoDifferences() {

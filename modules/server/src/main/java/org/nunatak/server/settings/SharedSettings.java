@@ -401,7 +401,8 @@ public final class SharedSettings {
         balancingEnabled,
         Objects.requireNonNullElse(maximumLocalCopyBytes, budget.getHeapBytes() * 8 / 3),
         maximumCopyBytesPerSecond,
-        relayThreshold, ClusterSettings.DEFAULTS.directEntryRate());
+        relayThreshold,
+        ClusterSettings.DEFAULTS.directEntryRate());
   }
 
   /** Reads the files that {@code jsonld-contexts} lists, which are relative to it. */
