@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.SpanSet;
@@ -36,11 +37,12 @@ final class MintedTermReader {
   private final GatewayContext context;
   private final Lexicon lexicon;
   private final Cache<ByteBuffer, Long> idsByTerm;
-  private final TermCache storedRowTerms;
+  private final CompressedTermCache storedRowTerms;
   private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
   private final ShardedRead<long[], TermBatch> termRead;
   private final ShardedRead<long[], TermBatch> cacheableTermRead;
+  private final LongAdder missCount = new LongAdder();
 
   MintedTermReader(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
@@ -52,7 +54,7 @@ final class MintedTermReader {
             .<ByteBuffer, Long>weigher((term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES)
             .build();
     receivedTerms = new TermCache(cacheBytes / 16);
-    storedRowTerms = new TermCache(cacheBytes - cacheBytes / 8);
+    storedRowTerms = new CompressedTermCache(cacheBytes - cacheBytes / 8);
     idRead =
         new ShardedRead<>(
             context,
@@ -75,7 +77,12 @@ final class MintedTermReader {
   }
 
   RowTerms createRowTerms() {
-    return new RowTerms(context.replica(), this, storedRowTerms, receivedTerms);
+    return new RowTerms(this, storedRowTerms, receivedTerms);
+  }
+
+  /** Returns how many small batches of terms have been read from other nodes. */
+  long getMissCount() {
+    return missCount.sum();
   }
 
   /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
@@ -208,7 +215,7 @@ final class MintedTermReader {
     return known.buildView();
   }
 
-  /** Like {@link #fetchTerms}, but a term that is too long for a {@link TermCache} is empty. */
+  /** Like {@link #fetchTerms}, but a term that is too long to be cached is empty. */
   CompletableFuture<Void> fetchCacheableTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
     return fetchTerms(cacheableTermRead, ids, consumer);
   }
@@ -247,6 +254,8 @@ final class MintedTermReader {
               }
               if (missingIds.length <= CACHED_LOOKUP_SIZE) {
                 receivedTerms.addTerms(fetchedIds, terms);
+                storedRowTerms.addTerms(fetchedIds, terms);
+                missCount.increment();
               }
             })
         .thenApply(_ -> {
@@ -292,7 +301,7 @@ final class MintedTermReader {
       return;
     }
     for (int index = 0; index < ids.length; index++) {
-      if (terms.getEnd(index) - terms.getStart(index) <= TermCache.MAX_TERM_BYTES) {
+      if (terms.getEnd(index) - terms.getStart(index) <= CompressedTermCache.MAX_TERM_BYTES) {
         target.addTerm(terms, index);
       } else {
         target.finishTerm();

@@ -6,15 +6,14 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.nunatak.replica.LocalRead;
-import org.nunatak.replica.Replica;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
 /**
  * Lets terms travel with the rows that hold their IDs. The lexicon is partitioned by hash, so
  * decoding a result there takes a message to nearly every replica group. Instead, each node caches
- * the terms of the rows that it stores, and attaches them to its replies. Thread-safe.
+ * the terms of the rows that it stores or has copied, and attaches them to its replies.
+ * Thread-safe.
  */
 public final class RowTerms {
   /** Minted IDs and their terms. */
@@ -27,14 +26,12 @@ public final class RowTerms {
   private static final int MIN_FETCH_LIMIT = 512;
   private static final int MAX_FETCH_LIMIT = 32_768;
 
-  private final Replica replica;
   private final MintedTermReader reader;
-  private final TermCache storedRowTerms;
+  private final CompressedTermCache storedRowTerms;
   private final TermCache receivedTerms;
 
-  RowTerms(
-      Replica replica, MintedTermReader reader, TermCache storedRowTerms, TermCache receivedTerms) {
-    this.replica = replica;
+  RowTerms(MintedTermReader reader, CompressedTermCache storedRowTerms, TermCache receivedTerms) {
+
     this.reader = reader;
     this.storedRowTerms = storedRowTerms;
     this.receivedTerms = receivedTerms;
@@ -65,16 +62,15 @@ public final class RowTerms {
     receivedTerms.addTerms(attachment.ids, attachment.terms);
   }
 
-  /** Opens the rows whose terms are worth loading. */
-  public LocalRead openStoredRows() {
-    return replica.openLatestRead();
+  /** Returns a count that rises while this node's queries wait for terms from the lexicon. */
+  public long getMissCount() {
+    return reader.getMissCount();
   }
 
   /** Fetches the terms of those minted {@code ids} that attachments would lack. */
   public CompletableFuture<List<Attachment>> fetchTerms(LongCollection ids) {
     List<Attachment> parts = new ArrayList<>();
-    long[] missingIds =
-        ids.longStream().filter(id -> storedRowTerms.copyTerm(id, null) < 0).toArray();
+    long[] missingIds = ids.longStream().filter(id -> !storedRowTerms.containsTerm(id)).toArray();
     return reader
         .fetchCacheableTerms(
             missingIds, (partIds, terms) -> parts.add(new Attachment(partIds, terms)))
@@ -83,6 +79,7 @@ public final class RowTerms {
 
   /** Keeps a part of the result of {@link #fetchTerms} for later attachments. */
   public void addFetchedTerms(Attachment part) {
+    storedRowTerms.sampleTerms(part.terms);
     storedRowTerms.addTerms(part.ids, part.terms);
   }
 
@@ -91,7 +88,7 @@ public final class RowTerms {
    */
   public int getFetchLimit() {
     return Math.clamp(
-        storedRowTerms.getCapacityBytes() / TermCache.MAX_TERM_BYTES / 2,
+        storedRowTerms.getCapacityBytes() / CompressedTermCache.MAX_TERM_BYTES / 2,
         MIN_FETCH_LIMIT,
         MAX_FETCH_LIMIT);
   }

@@ -23,12 +23,11 @@ public final class TermCache {
   private static final int MIN_STRIPE_BYTES = 64 << 10;
   private static final int MAX_STRIPE_BYTES = 32 << 20;
 
-  private final long capacityBytes;
   private final Stripe[] stripes;
 
   /** Creates a cache that allocates its {@code capacityBytes} when it receives terms. */
   public TermCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+
     stripes =
         new Stripe[(int) Math.max(MIN_STRIPE_COUNT, Math.ceilDiv(capacityBytes, MAX_STRIPE_BYTES))];
     int stripeBytes = (int) Math.max(MIN_STRIPE_BYTES, capacityBytes / stripes.length);
@@ -54,15 +53,6 @@ public final class TermCache {
       getStripe(hash)
           .addTerm(ids[index], hash, terms.data(), start, length > MAX_TERM_BYTES ? 0 : length);
     }
-  }
-
-  long getCapacityBytes() {
-    return capacityBytes;
-  }
-
-  /** Returns whether further terms will soon displace others. */
-  boolean isFull() {
-    return stripes[0].isFull();
   }
 
   private Stripe getStripe(long hash) {
@@ -96,16 +86,10 @@ public final class TermCache {
     /** Starts after two revolutions, so that an empty slot reads as an overwritten entry. */
     private long endPosition;
 
-    private long entryCount;
-
     Stripe(int capacityBytes) {
       slotCount = capacityBytes / BYTES_PER_SLOT;
       ringBytes = capacityBytes - slotCount * Long.BYTES;
       endPosition = 2L * ringBytes;
-    }
-
-    synchronized boolean isFull() {
-      return endPosition - 2L * ringBytes > ringBytes * 0.85 || entryCount > slotCount * 0.6;
     }
 
     synchronized int copyTerm(long id, long hash, @Nullable TermBatchBuilder target) {
@@ -138,7 +122,6 @@ public final class TermCache {
         oldestSlot = slots[slot] < slots[oldestSlot] ? slot : oldestSlot;
       }
       appendEntry(oldestSlot, id, hash, source, start, length);
-      entryCount++;
     }
 
     /** Returns the offset of the entry of {@code id}, which it renews if it is old, or -1. */

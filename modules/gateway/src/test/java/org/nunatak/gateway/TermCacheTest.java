@@ -2,11 +2,9 @@ package org.nunatak.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -31,7 +29,7 @@ class TermCacheTest {
         assertArrayEquals(createTerm(id), target.build().copyTerm(0), "id=" + id);
       }
     }
-    assertTrue(cache.isFull());
+
     assertTrue(hitCount > 100_000 && hitCount < 270_000, "hitCount=" + hitCount);
   }
 
@@ -47,25 +45,12 @@ class TermCacheTest {
   }
 
   @Test
-  void losesHardlyAnyTermBeforeItIsFull() {
-    TermCache cache = new TermCache(CAPACITY_BYTES);
-    long termCount = 0;
-    while (!cache.isFull()) {
-      addTerm(cache, ++termCount, new byte[10]);
-    }
-    long lostCount =
-        LongStream.rangeClosed(1, termCount).filter(id -> cache.copyTerm(id, null) < 0).count();
-    assertTrue(lostCount < termCount / 500, lostCount + " of " + termCount);
-  }
-
-  @Test
   void storesALongTermAsAnEmptyOne() {
     TermCache cache = new TermCache(CAPACITY_BYTES);
     addTerm(cache, 1, new byte[TermCache.MAX_TERM_BYTES]);
     addTerm(cache, 2, new byte[TermCache.MAX_TERM_BYTES + 1]);
     assertEquals(TermCache.MAX_TERM_BYTES, cache.copyTerm(1, null));
     assertEquals(0, cache.copyTerm(2, null));
-    assertFalse(cache.isFull());
   }
 
   private static void addTerm(TermCache cache, long id, byte[] term) {

@@ -160,6 +160,13 @@ final class ClusterReader implements RowReader {
     pieces = newPieces;
   }
 
+  /** Lets this node load the terms near those of {@code probes} that it stores. */
+  void recordLookup(Prefixes probes) {
+    if (order == IndexOrder.SPO) {
+      source.getOperations().termLoader.recordLookup(probes, star);
+    }
+  }
+
   boolean servesPrefixes(Prefixes probes, int firstIndex) {
     return source.getLocalData().findStore(source.coverPrefixes(keyspace, probes, firstIndex))
         != null;

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RangeReader;
@@ -18,7 +20,7 @@ import org.nunatak.rpc.RpcMethod;
 /** The kinds of range reads that queries send and that this node answers. */
 public final class SpanOperations implements AutoCloseable {
   final RowTerms rowTerms;
-  private final RowTermLoader termLoader;
+  final RowTermLoader termLoader;
   final RangeReader.Operation<Request, Pages> shortRead;
   final RangeReader.Operation<Request, Pages> bulkRead;
   final RangeReader.Operation<Request, Estimates> estimate;
@@ -31,7 +33,7 @@ public final class SpanOperations implements AutoCloseable {
   public SpanOperations(Gateway gateway, Executor bulkExecutor) {
     RangeReader reader = gateway.getRangeReader();
     rowTerms = gateway.getTermResolver().getRowTerms();
-    termLoader = new RowTermLoader(rowTerms);
+    termLoader = new RowTermLoader(gateway);
     Executor shortExecutor = Runnable::run;
     shortRead =
         reader.registerWithCopies(
@@ -61,6 +63,10 @@ public final class SpanOperations implements AutoCloseable {
   }
 
   private Pages readPagesWithTerms(LocalRead read, List<Span> spans, Request request) {
+    if (spans.getFirst().keyspace() == Keyspace.SPO) {
+      int index = ThreadLocalRandom.current().nextInt(spans.size());
+      termLoader.recordLookup(request.probes().get(index).prefixes(), request.star());
+    }
     PageRead pageRead = new PageRead(read, spans.getFirst().keyspace(), request, true);
     return new Pages(
         pageRead.readPages(spans), pageRead.readLevels(), attachTerms(pageRead.getTermIds()));

@@ -115,6 +115,7 @@ final class StarReader implements RowReader {
     if (missingNodes.isEmpty()) {
       return found;
     }
+    reader.recordLookup(prefixes);
     if (reader.servesPrefixes(prefixes, prefixIndex)) {
       return null;
     }
