@@ -31,5 +31,10 @@
       <artifactId>nunatak-node</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.IdempotencyKey;
+import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.Submission;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.Transport;
@@ -60,6 +61,8 @@ public interface Gateway {
   ClusterState getClusterState();
 
   long getNodeId();
+
+  LeaderTracker getLeaderTracker();
 
   /** Returns the random, non-zero ID that the cluster received when it was founded. */
   long getClusterId();

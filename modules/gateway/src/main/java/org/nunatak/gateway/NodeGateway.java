@@ -70,6 +70,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public LeaderTracker getLeaderTracker() {
+    return context.leaderTracker();
+  }
+
+  @Override
   public CompletableFuture<Snapshot> openSnapshot(Duration timeout) {
     return snapshots.openSnapshot(timeout);
   }

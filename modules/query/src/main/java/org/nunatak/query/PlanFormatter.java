@@ -9,6 +9,7 @@ import java.util.Set;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Symbols;
 import org.nunatak.query.distributed.StageReport;
 import org.nunatak.query.exchange.ExchangeStep;
@@ -29,7 +30,7 @@ final class PlanFormatter {
   private final Map<Step, StageReport> reports;
   private final Map<Step, Pipeline> substitutes = new HashMap<>();
   private final Map<Step, Step> replacements = new HashMap<>();
-  private final Set<Step> subjectScans = new HashSet<>();
+  private final Map<Step, String> labelsByScan = new HashMap<>();
   private final Set<Step> ownerLookups = new HashSet<>();
   private final StringBuilder text = new StringBuilder();
 
@@ -51,8 +52,11 @@ final class PlanFormatter {
         replacements.putAll(stage.replacements());
         ownerLookups.addAll(stage.ownerLookups());
         stage.scans().stream()
-            .filter(Stage.Scan::isBySubject)
-            .forEach(scan -> subjectScans.add(scan.step()));
+            .filter(Stage.Scan::isByValue)
+            .forEach(scan ->
+                labelsByScan.put(
+                    scan.step(),
+                    scan.position() == Pattern.Quad.SUBJECT ? " [by subject]" : " [by object]"));
       }
     }
     appendPipeline(plan.pipeline(), "", "");
@@ -87,7 +91,7 @@ final class PlanFormatter {
         lineIndent = indent;
       }
       text.append(lineIndent).append(step.describeStep(this::formatOperand));
-      text.append(subjectScans.contains(step) ? " [by subject]" : "");
+      text.append(labelsByScan.getOrDefault(step, ""));
       text.append(
           String.format(Locale.ROOT, "  (estimated rows %.0f", step.getEstimatedRowCount()));
       if (profile != null) {

@@ -1,26 +1,21 @@
 package org.nunatak.query;
 
 import com.google.common.math.LongMath;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.DeepStack;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
-import org.nunatak.query.distributed.StageReport;
 import org.nunatak.query.distributed.StagedPlan;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.RowWindow;
-import org.nunatak.query.execution.Step;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
-import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.table.QueryMemory;
 
 /**
@@ -43,6 +38,9 @@ final class PlanRun {
   /** The same time on local data. */
   private static final long LOCAL_OVERRUN_ROW_COUNT = 20_000_000;
 
+  /** The rows of local data at which stages on read copies, which take fewer rounds, pay. */
+  private static final long COPIED_OVERRUN_ROW_COUNT = 2_000_000;
+
   private enum State {
     NO_ROW_RETURNED,
     RETURNING_ROWS,
@@ -61,8 +59,7 @@ final class PlanRun {
   private final QueryMemory memory;
   private final AtomicReference<State> state = new AtomicReference<>(State.NO_ROW_RETURNED);
   private @Nullable Profile profile;
-  private List<Fragment> fragments = List.of();
-  private Map<Step, StageReport> reports = Map.of();
+  private StageCoordinator.StagedRun stagedRun = StageCoordinator.StagedRun.NONE;
 
   PlanRun(
       StageCoordinator coordinator,
@@ -97,12 +94,9 @@ final class PlanRun {
   String analyzePlan(ResultSink sink) {
     profile = new Profile();
     runPlan(sink);
-    return new PlanFormatter(planned.query().symbols(), planned.bindings(), profile, reports)
-        .formatPlan(
-            planned.plan(),
-            fragments.stream()
-                .filter(fragment -> reports.containsKey(fragment.stages().getLast().output()))
-                .toList());
+    return new PlanFormatter(
+            planned.query().symbols(), planned.bindings(), profile, stagedRun.reports())
+        .formatPlan(planned.plan(), stagedRun.fragments());
   }
 
   private void runOnce(ResultSink sink, boolean mayRestart) {
@@ -124,14 +118,15 @@ final class PlanRun {
       running.markRemote();
     }
     StagedPlan stages = coordinator.planStages(planned);
-    fragments = stages.fragments();
-    if (!fragments.isEmpty()) {
+    if (!stages.fragments().isEmpty()) {
       running.markLong();
-      reports =
-          coordinator.runFragments(plan, stages, request.snapshot().getTimestamp(), execution);
+      stagedRun =
+          coordinator.runFragments(planned, stages, request.snapshot().getTimestamp(), execution);
     } else if (mayRestart) {
+      long localRowCount =
+          coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;
       execution.setOverrunAction(
-          isRemote ? OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT, this::restartIfUseful);
+          isRemote ? OVERRUN_ROW_COUNT : localRowCount, this::restartIfUseful);
     }
     // Coordinating is little work but must react at once, so only the pipeline yields to requests.
     if (plan.size().isOversized()) {

@@ -93,8 +93,9 @@ public final class QueryEngine implements AutoCloseable {
                 gateway,
                 scheduler,
                 pacer,
+                coordinator,
                 this::createMemory,
-                (read, deadline) -> openSource(read, null, null, deadline),
+                (read, copyRead, deadline) -> openSource(read, copyRead, null, deadline),
                 (snapshot, deadline) -> termsFactory.apply(snapshot, deadline)));
   }
 

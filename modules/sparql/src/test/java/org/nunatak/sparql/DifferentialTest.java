@@ -19,9 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.cluster.ClusterSettings;
+import org.nunatak.gateway.ReadCopies;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
 
 /**
  * Compares random queries and updates with Jena, on a cluster in which no node holds all data. Each
@@ -93,6 +96,37 @@ class DifferentialTest {
         RandomSparql generator = new RandomSparql(seed, false);
         compareRequests(cluster, generator, generator.generateQuads(150), 100);
       }
+    }
+    assertNoDifferences();
+  }
+
+  /** Three nodes are replicas of all statements; nine have read copies and reserve their leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void agreesWithJenaOnSlicedStages(int nodeCount) throws InterruptedException {
+    forcedPlanCount = 1;
+    try (TestCluster cluster =
+        new TestCluster(directory, nodeCount, createSettings(16 << 10, 1 << 30), _ -> false)) {
+      if (nodeCount > 3) {
+        RandomSparql warmUp = new RandomSparql(0, true);
+        cluster.runUpdate("INSERT DATA { " + warmUp.generateComponents(300) + " }");
+        for (int lookup = 0; lookup < 500 * nodeCount; lookup++) {
+          ReadCopies copies = cluster.getCluster().getGateway(lookup % nodeCount).getReadCopies();
+          copies.recordLookup(IndexOrder.SPO, Key.MIN);
+          copies.recordLookup(IndexOrder.POS, Key.MIN);
+        }
+        cluster.waitUntilCopied();
+      }
+      setMode(cluster, DistributionMode.ALWAYS);
+      for (int seed : getSeeds(1)) {
+        RandomSparql generator = new RandomSparql(seed, false);
+        compareRequests(cluster, generator, generator.generateQuads(150), 100);
+      }
+      // Nine nodes in one process can miss a probe's timeout; any other failure may hide a defect.
+      List<StageCoordinator> coordinators = cluster.getCoordinators();
+      assertThat(coordinators)
+          .allMatch(node -> node.getFailedAttemptCount() == node.getSilenceFailureCount());
+      assertThat(coordinators).allMatch(node -> node.getFinishedFragmentCount() > 0);
     }
     assertNoDifferences();
   }

@@ -14,8 +14,11 @@ public final class ExchangePacer {
 
   private static final int WINDOW_PAGE_COUNT = 8;
 
-  /** 64 MB/s, which takes about half a core. See journal/stage-placement.md. */
-  private static final long PACED_NANOS_PER_WORD = 125;
+  /** 40 MB/s, which takes about 0.3 cores. See journal/stage-placement.md. */
+  private static final long PACED_NANOS_PER_WORD = 200;
+
+  /** The words that cost as much as the call that carries a page. */
+  private static final int WORDS_PER_CALL = 2000;
 
   private final BooleanSupplier isServingShortQueries;
   private final LongSupplier nanoClock;
@@ -43,7 +46,7 @@ public final class ExchangePacer {
   synchronized long reserveSendDelayNanos(int wordCount) {
     long now = nanoClock.getAsLong();
     long delayNanos = isServingShortQueries.getAsBoolean() ? Math.max(0, nextSendNanos - now) : 0;
-    nextSendNanos = now + delayNanos + wordCount * PACED_NANOS_PER_WORD;
+    nextSendNanos = now + delayNanos + (wordCount + WORDS_PER_CALL) * PACED_NANOS_PER_WORD;
     return delayNanos;
   }
 }

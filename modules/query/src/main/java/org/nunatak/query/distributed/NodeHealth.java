@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 
@@ -22,21 +23,23 @@ final class NodeHealth {
   private record Silence(long firstNanos, long lastNanos) {}
 
   private final Transport transport;
+  private final LongSupplier nanoClock;
   private final Map<Long, Silence> silencesByNode = new ConcurrentHashMap<>();
 
-  NodeHealth(Transport transport) {
+  NodeHealth(Transport transport, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.transport = transport;
   }
 
   long getSilentNanos(Peer peer) {
     Silence silence = silencesByNode.get(peer.nodeId());
-    return silence == null ? 0 : System.nanoTime() - silence.firstNanos;
+    return silence == null ? 0 : nanoClock.getAsLong() - silence.firstNanos;
   }
 
   /** Returns whether {@code peer} should get no stages, and probes such a node now and then. */
   boolean isSilent(Peer peer) {
     Silence silence = silencesByNode.get(peer.nodeId());
-    if (silence != null && System.nanoTime() - silence.lastNanos > RETRY_INTERVAL_NANOS) {
+    if (silence != null && nanoClock.getAsLong() - silence.lastNanos > RETRY_INTERVAL_NANOS) {
       probeNode(peer, NO_SESSION);
     }
     return getSilentNanos(peer) > MIN_SILENCE_NANOS;
@@ -44,7 +47,7 @@ final class NodeHealth {
 
   /** Renews the lease of a session on {@code peer}, and returns whether the node answered. */
   CompletableFuture<Boolean> probeNode(Peer peer, long sessionId) {
-    long now = System.nanoTime();
+    long now = nanoClock.getAsLong();
     silencesByNode.merge(
         peer.nodeId(), new Silence(now, now), (earlier, _) -> new Silence(earlier.firstNanos, now));
     return transport

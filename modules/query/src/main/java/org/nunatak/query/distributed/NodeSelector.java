@@ -24,7 +24,8 @@ final class NodeSelector {
   private final long @Nullable [] lastRowCounts;
 
   /**
-   * Creates a selector among nodes that are numbered from 0.
+   * Creates a selector among nodes that are numbered from 0. A node of weight 0 is chosen only if
+   * there is no other.
    *
    * @param lastRowCounts the rows that each node processed in the stage's last run, if there was
    *     one
@@ -56,7 +57,8 @@ final class NodeSelector {
     return Arrays.stream(removeSlowNodes(nodes))
         .limit(nodeCount)
         .flatMap(node ->
-            IntStream.generate(() -> node).limit(Math.round(weights[node] * BUCKETS_PER_NODE)))
+            IntStream.generate(() -> node)
+                .limit(Math.max(1, Math.round(weights[node] * BUCKETS_PER_NODE))))
         .toArray();
   }
 
@@ -69,7 +71,7 @@ final class NodeSelector {
     }
     long rowCount = Arrays.stream(replicas).mapToLong(node -> rowCounts[node]).sum();
     if (rowCount >= MIN_ROW_COUNT_FOR_SLOW_NODE * fastReplicas.length) {
-      return replicas;
+      return removeNodes(replicas, 0);
     }
     IntArrays.stableSort(fastReplicas, (a, b) -> Double.compare(weights[b], weights[a]));
     return Arrays.copyOf(
@@ -79,8 +81,11 @@ final class NodeSelector {
 
   /** Returns a copy of {@code nodes} without the slow ones, unless all are slow. */
   private int[] removeSlowNodes(int[] nodes) {
-    int[] fastNodes =
-        Arrays.stream(nodes).filter(node -> weights[node] > MAX_SLOW_WEIGHT).toArray();
-    return fastNodes.length > 0 ? fastNodes : nodes.clone();
+    return removeNodes(removeNodes(nodes, 0), MAX_SLOW_WEIGHT);
+  }
+
+  private int[] removeNodes(int[] nodes, double maxWeight) {
+    int[] keptNodes = Arrays.stream(nodes).filter(node -> weights[node] > maxWeight).toArray();
+    return keptNodes.length > 0 ? keptNodes : nodes.clone();
   }
 }

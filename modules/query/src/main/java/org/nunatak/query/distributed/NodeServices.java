@@ -2,6 +2,7 @@ package org.nunatak.query.distributed;
 
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
@@ -20,6 +21,13 @@ public record NodeServices(
     Gateway gateway,
     QueryScheduler scheduler,
     ExchangePacer pacer,
+    StageCoordinator coordinator,
     Supplier<QueryMemory> memoryFactory,
-    BiFunction<LocalRead, Deadline, StatementSource> sourceFactory,
-    BiFunction<Snapshot, Deadline, QueryTerms> termsFactory) {}
+    SourceFactory sourceFactory,
+    BiFunction<Snapshot, Deadline, QueryTerms> termsFactory) {
+  /** Creates the source of a task from the reads of this node's replicas and read copies. */
+  @FunctionalInterface
+  public interface SourceFactory {
+    StatementSource openSource(LocalRead read, @Nullable LocalRead copyRead, Deadline deadline);
+  }
+}

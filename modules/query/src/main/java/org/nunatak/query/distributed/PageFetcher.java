@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
-import org.nunatak.query.distributed.StageMessages.Partition;
 import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.table.Buffers;
@@ -27,7 +26,8 @@ final class PageFetcher implements Supplier<long[]> {
   private record Reply(Cursor cursor, CompletableFuture<long[]> page) {}
 
   private final Transport transport;
-  private final Partition partition;
+  private final long sessionId;
+  private final int destination;
   private final Runnable activityCheck;
   private final int pageWordCount;
   private final long windowWordCount;
@@ -45,7 +45,8 @@ final class PageFetcher implements Supplier<long[]> {
       int pageWordCount,
       Runnable activityCheck) {
     this.transport = transport;
-    this.partition = input.partition();
+    this.sessionId = input.sessionId();
+    this.destination = input.destination();
     this.inlineBlocks = input.inlineBlocks();
     this.pageWordCount = pageWordCount;
     this.activityCheck = activityCheck;
@@ -87,7 +88,8 @@ final class PageFetcher implements Supplier<long[]> {
           transport.call(
               cursor.source().peer(),
               StageMessages.READ_PAGE,
-              new PageRequest(partition, cursor.offset(), pageWordCount),
+              new PageRequest(
+                  sessionId, cursor.source().taskId(), destination, cursor.offset(), pageWordCount),
               PAGE_TIMEOUT);
       page.whenComplete((_, _) -> replies.add(new Reply(cursor, page)));
     }

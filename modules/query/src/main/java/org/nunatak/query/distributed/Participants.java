@@ -1,100 +1,147 @@
 package org.nunatak.query.distributed;
 
-import java.util.LinkedHashSet;
+import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
-import org.nunatak.expression.Deadline;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.StoreException;
 
-/** The nodes of one attempt at a fragment. It renews their sessions and notices their failures. */
+/**
+ * The nodes of one attempt at a fragment. It renews their sessions and notices their failures.
+ * Never blocks; used by one thread at a time.
+ */
 final class Participants implements AutoCloseable {
-  private static final int PROBES_PER_LIMIT = 4;
+  private static final int PROBES_PER_LIMIT = 3;
   private static final int NODES_PER_MIN_SILENCE = 16;
+  private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** After a pause of this node, the answers that are waiting in its sockets get this long. */
   private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final int NO_NODE = -1;
+
   private final Transport transport;
   private final NodeHealth health;
+  private final LongSupplier nanoClock;
   private final List<Peer> nodes;
   private final long sessionId;
-  private final Deadline deadline;
-  private final Set<Peer> startedNodes = new LinkedHashSet<>();
-  private long probeNanos = System.nanoTime();
+  private final long endNanos;
   private final long queryStartNanos;
-  private @Nullable Peer suspectedNode;
+
+  /** The time of the last task or probe of each node that may have a session. */
+  private final Map<Integer, Long> contactNanosByNode = new TreeMap<>();
+
+  /** The nodes whose sessions outlast their tasks. */
+  private final BitSet persistentNodes = new BitSet();
+
+  private final BitSet refusingNodes = new BitSet();
+  private int peakSessionCount;
+  private int suspectedNode = NO_NODE;
   private long suspicionNanos;
-  private @Nullable Peer silentNode;
-  private @Nullable Peer refusingNode;
+  private int silentNode = NO_NODE;
 
   Participants(
       Transport transport,
       NodeHealth health,
+      LongSupplier nanoClock,
       List<Peer> nodes,
       long sessionId,
-      Deadline deadline,
+      Duration timeout,
       long queryStartNanos) {
-    this.queryStartNanos = queryStartNanos;
     this.transport = transport;
     this.health = health;
+    this.nanoClock = nanoClock;
     this.nodes = nodes;
     this.sessionId = sessionId;
-    this.deadline = deadline;
-  }
-
-  Transport getTransport() {
-    return transport;
+    this.endNanos = nanoClock.getAsLong() + timeout.toNanos();
+    this.queryStartNanos = queryStartNanos;
   }
 
   int getNodeCount() {
     return nodes.size();
   }
 
-  Peer getPeer(int nodeIndex) {
-    return nodes.get(nodeIndex);
+  Peer getPeer(int node) {
+    return nodes.get(node);
   }
 
-  CompletableFuture<TaskResult> startTask(int nodeIndex, TaskRequest task) {
-    startedNodes.add(nodes.get(nodeIndex));
-    return transport.call(nodes.get(nodeIndex), StageMessages.RUN_TASK, task, task.timeout());
+  Duration getRemainingTime() {
+    return Duration.ofNanos(Math.max(0, endNanos - nanoClock.getAsLong()));
   }
 
-  void recordRefusal(int nodeIndex) {
-    refusingNode = nodes.get(nodeIndex);
+  CompletableFuture<TaskResult> startTask(int node, TaskRequest task) {
+    contactNanosByNode.put(node, nanoClock.getAsLong());
+    // Giving up on a delegate loses the work of all nodes.
+    peakSessionCount =
+        task.context().isDelegated()
+            ? nodes.size()
+            : Math.max(peakSessionCount, contactNanosByNode.size());
+    return transport.call(nodes.get(node), StageMessages.RUN_TASK, task, task.timeout());
   }
 
-  /** Throws if the query or a node has ended, and renews the leases when they are due. */
-  void checkActive() {
-    deadline.checkActive();
-    long now = System.nanoTime();
+  /** With {@code endsSession}, the node has closed its session unless that holds earlier rows. */
+  void recordReply(int node, boolean endsSession) {
+    if (endsSession && !persistentNodes.get(node)) {
+      contactNanosByNode.remove(node);
+    } else {
+      persistentNodes.set(node);
+    }
+  }
+
+  void recordRefusal(int node) {
+    refusingNodes.set(node);
+  }
+
+  /** Returns whether {@code node} has failed no task and has answered its last probe. */
+  boolean isResponsive(int node) {
+    return !refusingNodes.get(node) && health.getSilentNanos(nodes.get(node)) == 0;
+  }
+
+  void probeNode(int node) {
+    contactNanosByNode.replace(node, nanoClock.getAsLong());
+    health.probeNode(nodes.get(node), sessionId);
+  }
+
+  /**
+   * Sends the probes that are due, and throws if one of {@code requiredNodes} is silent.
+   *
+   * @param nodeReplacer tries to continue without a silent node, and returns whether it can
+   */
+  void checkNodes(BitSet requiredNodes, IntPredicate nodeReplacer) {
+    long now = nanoClock.getAsLong();
     long limitNanos = getSilenceLimitNanos(now);
-    Peer silent =
-        startedNodes.stream()
-            .filter(peer -> health.getSilentNanos(peer) > limitNanos)
+    int silent =
+        requiredNodes.stream()
+            .filter(node -> health.getSilentNanos(nodes.get(node)) > limitNanos)
             .findFirst()
-            .orElse(null);
-    if (silent == null || !silent.equals(suspectedNode)) {
+            .orElse(NO_NODE);
+    if (silent == NO_NODE || silent != suspectedNode) {
       suspectedNode = silent;
       suspicionNanos = now;
-    } else if (now - suspicionNanos >= CONFIRMATION_NANOS) {
+    } else if (now - suspicionNanos >= CONFIRMATION_NANOS && !nodeReplacer.test(silent)) {
       silentNode = silent;
+      Peer peer = nodes.get(silent);
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "node %s:%d does not answer".formatted(silent.host(), silent.port()));
+          "node %s:%d does not answer".formatted(peer.host(), peer.port()));
     }
-    if (now - probeNanos > limitNanos / PROBES_PER_LIMIT) {
-      probeNanos = now;
-      startedNodes.forEach(peer -> health.probeNode(peer, sessionId));
-    }
+    contactNanosByNode.forEach((node, contactNanos) -> {
+      if (now - contactNanos
+          > (requiredNodes.get(node) ? limitNanos / PROBES_PER_LIMIT : RENEWAL_INTERVAL_NANOS)) {
+        probeNode(node);
+      }
+    });
   }
 
   /**
@@ -103,34 +150,38 @@ final class Participants implements AutoCloseable {
    */
   private long getSilenceLimitNanos(long now) {
     long minimumNanos =
-        NodeHealth.MIN_SILENCE_NANOS * Math.ceilDiv(startedNodes.size() + 1, NODES_PER_MIN_SILENCE);
+        NodeHealth.MIN_SILENCE_NANOS * Math.ceilDiv(peakSessionCount + 1, NODES_PER_MIN_SILENCE);
     return Math.min(
         NodeHealth.PROBE_TIMEOUT.toNanos(), Math.max(minimumNanos, (now - queryStartNanos) / 2));
   }
 
+  boolean hasSilentNode() {
+    return silentNode != NO_NODE;
+  }
+
   /** After a failure, returns the nodes that the next attempt should not use. */
-  List<Peer> findFailedNodes() {
-    Peer silent = silentNode;
-    if (silent != null) {
-      return List.of(silent);
+  CompletableFuture<List<Peer>> findFailedNodes() {
+    List<Peer> refusing = refusingNodes.stream().mapToObj(nodes::get).toList();
+    if (hasSilentNode()) {
+      return CompletableFuture.completedFuture(List.of(nodes.get(silentNode)));
     }
     // A task also fails if it cannot pull its rows, which is the fault of their source.
-    List<Peer> probed = List.copyOf(startedNodes);
-    List<Boolean> answers =
-        Futures.await(
-            Futures.collect(
-                probed.stream().map(peer -> health.probeNode(peer, sessionId)).toList()));
-    List<Peer> failed =
-        IntStream.range(0, probed.size())
-            .filter(i -> !answers.get(i))
-            .mapToObj(probed::get)
-            .toList();
-    return failed.isEmpty() && refusingNode != null ? List.of(refusingNode) : failed;
+    List<Peer> probed = contactNanosByNode.keySet().stream().map(nodes::get).toList();
+    return Futures.collect(probed.stream().map(peer -> health.probeNode(peer, sessionId)).toList())
+        .thenApply(answers ->
+            answers.contains(false)
+                ? IntStream.range(0, probed.size())
+                    .filter(i -> !answers.get(i))
+                    .mapToObj(probed::get)
+                    .toList()
+                : refusing);
   }
 
   /** Cancels the tasks that are still running and releases the sessions. */
   @Override
   public void close() {
-    startedNodes.forEach(peer -> transport.send(peer, StageMessages.CLOSE_SESSION, sessionId));
+    contactNanosByNode
+        .keySet()
+        .forEach(node -> transport.send(nodes.get(node), StageMessages.CLOSE_SESSION, sessionId));
   }
 }

@@ -2,15 +2,19 @@ package org.nunatak.query.distributed;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Caches;
 import org.nunatak.query.access.ClusterSource;
+import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.execution.ScanKeys;
@@ -30,6 +34,29 @@ final class ScanSamples {
   private static final int MIN_SUBJECT_KEYS_PER_RANGE = 3;
   private static final int MAX_SUBJECT_KEYS_PER_RANGE = 9;
   private static final Duration LIFETIME = Duration.ofMinutes(1);
+  private static final int TRIPLE_SAMPLE_SIZE = 512;
+
+  /** A sample that is not in index order gives each of 48 nodes its share within about 8%. */
+  private static final int VALUE_SAMPLE_SIZE = 8192;
+
+  private static final int MAX_VALUE_SAMPLE_COUNT = 256;
+  private static final Duration VALUE_LIFETIME = Duration.ofMinutes(10);
+
+  private record Column(ScanKeys keys, int position) {}
+
+  private final Cache<Column, List<Long>> valuesByColumn =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(VALUE_LIFETIME)
+          .maximumSize(MAX_VALUE_SAMPLE_COUNT)
+          .build();
+
+  private final Cache<ScanKeys, List<Key>> triplesByScan =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(LIFETIME)
+          .maximumSize(MAX_CACHED_KEY_COUNT / TRIPLE_SAMPLE_SIZE)
+          .build();
 
   private final Cache<IndexOrder, Long> statementCounts =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(LIFETIME).build();
@@ -58,6 +85,49 @@ final class ScanSamples {
             IndexOrder.SPO,
             () -> source.estimateRowCount(IndexOrder.SPO, List.of(KeyInterval.ALL)));
     return count & -Long.highestOneBit(count / 2 + 1);
+  }
+
+  /** Returns sorted, evenly spaced keys of {@code scan}, none between the graphs of one triple. */
+  List<Key> getTriples(StatementSource source, ScanKeys scan) {
+    List<KeyInterval> intervals = scan.intervals();
+    if (intervals.size() >= TRIPLE_SAMPLE_SIZE / 4) {
+      return removeGraphs(Lists.transform(intervals, KeyInterval::start));
+    }
+    return Caches.getCached(
+        triplesByScan,
+        scan,
+        () -> removeGraphs(source.sampleKeys(scan.path().order(), intervals, TRIPLE_SAMPLE_SIZE)));
+  }
+
+  private static List<Key> removeGraphs(List<Key> keys) {
+    return keys.stream().map(key -> new Key(key.first(), key.second(), key.third(), 0)).toList();
+  }
+
+  /**
+   * Returns quantiles of the values that the statements in {@code keys} have at {@code position}.
+   */
+  List<Long> getValues(StatementSource source, ScanKeys keys, int position) {
+    return Caches.getCached(
+        valuesByColumn, new Column(keys, position), () -> sampleValues(source, keys, position));
+  }
+
+  private static List<Long> sampleValues(StatementSource source, ScanKeys keys, int position) {
+    IndexOrder order = keys.path().order();
+    int column =
+        IntStream.range(0, IndexOrder.COLUMN_COUNT)
+            .filter(index -> order.getQuadColumn(index) == position)
+            .findFirst()
+            .orElseThrow();
+    int count =
+        keys.path().getNextPosition() == position ? MAX_SUBJECT_KEY_COUNT : VALUE_SAMPLE_SIZE;
+    long[] values =
+        source.sampleKeys(order, keys.intervals(), count).stream()
+            .mapToLong(key -> Keys.getValue(key, column))
+            .sorted()
+            .toArray();
+    int stride = Math.max(1, values.length / MAX_SUBJECT_KEY_COUNT);
+    return Longs.asList(
+        IntStream.range(0, values.length / stride).mapToLong(i -> values[i * stride]).toArray());
   }
 
   /** Returns a few keys of each SPO range, so that its replicas can share it. */

@@ -3,19 +3,14 @@ package org.nunatak.query.distributed;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.cluster.ClusterState;
-import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
@@ -34,22 +29,20 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.Fragment;
-import org.nunatak.query.stage.Stage;
 import org.nunatak.query.stage.StagePlanner;
-import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the fragments of this node's queries on the cluster. Thread-safe. */
 public final class StageCoordinator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StageCoordinator.class);
-  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private static final int MAX_PLAN_COUNT = 1024;
 
   /** About 40 ms on four cores, which is what the rounds of stages on partitioned data take. */
   private static final double MIN_PARTITIONED_PLAN_COST = 40e6;
+
+  /** The same for stages on read copies, which usually take one round. */
+  private static final double MIN_SLICED_PLAN_COST = 10e6;
 
   /** A run whose stages processed fewer rows did not need them. */
   private static final long MIN_STAGED_ROW_COUNT = 200_000;
@@ -60,27 +53,47 @@ public final class StageCoordinator {
     OVERRUN
   }
 
+  /** The fragments that ran on the cluster, and a report for each of their exchanges. */
+  public record StagedRun(List<Fragment> fragments, Map<Step, StageReport> reports) {
+    public static final StagedRun NONE = new StagedRun(List.of(), Map.of());
+  }
+
   private final Gateway gateway;
-  private final NodeHealth health;
-  private final ExchangePacer pacer;
-  private final StageHistory history = new StageHistory();
+  private final FragmentRunner runner;
   private final ScanSamples samples = new ScanSamples();
-  private final Cache<Plan, StagedPlan> stagedPlans =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(MAX_PLAN_COUNT).build();
+  private final Cache<Plan, StagedPlan> ownerPlans = createPlanCache();
+  private final Cache<Plan, StagedPlan> slicedPlans = createPlanCache();
   private final Map<Plan, ObservedSize> sizesByPlan = new MapMaker().weakKeys().makeMap();
   private final LongAdder finishedFragmentCount = new LongAdder();
-  private final LongAdder failedAttemptCount = new LongAdder();
+
   private volatile DistributionMode mode = DistributionMode.AUTO;
 
   public StageCoordinator(Gateway gateway, ExchangePacer pacer) {
-    this.pacer = pacer;
     this.gateway = gateway;
-    this.health = new NodeHealth(gateway.getTransport());
+    this.runner = new FragmentRunner(gateway, pacer, samples);
+  }
+
+  private static Cache<Plan, StagedPlan> createPlanCache() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .weakKeys()
+        .maximumSize(MAX_PLAN_COUNT)
+        .build();
+  }
+
+  FragmentRunner getRunner() {
+    return runner;
+  }
+
+  /** Returns whether so many nodes were last known to have all statements that stages use those. */
+  public boolean hasCopyHolders() {
+    return runner.getHolders().hasEnoughHolders();
   }
 
   public void setMode(DistributionMode mode) {
     this.mode = mode;
-    stagedPlans.invalidateAll();
+    ownerPlans.invalidateAll();
+    slicedPlans.invalidateAll();
   }
 
   /** Returns the number of fragments that have run on the cluster. */
@@ -90,7 +103,12 @@ public final class StageCoordinator {
 
   /** Returns the number of attempts that had to be repeated, on the cluster or on this node. */
   public long getFailedAttemptCount() {
-    return failedAttemptCount.sum();
+    return runner.getFailedAttemptCount();
+  }
+
+  /** Returns how many of the failed attempts ended because a node answered no probe in time. */
+  public long getSilenceFailureCount() {
+    return runner.getSilenceFailureCount();
   }
 
   /**
@@ -98,7 +116,7 @@ public final class StageCoordinator {
    * whether the plan now has stages. It keeps them until a run proves small.
    */
   public boolean recordOverrun(PlannedQuery planned) {
-    if (isFullyReplicated()) {
+    if (runner.isFullyReplicated()) {
       return false;
     }
     if (!sizesByPlan.remove(planned.plan(), ObservedSize.SMALL)
@@ -115,24 +133,19 @@ public final class StageCoordinator {
 
   /**
    * Returns whether {@code plan}, which is for a node that has all statements, is so costly that it
-   * should be planned again for stages on the owners, which each have only a part.
+   * should be planned again in a join order that suits stages.
    */
   public boolean needsPartitionedPlan(Plan plan) {
     return plan.inputs().isLocal()
-        && plan.cost() >= MIN_PARTITIONED_PLAN_COST
-        && !isFullyReplicated();
-  }
-
-  /** Returns whether the range map gives all statements to every node. Read copies do not count. */
-  private boolean isFullyReplicated() {
-    ClusterState state = gateway.getClusterState();
-    return Stream.of(Keyspace.SPO, Keyspace.POS)
-        .flatMap(keyspace -> state.getRangeMap().getRanges(keyspace).stream())
-        .allMatch(range -> range.getFilledReplicas().size() >= state.getNodes().size());
+        && plan.cost() >= MIN_SLICED_PLAN_COST
+        && mode != DistributionMode.NEVER
+        && !runner.isFullyReplicated()
+        && (plan.cost() >= MIN_PARTITIONED_PLAN_COST || runner.refreshHolders().hasEnoughHolders());
   }
 
   private boolean isCandidate(Plan plan) {
-    return StagePlanner.isCandidate(plan) && (!plan.inputs().isLocal() || isFullyReplicated());
+    return StagePlanner.isCandidate(plan)
+        && (!plan.inputs().isLocal() || runner.isFullyReplicated());
   }
 
   /** Further processes on one machine add no cores. */
@@ -152,19 +165,41 @@ public final class StageCoordinator {
         || planned.bindings().source() instanceof OverlaySource) {
       return StagedPlan.NONE;
     }
-    LogicalQuery query = planned.query();
     List<NodeInfo> nodes = gateway.getClusterState().getNodes();
     if (!isForced && planned.bindings().source().isLocal() && isOnOneMachine(nodes)) {
       return StagedPlan.NONE;
     }
+    ClusterShape.Basis basis =
+        isForced
+            ? ClusterShape.Basis.FORCED
+            : isOverrun ? ClusterShape.Basis.OVERRUN : ClusterShape.Basis.ESTIMATES;
+    if (runner.isFullyReplicated()) {
+      return getStagedPlan(planned, basis, true);
+    }
+    if ((isForced || isOverrun || plan.cost() >= MIN_SLICED_PLAN_COST)
+        && runner.refreshHolders().hasEnoughHolders()) {
+      StagedPlan sliced = getStagedPlan(planned, basis, true);
+      if (!sliced.fragments().isEmpty() || planned.bindings().source().isLocal()) {
+        return sliced;
+      }
+    }
+    return getStagedPlan(planned, basis, false);
+  }
+
+  private StagedPlan getStagedPlan(
+      PlannedQuery planned, ClusterShape.Basis basis, boolean isFullyReplicated) {
+    Plan plan = planned.plan();
+    LogicalQuery query = planned.query();
+    int nodeCount = gateway.getClusterState().getNodes().size();
     ClusterShape shape =
         new ClusterShape(
-            nodes.size(),
+            isFullyReplicated
+                ? Math.min(nodeCount, FragmentRunner.MAX_SLICE_NODE_COUNT)
+                : nodeCount,
             samples.getStatementCount(planned.bindings().source()),
-            isFullyReplicated(),
-            isForced
-                ? ClusterShape.Basis.FORCED
-                : isOverrun ? ClusterShape.Basis.OVERRUN : ClusterShape.Basis.ESTIMATES);
+            isFullyReplicated,
+            basis);
+    Cache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
     StagedPlan staged = stagedPlans.getIfPresent(plan);
     if (staged == null || !staged.shape().equals(shape)) {
       List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
@@ -185,122 +220,53 @@ public final class StageCoordinator {
   }
 
   /**
-   * Runs the fragments {@code plan} of {@code original} and makes {@code execution} continue from
-   * their rows. It runs a fragment that keeps failing as it would without stages.
-   *
-   * @return a report for each exchange
+   * Runs the fragments {@code plan} of {@code planned} and makes {@code execution} continue from
+   * their rows. If they fail on read copies, they run on the owners. A fragment that fails there
+   * too runs as it would without stages.
    */
-  public Map<Step, StageReport> runFragments(
-      Plan original, StagedPlan plan, long snapshot, Execution execution) {
+  public StagedRun runFragments(
+      PlannedQuery planned, StagedPlan plan, long snapshot, Execution execution) {
+    List<Fragment> finished = new ArrayList<>();
     Map<Step, StageReport> reports = new HashMap<>();
-    Map<Step, Pipeline> substitutes = new HashMap<>();
     for (int index = 0; index < plan.fragments().size(); index++) {
       Fragment fragment = plan.fragments().get(index);
-      if (runFragment(plan, index, snapshot, execution, reports)) {
-        substitutes.put(fragment.replacedStep(), fragment.remainder());
+      SessionContext context = createContext(plan, index, snapshot, execution);
+      FragmentRunner.Result result;
+      try {
+        result = runner.runFragment(plan, context, execution, execution.getMemory());
+      } catch (StoreException _) {
+        execution.getTerms().getDeadline().checkActive();
+        if (finished.isEmpty() && plan.shape().isFullyReplicated() && !runner.isFullyReplicated()) {
+          StagedPlan onOwners = getStagedPlan(planned, plan.shape().basis(), false);
+          return runFragments(planned, onOwners, snapshot, execution);
+        }
+        continue;
       }
+      BlockBuffer rows = result.rows();
+      StageInput input = new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0));
+      fragment.stages().getLast().output().setInput(execution, input);
+      finishedFragmentCount.increment();
+      finished.add(fragment);
+      reports.putAll(result.reports());
     }
     if (!reports.isEmpty()
-        && !plan.shape().isFullyReplicated()
         && reports.values().stream().mapToLong(StageReport::processedRowCount).sum()
-            < MIN_STAGED_ROW_COUNT) {
-      sizesByPlan.put(original, ObservedSize.SMALL);
+            < MIN_STAGED_ROW_COUNT
+        && !runner.isFullyReplicated()) {
+      sizesByPlan.put(planned.plan(), ObservedSize.SMALL);
     }
+    Map<Step, Pipeline> substitutes =
+        finished.stream().collect(Collectors.toMap(Fragment::replacedStep, Fragment::remainder));
     execution.setPlanPart(new PlanPart(substitutes, Map.of(), Map.of(), Set.of(), false));
-    return reports;
+    return new StagedRun(finished, reports);
   }
 
-  private boolean runFragment(
-      StagedPlan plan,
-      int index,
-      long snapshot,
-      Execution execution,
-      Map<Step, StageReport> reports) {
-    Fragment fragment = plan.fragments().get(index);
-    Set<Peer> excludedNodes = new HashSet<>();
-    long startNanos = System.nanoTime();
-    for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-      ClusterState state = gateway.getClusterState();
-      List<Peer> nodes = listUsableNodes(state, excludedNodes);
-      if (nodes.isEmpty() || nodes.getFirst().nodeId() != gateway.getNodeId()) {
-        return false;
-      }
-      Function<Stage, TaskPlacer> placerFactory =
-          stage ->
-              new TaskPlacer(
-                  state.getRangeMap(),
-                  nodes,
-                  history.createSelector(stage, nodes, plan.shape().isForced()),
-                  fragment.hashNodeCount(),
-                  execution.getBindings(),
-                  samples,
-                  plan.shape().isForced());
-      SessionContext context = createContext(plan, index, snapshot, execution);
-      BlockBuffer rows = new BlockBuffer(execution.getMemory());
-      try (Participants participants =
-          new Participants(
-              gateway.getTransport(),
-              health,
-              nodes,
-              context.sessionId(),
-              execution.getTerms().getDeadline(),
-              startNanos)) {
-        try {
-          reports.putAll(
-              new FragmentAttempt(
-                      fragment, participants, placerFactory, history, pacer, context, execution)
-                  .runFragment(rows));
-          fragment
-              .stages()
-              .getLast()
-              .output()
-              .setInput(
-                  execution,
-                  new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0)));
-          finishedFragmentCount.increment();
-          return true;
-        } catch (StoreException failure) {
-          rows.close();
-          execution.getTerms().getDeadline().checkActive();
-          failedAttemptCount.increment();
-
-          LOGGER.info(
-              "repeating a distributed query after {}: {}",
-              failure.getCode(),
-              failure.getMessage());
-          if (!isCausedByNode(failure)) {
-            return false;
-          }
-          excludedNodes.addAll(participants.findFailedNodes());
-        }
-      }
-    }
-    return false;
-  }
-
-  /** A task is cancelled when its lease expires. */
-  private static boolean isCausedByNode(StoreException failure) {
-    return switch (failure.getCode()) {
-      case WRONG_NODE, UNAVAILABLE, TIMEOUT, CANCELLED -> true;
-      default -> false;
-    };
-  }
-
-  /** Returns this node, unless it is excluded, and then the others. */
-  private List<Peer> listUsableNodes(ClusterState state, Set<Peer> excludedNodes) {
-    return state.getNodes().stream()
-        .filter(node -> node.state() != NodeInfo.State.LOST)
-        .map(NodeInfo::peer)
-        .filter(peer -> !excludedNodes.contains(peer) && !health.isSilent(peer))
-        .sorted(Comparator.comparing(peer -> peer.nodeId() != gateway.getNodeId()))
-        .toList();
-  }
-
+  /** Each attempt sets its own session ID. */
   private static SessionContext createContext(
       StagedPlan plan, int fragmentIndex, long snapshot, Execution execution) {
     Bindings bindings = execution.getBindings();
     return new SessionContext(
-        ThreadLocalRandom.current().nextLong() | 1,
+        0,
         plan.description(),
         fragmentIndex,
         snapshot,
@@ -308,7 +274,8 @@ public final class StageCoordinator {
         decodeGraphs(bindings.terms(), bindings.defaultGraphs()),
         decodeGraphs(bindings.terms(), bindings.namedGraphs()),
         bindings.textCandidates(),
-        execution.getProfile() != null);
+        execution.getProfile() != null,
+        false);
   }
 
   private static @Nullable TermBatch decodeGraphs(QueryTerms terms, GraphSet graphs) {

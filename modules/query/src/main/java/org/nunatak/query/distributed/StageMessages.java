@@ -23,6 +23,10 @@ final class StageMessages {
   static final RpcMethod<Long, Empty> CLOSE_SESSION =
       RpcMethod.of("query.closeSession", Long.class, Empty.class);
 
+  /** Asks whether a node has all statements, and tells it that large queries could use them. */
+  static final RpcMethod<Empty, Boolean> POLL_COPIES =
+      RpcMethod.of("query.pollCopies", Empty.class, Boolean.class);
+
   private StageMessages() {}
 
   /**
@@ -31,6 +35,7 @@ final class StageMessages {
    * @param plan an encoded {@link PlanDescription}
    * @param constants the terms of the constant operands, since nodes can disagree on their IDs
    * @param defaultGraphs the names of the dataset's graphs, or null for all
+   * @param isDelegated whether the receiver coordinates the fragment and returns its rows
    */
   record SessionContext(
       long sessionId,
@@ -41,13 +46,28 @@ final class StageMessages {
       @Nullable TermBatch defaultGraphs,
       @Nullable TermBatch namedGraphs,
       Map<Integer, long[]> textCandidates,
-      boolean isProfiled) {}
+      boolean isProfiled,
+      boolean isDelegated) {
+    SessionContext startAttempt(long newSessionId, boolean delegates) {
+      return new SessionContext(
+          newSessionId,
+          plan,
+          fragmentIndex,
+          snapshot,
+          constants,
+          defaultGraphs,
+          namedGraphs,
+          textCandidates,
+          isProfiled,
+          delegates);
+    }
+  }
+
+  /** Identifies a task within its session. */
+  record TaskId(int stageIndex, int taskIndex) {}
 
   /** The rows that {@code peer} holds for one node. */
-  record Source(Peer peer, long wordCount) {}
-
-  /** The rows that the stage {@code stageIndex} has produced for the node {@code nodeIndex}. */
-  record Partition(long sessionId, int stageIndex, int nodeIndex) {}
+  record Source(Peer peer, TaskId taskId, long wordCount) {}
 
   /**
    * The rows of one exchange for one node.
@@ -55,7 +75,8 @@ final class StageMessages {
    * @param inlineBlocks the rows that their sources have sent to the coordinator
    * @param sources the nodes from which the other rows are pulled
    */
-  record TaskInput(Partition partition, long rowCount, long[] inlineBlocks, List<Source> sources) {
+  record TaskInput(
+      long sessionId, int destination, long rowCount, long[] inlineBlocks, List<Source> sources) {
     /** Returns the calls that pull the rows in full pages. */
     long countPages() {
       return sources.stream()
@@ -72,16 +93,18 @@ final class StageMessages {
    * @param inputRouting the routing of its source
    * @param inlineWordLimit the size up to which the output is part of the reply
    * @param releasedStages the stages whose rows no node needs any more
+   * @param isOnlyStage whether the session ends with a reply that holds the whole output
    */
   record TaskRequest(
       SessionContext context,
-      int stageIndex,
+      TaskId taskId,
       List<ScanKeys> scanKeys,
       List<TaskInput> inputs,
       Routing inputRouting,
       Routing outputRouting,
       int inlineWordLimit,
       List<Integer> releasedStages,
+      boolean isOnlyStage,
       Duration timeout) {}
 
   /**
@@ -96,10 +119,19 @@ final class StageMessages {
       List<long[]> inlineBlocks,
       long[] stepTotals,
       long elapsedNanos,
-      long processedRowCount) {}
+      long processedRowCount) {
+    boolean isInline() {
+      return !inlineBlocks.isEmpty();
+    }
+
+    long getRowCount(int destination) {
+      return destination < rowCounts.length ? rowCounts[destination] : 0;
+    }
+  }
 
   /**
    * Asks for the blocks from the word {@code offset} on, until they reach {@code pageWordCount}.
    */
-  record PageRequest(Partition partition, long offset, int pageWordCount) {}
+  record PageRequest(
+      long sessionId, TaskId taskId, int destination, long offset, int pageWordCount) {}
 }

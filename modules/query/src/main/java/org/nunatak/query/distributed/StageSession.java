@@ -1,21 +1,26 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.cluster.Futures;
 import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.GraphSet;
-import org.nunatak.query.distributed.StageMessages.Partition;
+import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
@@ -40,49 +45,53 @@ import org.nunatak.query.table.QueryMemory;
 import org.nunatak.term.TermBatch;
 
 /** One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe. */
-final class StageSession {
-
+final class StageSession implements SessionTable.Session {
   private final NodeServices services;
+  private final Executor taskThreads;
+  private final BiFunction<byte[], Deadline, StagedPlan> planFactory;
   private final Deadline deadline;
   private final QueryMemory outputMemory;
-  private final Map<Integer, StageOutput> outputsByStage = new HashMap<>();
-  private final CompletableFuture<Snapshot> snapshot;
+  private final Map<TaskId, List<BlockBuffer>> outputsByTask = new HashMap<>();
 
+  /** Held while the first task opens the snapshot, which network threads must not wait for. */
+  private final Object snapshotLock = new Object();
+
+  private volatile @Nullable Snapshot snapshot;
   private int userCount = 1;
   private boolean isClosed;
-  private volatile long renewalNanos = System.nanoTime();
 
-  StageSession(NodeServices services, long timestamp, Duration timeout) {
-    this.snapshot = services.gateway().openSnapshotAt(timestamp, timeout);
+  /** {@code planFactory} derives the plan of an encoded {@link PlanDescription}. */
+  StageSession(
+      NodeServices services,
+      Executor taskThreads,
+      BiFunction<byte[], Deadline, StagedPlan> planFactory,
+      Duration timeout) {
     this.services = services;
+    this.taskThreads = taskThreads;
+    this.planFactory = planFactory;
     this.deadline = new Deadline(timeout);
     this.outputMemory = services.memoryFactory().get();
   }
 
-  Deadline getDeadline() {
-    return deadline;
+  /** Coordinating is little work but must react at once, so it has the priority of a request. */
+  @Override
+  public CompletableFuture<TaskResult> startTask(TaskRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> runTask(request),
+        request.context().isDelegated() ? Thread::startVirtualThread : taskThreads);
   }
 
-  void renewLease() {
-    renewalNanos = System.nanoTime();
-  }
-
-  boolean isExpired(Duration lease) {
-    return System.nanoTime() - renewalNanos > lease.toNanos();
-  }
-
-  TaskResult runTask(StagedPlan plan, TaskRequest request) {
+  private TaskResult runTask(TaskRequest request) {
+    SessionContext context = request.context();
+    StagedPlan plan = planFactory.apply(context.plan(), deadline);
     addUser();
     try (RunningQuery query = services.scheduler().admitQuery(deadline);
         QueryMemory memory = services.memoryFactory().get()) {
       query.markLong();
-      releaseOutputs(request.releasedStages());
-      List<Stage> stages = plan.fragments().get(request.context().fragmentIndex()).stages();
-      Stage stage = stages.get(request.stageIndex());
-      Profile profile = request.context().isProfiled() ? new Profile() : null;
+      releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageIndex()));
       Execution execution =
           new Execution(
-              openBindings(request.context()),
+              openBindings(context, plan.shape().isFullyReplicated() && !context.isDelegated()),
               plan.slotCount(),
               plan.batchRowLimit(),
               query,
@@ -90,45 +99,73 @@ final class StageSession {
               (_, _, _) -> {
                 throw new IllegalStateException("a stage must not call a SERVICE");
               },
-              profile);
-      if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
-        query.markRemote();
-      }
-      assignInput(execution, stage, request);
-      StageOutput output =
-          new StageOutput(
-              outputMemory,
-              stage.output().getFormat(),
-              stage.output().getExchange().slot(),
-              request.outputRouting(),
-              stage.rowLimit());
-      PipelineRun.runPipeline(
-          stage.output().getProducer(),
-          execution.createUnitBatch(),
-          new Worker(execution),
-          stage.rowLimit(),
-          output::createWriter);
-      output.flushWriters();
-      publishOutput(request.stageIndex(), output);
-      return createResult(stage, request.inlineWordLimit(), output, profile, query);
+              context.isProfiled() ? new Profile() : null);
+      return context.isDelegated()
+          ? coordinateFragment(plan, request, execution, query)
+          : runStage(plan, request, execution, query);
     } finally {
       removeUser();
     }
   }
 
-  /** Returns no blocks if the session no longer has the rows. */
-  long[] readPage(Partition partition, long offset, int pageWordCount) {
-    StageOutput output;
-    synchronized (this) {
-      output = outputsByStage.get(partition.stageIndex());
-    }
-    return output == null
-        ? Buffers.NO_LONGS
-        : output.getBuffers().get(partition.nodeIndex()).readPage(offset, pageWordCount);
+  private TaskResult coordinateFragment(
+      StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
+    FragmentRunner.Result result =
+        services
+            .coordinator()
+            .getRunner()
+            .runFragment(plan, request.context(), execution, outputMemory);
+    return publishOutput(
+        request,
+        List.of(result.rows()),
+        Buffers.NO_LONGS,
+        query.getElapsedNanos(),
+        result.reports().values().stream().mapToLong(StageReport::processedRowCount).sum());
   }
 
-  /** Cancels a running task, and releases everything once it has ended. */
-  synchronized void closeSession() {
+  private TaskResult runStage(
+      StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
+    List<Stage> stages = plan.fragments().get(request.context().fragmentIndex()).stages();
+    Stage stage = stages.get(request.taskId().stageIndex());
+    if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
+      query.markRemote();
+    }
+    assignInput(execution, stage, request);
+    StageOutput output =
+        new StageOutput(
+            outputMemory,
+            stage.output().getFormat(),
+            stage.output().getExchange().slot(),
+            request.outputRouting(),
+            stage.rowLimit());
+    PipelineRun.runPipeline(
+        stage.output().getProducer(),
+        execution.createUnitBatch(),
+        new Worker(execution),
+        stage.rowLimit(),
+        output::createWriter);
+    output.flushWriters();
+    return publishOutput(
+        request,
+        output.getBuffers(),
+        listStepTotals(stage, execution.getProfile()),
+        query.getElapsedNanos(),
+        query.getProcessedRowCount());
+  }
+
+  @Override
+  public long[] readPage(PageRequest request, int pageWordCount) {
+    List<BlockBuffer> buffers;
+    synchronized (this) {
+      buffers = outputsByTask.get(request.taskId());
+    }
+    return buffers == null
+        ? Buffers.NO_LONGS
+        : buffers.get(request.destination()).readPage(request.offset(), pageWordCount);
+  }
+
+  @Override
+  public synchronized void closeSession() {
     if (!isClosed) {
       isClosed = true;
       deadline.cancel();
@@ -136,11 +173,25 @@ final class StageSession {
     }
   }
 
-  private Bindings openBindings(SessionContext context) {
-    Snapshot opened = Futures.await(snapshot);
+  private Snapshot getSnapshot(long timestamp, boolean needsAllStatements) {
+    synchronized (snapshotLock) {
+      Snapshot opened = snapshot;
+      if (opened == null) {
+        opened =
+            needsAllStatements
+                ? StageSnapshots.openCompleteSnapshot(services, timestamp, deadline)
+                : StageSnapshots.openSnapshot(services, timestamp, deadline);
+        snapshot = opened;
+      }
+      return opened;
+    }
+  }
+
+  private Bindings openBindings(SessionContext context, boolean needsAllStatements) {
+    Snapshot opened = getSnapshot(context.snapshot(), needsAllStatements);
     QueryTerms terms = services.termsFactory().apply(opened, deadline);
     return new Bindings(
-        services.sourceFactory().apply(new UnsampledRead(opened.getLocalRead()), deadline),
+        StageSnapshots.openSource(services, opened, deadline),
         terms,
         terms.resolveTerms(context.constants()),
         resolveGraphs(terms, context.defaultGraphs(), true),
@@ -189,43 +240,44 @@ final class StageSession {
     }
   }
 
-  private synchronized void publishOutput(int stageIndex, StageOutput output) {
-    outputsByStage.put(stageIndex, output);
+  private synchronized void releaseOutputs(Predicate<TaskId> isReleased) {
+    Map<TaskId, List<BlockBuffer>> released = Maps.filterKeys(outputsByTask, isReleased::test);
+    released.values().forEach(buffers -> buffers.forEach(BlockBuffer::close));
+    released.clear();
   }
 
-  private synchronized void releaseOutputs(List<Integer> stageIndexes) {
-    stageIndexes.stream()
-        .map(outputsByStage::remove)
-        .filter(Objects::nonNull)
-        .forEach(StageOutput::close);
+  private static long[] listStepTotals(Stage stage, @Nullable Profile profile) {
+    return profile == null
+        ? Buffers.NO_LONGS
+        : stage.listSteps().stream()
+            .map(profile::getCounters)
+            .flatMapToLong(
+                counters -> LongStream.of(counters.getOutputRowCount(), counters.getNanos()))
+            .toArray();
   }
 
-  private static TaskResult createResult(
-      Stage stage,
-      int inlineWordLimit,
-      StageOutput output,
-      @Nullable Profile profile,
-      RunningQuery query) {
-    List<BlockBuffer> buffers = output.getBuffers();
-    boolean isInline =
-        buffers.stream().mapToLong(BlockBuffer::getWordCount).sum() <= inlineWordLimit;
-    long[] stepTotals =
-        profile == null
-            ? Buffers.NO_LONGS
-            : stage.listSteps().stream()
-                .map(profile::getCounters)
-                .flatMapToLong(
-                    counters -> LongStream.of(counters.getOutputRowCount(), counters.getNanos()))
-                .toArray();
-    return new TaskResult(
-        buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
-        buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray(),
-        isInline
-            ? buffers.stream().map(buffer -> buffer.readPage(0, inlineWordLimit)).toList()
-            : List.of(),
-        stepTotals,
-        query.getElapsedNanos(),
-        query.getProcessedRowCount());
+  private TaskResult publishOutput(
+      TaskRequest request,
+      List<BlockBuffer> buffers,
+      long[] stepTotals,
+      long elapsedNanos,
+      long processedRowCount) {
+    int wordLimit = request.inlineWordLimit();
+    long[] wordCounts = buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray();
+    TaskResult result =
+        new TaskResult(
+            buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
+            wordCounts,
+            Arrays.stream(wordCounts).sum() <= wordLimit
+                ? buffers.stream().map(buffer -> buffer.readPage(0, wordLimit)).toList()
+                : List.of(),
+            stepTotals,
+            elapsedNanos,
+            processedRowCount);
+    synchronized (this) {
+      outputsByTask.put(request.taskId(), buffers);
+    }
+    return result;
   }
 
   private synchronized void addUser() {
@@ -236,9 +288,9 @@ final class StageSession {
   private synchronized void removeUser() {
     if (--userCount == 0) {
       // A closed buffer returns no blocks, so a late reader never sees memory that has been reused.
-      outputsByStage.values().forEach(StageOutput::close);
+      releaseOutputs(_ -> true);
       outputMemory.close();
-      snapshot.thenAccept(Snapshot::close);
+      Optional.ofNullable(snapshot).ifPresent(Snapshot::close);
     }
   }
 }

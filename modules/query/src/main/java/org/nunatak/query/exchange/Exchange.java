@@ -21,6 +21,12 @@ public sealed interface Exchange {
   record ByHash(int slot) implements Exchange {}
 
   /**
+   * Each node gets intervals of the IDs in {@code slot}. Nodes that have all statements can start a
+   * scan in this partitioning, so that it needs no exchange.
+   */
+  record ByInterval(int slot) implements Exchange {}
+
+  /**
    * A row goes to a replica of the keys of {@code order} that have the constants {@code
    * prefixOperands} and then the value of {@code slot}.
    */

@@ -63,6 +63,8 @@ public final class ExchangeStep extends Step {
       case Exchange.Gather _ -> "Gather";
       case Exchange.Broadcast _ -> "Broadcast";
       case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
+      case Exchange.ByInterval byInterval ->
+          "Exchange by interval of " + formatOperand.apply(byInterval.slot());
       case Exchange.ByOwner byOwner ->
           "Exchange to the %s owner of %s"
               .formatted(byOwner.order(), formatOperand.apply(byOwner.slot()));

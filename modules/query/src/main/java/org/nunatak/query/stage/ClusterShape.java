@@ -3,7 +3,8 @@ package org.nunatak.query.stage;
 /**
  * What the division of a plan into stages knows about the cluster and the estimates.
  *
- * @param isFullyReplicated whether every node is a replica of all statements
+ * @param isFullyReplicated whether every node that gets tasks has all statements, in replicas or
+ *     read copies
  */
 public record ClusterShape(
     int nodeCount, long statementCount, boolean isFullyReplicated, Basis basis) {

@@ -3,6 +3,7 @@ package org.nunatak.query.stage;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Objects;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
@@ -19,7 +20,8 @@ public record Fragment(
     List<Stage> stages, int hashNodeCount, Step replacedStep, Pipeline remainder) {
   /** Returns the index of the stage that sends its rows to {@code exchange}. */
   public int findProducer(ExchangeStep exchange) {
-    return Lists.transform(stages, Stage::output).indexOf(exchange);
+    int index = Lists.transform(stages, Stage::output).indexOf(exchange);
+    return Objects.checkIndex(index, stages.size());
   }
 
   /** Returns the index of the stage that reads the rows of {@code exchange}, or -1 for the last. */

@@ -29,6 +29,12 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** A scan by subject also reads the statements outside a key range. */
   private static final double KEY_RANGE_FACTOR = 2;
 
+  /** Keeps a small table from deciding how a scan is divided, since its few keys may be skewed. */
+  private static final double INTERVAL_SCAN_COST = 1e6;
+
+  /** Per row of each step that computes a table. */
+  private static final double TABLE_WORK_COST = 15;
+
   private static final double BUILD_COST = 35;
   private static final double PROBE_COST = 10;
 
@@ -57,6 +63,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
     if (builder.isUndivided()) {
       return 1;
     }
+    if (shape.isFullyReplicated()) {
+      return hashNodeCount;
+    }
     return partitioning == null
         ? countReplicas(builder.getScannedRowCount())
         : countNodes(partitioning, builder.getRowCount());
@@ -76,6 +85,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
 
   /** Returns the nodes that store the subjects of a pattern with {@code rowCount} statements. */
   private double countSubjectOwners(double rowCount) {
+    if (shape.isFullyReplicated()) {
+      return hashNodeCount;
+    }
     return Math.min(
         countReplicas(rowCount * STATEMENTS_PER_SUBJECT),
         Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
@@ -102,10 +114,27 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
     return valueCount <= MAX_INLINE_VALUE_COUNT ? 0 : CALL_COST * (senderCount + receiverCount);
   }
 
-  /** The owners read all statements near those of the pattern's predicate, and skip the rest. */
-  double estimateSubjectScan(LookupStep scan) {
+  /**
+   * Returns the additional time of {@code scan} if it divides its rows as {@code exchange} does.
+   */
+  double estimateScan(LookupStep scan, Exchange exchange) {
+    if (!shape.isFullyReplicated()) {
+      return estimateSubjectScan(scan);
+    }
+    int[] operands = scan.getQuad().operands();
+    boolean isInIndexOrder =
+        operands[Pattern.Quad.SUBJECT] != exchange.slot()
+            || Operands.isConstant(operands[Pattern.Quad.OBJECT])
+            || Operands.isVariable(operands[Pattern.Quad.PREDICATE]);
+    return INTERVAL_SCAN_COST + (isInIndexOrder ? 0 : estimateSubjectScan(scan));
+  }
+
+  /** The nodes read all statements near those of the pattern's predicate, and skip the rest. */
+  private double estimateSubjectScan(LookupStep scan) {
     Pattern.Quad quad = scan.getQuad();
-    double nodeRowCount = (double) shape.statementCount() / shape.nodeCount();
+    double nodeRowCount =
+        (double) shape.statementCount()
+            / (shape.isFullyReplicated() ? hashNodeCount : shape.nodeCount());
     if (Operands.isVariable(quad.operands()[Pattern.Quad.PREDICATE])
         || Operands.isConstant(quad.operands()[Pattern.Quad.OBJECT])) {
       return SUBJECT_SCAN_COST * nodeRowCount;
@@ -124,6 +153,11 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   static double estimateHashJoin(Sizes sizes, double nodeCount, double tableShare) {
     return sizes.tableRowCount * tableShare * BUILD_COST
         + (sizes.inputRowCount * PROBE_COST + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+  }
+
+  /** Each node computes the whole table, whose steps have {@code tableWork} rows. */
+  static double estimatePrivateTable(Sizes sizes, double tableWork, double nodeCount) {
+    return tableWork * TABLE_WORK_COST + estimateHashJoin(sizes, nodeCount, 1);
   }
 
   static double estimateLocalLookup(Sizes sizes, double nodeCount) {

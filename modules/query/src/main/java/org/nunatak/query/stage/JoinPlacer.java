@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
@@ -29,6 +28,9 @@ final class JoinPlacer {
   private static final double MAX_FILTERED_ROW_FACTOR = 2;
   private static final double SKEW_FACTOR = 2;
 
+  /** Planning nested tables again would otherwise take exponential time. */
+  private static final int MAX_REPLAN_COUNT = 64;
+
   /** After an overrun, the input rows that each join is assumed to have at least. */
   private static final double OVERRUN_ROW_COUNT = 300_000;
 
@@ -48,9 +50,17 @@ final class JoinPlacer {
    *
    * @param inputExchange how the input must be divided, or null if it stays as it is
    * @param tableExchange how a hash table gets its rows, or null to run the step as planned
+   * @param keepsLookups whether a lookup is local and must not switch to a hash table
    */
   private record Method(
-      double cost, @Nullable Exchange inputExchange, @Nullable Exchange tableExchange) {}
+      double cost,
+      @Nullable Exchange inputExchange,
+      @Nullable Exchange tableExchange,
+      boolean keepsLookups) {
+    Method(double cost, @Nullable Exchange inputExchange, @Nullable Exchange tableExchange) {
+      this(cost, inputExchange, tableExchange, false);
+    }
+  }
 
   /**
    * A way to send rows to the next stage.
@@ -59,22 +69,24 @@ final class JoinPlacer {
    */
   private record Sending(double cost, @Nullable Exchange scanPartitioning) {}
 
+  /** A method, and the detached stages of its table. */
+  private record Choice(StageBuilder table, Method method) {}
+
+  /** Divides the pipeline of a hash table into stages. */
+  @FunctionalInterface
+  interface TablePlanner {
+    /** {@code requestedScan} divides the first scan, if it is not null and the scan allows it. */
+    StageBuilder planTable(Pipeline pipeline, @Nullable Exchange requestedScan);
+  }
+
   private final QueryTraits traits;
   private final ClusterShape shape;
 
   private final JoinCosts costs;
-  private final Function<Pipeline, StageBuilder> tablePlanner;
+  private final TablePlanner tablePlanner;
+  private int replanCount;
 
-  /**
-   * Creates a placer.
-   *
-   * @param tablePlanner divides the pipeline of a hash table into stages
-   */
-  JoinPlacer(
-      QueryTraits traits,
-      ClusterShape shape,
-      int hashNodeCount,
-      Function<Pipeline, StageBuilder> tablePlanner) {
+  JoinPlacer(QueryTraits traits, ClusterShape shape, int hashNodeCount, TablePlanner tablePlanner) {
     this.traits = traits;
     this.shape = shape;
 
@@ -100,6 +112,11 @@ final class JoinPlacer {
       hasTable = placeJoin(builder, sites.get(index), index == 0, tableFilter);
     }
     builder.addStep(step);
+    Exchange requestedScan = builder.findRequestedScan();
+    if (requestedScan != null && builder.canScanBy(requestedScan)) {
+      builder.addCost(costs.estimateScan(builder.getFirstScan(), requestedScan));
+      builder.scanBy(requestedScan);
+    }
     if (tableFilter == null || !hasTable) {
       return false;
     }
@@ -156,17 +173,13 @@ final class JoinPlacer {
     if (site.step() instanceof HashJoinStep && buildsPrivately(site)) {
       return false;
     }
-    StageBuilder table = tablePlanner.apply(join.getChildren().getFirst());
-    List<Method> methods = listMethods(builder, site, join, table);
-    methods.removeIf(method -> !mayMove && movesInput(builder, method.inputExchange()));
-    Method method =
-        shape.isForced()
-            ? methods.get(
-                Math.floorMod(
-                    join.describeStep(Integer::toString).hashCode()
-                        + Arrays.hashCode(site.step().getLiveSlots()),
-                    methods.size()))
-            : Collections.min(methods, Comparator.comparingDouble(Method::cost));
+    Choice choice = chooseTableAndMethod(builder, site, join, mayMove);
+    StageBuilder table = choice.table();
+    Method method = choice.method();
+    if (method.tableExchange() != null) {
+      table.attachStages();
+    }
+    builder.addCost(method.cost());
     double receiverCount = costs.countNodes(builder);
     moveRows(builder, method.inputExchange());
     if (method.tableExchange() != null) {
@@ -190,21 +203,62 @@ final class JoinPlacer {
         moveRows(table, method.tableExchange());
       }
       builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
-    } else if (method.inputExchange() instanceof Exchange.ByOwner) {
+    } else if (method.keepsLookups()) {
       builder.addOwnerLookup((LookupStep) site.step());
     }
     return method.tableExchange() != null;
   }
 
+  /**
+   * The joins within a table divide its first scan for their own benefit. So the table is also
+   * planned with that scan divided by a key of {@code join}, which may save all its exchanges.
+   */
+  private Choice chooseTableAndMethod(
+      StageBuilder builder, Site site, HashJoinStep join, boolean mayMove) {
+    Choice first = chooseMethod(builder, site, join, mayMove, null);
+    Choice best = first;
+    List<Spine.Position> positions = Spine.fromPipeline(join.getChildren().getFirst()).positions();
+    if (shape.isFullyReplicated()
+        && positions.size() > 1
+        && positions.getFirst().getStep() instanceof LookupStep scan) {
+      for (int slot : join.getSharedSlots().intersect(scan.getQuad().scope().certain()).toArray()) {
+        Exchange byKey = new Exchange.ByInterval(slot);
+        if (!first.table().needsNoExchange(byKey) && replanCount++ < MAX_REPLAN_COUNT) {
+          Choice other = chooseMethod(builder, site, join, mayMove, byKey);
+          best = other.method().cost() < best.method().cost() ? other : best;
+        }
+      }
+    }
+    return best;
+  }
+
+  private Choice chooseMethod(
+      StageBuilder builder,
+      Site site,
+      HashJoinStep join,
+      boolean mayMove,
+      @Nullable Exchange tableScan) {
+    StageBuilder table = tablePlanner.planTable(join.getChildren().getFirst(), tableScan);
+    table.detachStages();
+    List<Method> methods = listMethods(builder, site, join, table);
+    methods.removeIf(method -> !mayMove && movesInput(builder, method.inputExchange()));
+    if (!shape.isForced()) {
+      return new Choice(table, Collections.min(methods, Comparator.comparingDouble(Method::cost)));
+    }
+    int hash =
+        join.describeStep(Integer::toString).hashCode()
+            + Arrays.hashCode(site.step().getLiveSlots());
+    return new Choice(table, methods.get(Math.floorMod(hash, methods.size())));
+  }
+
   private boolean buildsPrivately(Site site) {
-    double tableWork = Steps.estimateWork(site.step()) - site.step().getEstimatedRowCount();
-    double limit =
-        shape.isFullyReplicated()
-            ? site.inputRowCount() / costs.hashNodeCount()
-            : MAX_PRIVATE_TABLE_WORK;
     return !shape.isForced()
-        && tableWork <= Math.max(limit, MAX_PRIVATE_TABLE_WORK)
+        && estimateTableWork(site.step()) <= MAX_PRIVATE_TABLE_WORK
         && Steps.isRepeatable(site.step());
+  }
+
+  private static double estimateTableWork(Step join) {
+    return Steps.estimateWork(join) - join.getEstimatedRowCount();
   }
 
   private List<Method> listMethods(
@@ -220,7 +274,8 @@ final class JoinPlacer {
     List<Method> methods = new ArrayList<>();
     methods.add(
         new Method(
-            JoinCosts.STAGE_COST / 2
+            table.getCost()
+                + JoinCosts.STAGE_COST / 2
                 + estimateSending(
                         table,
                         senderCount -> JoinCosts.estimateBroadcast(table, senderCount, nodeCount))
@@ -228,22 +283,21 @@ final class JoinPlacer {
                 + wholeTableCost,
             null,
             new Exchange.Broadcast()));
-    if (site.step() instanceof LookupStep lookup) {
+    if (shape.isFullyReplicated()) {
+      addLocalMethods(builder, site, join, sizes, methods);
+    } else if (site.step() instanceof LookupStep lookup) {
       Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
       double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
       methods.add(
           new Method(
-              shape.isFullyReplicated()
-                  ? Math.min(wholeTableCost, JoinCosts.estimateLocalLookup(sizes, nodeCount))
-                  : JoinCosts.estimateRemoteLookup(sizes, Math.min(nodeCount, ownerCount)),
-              null,
-              null));
+              JoinCosts.estimateRemoteLookup(sizes, Math.min(nodeCount, ownerCount)), null, null));
       if (owner != null && site.seesSlot(owner.slot()) && builder.canProbeBy(owner.slot())) {
         methods.add(
             new Method(
                 estimateMove(builder, owner) + JoinCosts.estimateLocalLookup(sizes, ownerCount),
                 owner,
-                null));
+                null,
+                true));
       }
     }
     int[] sharedSlots = join.getSharedSlots().toArray();
@@ -261,7 +315,8 @@ final class JoinPlacer {
                   exchange, Math.max(sizes.tableRowCount(), table.getScannedRowCount()));
           methods.add(
               new Method(
-                  estimateMove(builder, exchange)
+                  table.getCost()
+                      + estimateMove(builder, exchange)
                       + estimateMove(table, exchange)
                       + skewFactor
                           * JoinCosts.estimateHashJoin(sizes, newNodeCount, 1 / newNodeCount),
@@ -273,15 +328,45 @@ final class JoinPlacer {
     return methods;
   }
 
-  /** Rows go to the owners of subjects only if one side is there already, or can start there. */
-  private static List<Exchange> listPartitionings(
-      StageBuilder builder, StageBuilder table, int slot) {
-    Exchange bySubject = Exchange.ByOwner.ofSubject(slot);
+  /** Adds the methods by which a node that has all statements joins without receiving a table. */
+  private void addLocalMethods(
+      StageBuilder builder,
+      Site site,
+      HashJoinStep join,
+      JoinCosts.Sizes sizes,
+      List<Method> methods) {
+    List<@Nullable Exchange> inputExchanges = new ArrayList<>();
+    inputExchanges.add(null);
+    Arrays.stream(join.getSharedSlots().toArray())
+        .filter(slot -> builder.isUndivided() && builder.canProbeBy(slot))
+        .limit(1)
+        .forEach(slot -> inputExchanges.add(new Exchange.ByHash(slot)));
+    for (Exchange exchange : inputExchanges) {
+      double moveCost = exchange == null ? 0 : estimateMove(builder, exchange);
+      double nodeCount = exchange == null ? costs.countNodes(builder) : costs.hashNodeCount();
+      if (Steps.isRepeatable(join)) {
+        double cost = JoinCosts.estimatePrivateTable(sizes, estimateTableWork(join), nodeCount);
+        methods.add(new Method(moveCost + cost, exchange, null));
+      }
+      if (site.step() instanceof LookupStep lookup) {
+        // A switch that is expected for the whole input comes too early for one node's part.
+        boolean expectsSwitch = !lookup.getChildren().isEmpty();
+        double cost = JoinCosts.estimateLocalLookup(sizes, nodeCount);
+        methods.add(new Method(moveCost + cost, exchange, null, expectsSwitch));
+      }
+    }
+  }
+
+  /** Rows are divided other than by hash only if one side is so already, or can start so. */
+  private List<Exchange> listPartitionings(StageBuilder builder, StageBuilder table, int slot) {
+    Exchange byScan =
+        shape.isFullyReplicated()
+            ? new Exchange.ByInterval(slot)
+            : Exchange.ByOwner.ofSubject(slot);
     Stream<Exchange> existing =
         Stream.of(builder, table)
             .flatMap(side ->
-                Stream.ofNullable(
-                    side.canScanBySubject(bySubject) ? bySubject : side.findPartitioning()));
+                Stream.ofNullable(side.canScanBy(byScan) ? byScan : side.findPartitioning()));
     return Stream.concat(Stream.of(new Exchange.ByHash(slot)), existing)
         .filter(exchange -> exchange.slot() == slot)
         .distinct()
@@ -298,8 +383,8 @@ final class JoinPlacer {
     if (!movesInput(side, exchange)) {
       return 0;
     }
-    return prefersSubjectScan(side, exchange)
-        ? costs.estimateSubjectScan(side.getFirstScan())
+    return prefersScan(side, exchange)
+        ? costs.estimateScan(side.getFirstScan(), exchange)
         : estimateExchange(side, exchange).cost();
   }
 
@@ -326,11 +411,11 @@ final class JoinPlacer {
   private Sending estimateSending(StageBuilder side, DoubleUnaryOperator estimateCost) {
     double cost = estimateCost.applyAsDouble(costs.countNodes(side));
     Exchange bySubject = side.findSubjectScanPartitioning();
-    if (bySubject == null) {
+    if (bySubject == null || shape.isFullyReplicated()) {
       return new Sending(cost, null);
     }
     double subjectCost =
-        costs.estimateSubjectScan(side.getFirstScan())
+        costs.estimateScan(side.getFirstScan(), bySubject)
             + estimateCost.applyAsDouble(costs.countNodes(bySubject, side.getScannedRowCount()));
     boolean isBySubject =
         shape.isForced() ? (long) side.getRowCount() % 3 == 0 : subjectCost < cost;
@@ -339,16 +424,16 @@ final class JoinPlacer {
 
   private static void sendRows(StageBuilder side, Exchange exchange, Sending sending) {
     if (sending.scanPartitioning() != null) {
-      side.scanBySubject(sending.scanPartitioning());
+      side.scanBy(sending.scanPartitioning());
     }
     side.addExchange(exchange, Long.MAX_VALUE);
   }
 
-  private boolean prefersSubjectScan(StageBuilder side, Exchange exchange) {
-    return side.canScanBySubject(exchange)
+  private boolean prefersScan(StageBuilder side, Exchange exchange) {
+    return side.canScanBy(exchange)
         && (shape.isForced()
             ? (long) side.getRowCount() % 4 != 0
-            : costs.estimateSubjectScan(side.getFirstScan())
+            : costs.estimateScan(side.getFirstScan(), exchange)
                 < estimateExchange(side, exchange).cost());
   }
 
@@ -356,8 +441,8 @@ final class JoinPlacer {
     if (exchange == null || !movesInput(side, exchange)) {
       return;
     }
-    if (prefersSubjectScan(side, exchange)) {
-      side.scanBySubject(exchange);
+    if (prefersScan(side, exchange)) {
+      side.scanBy(exchange);
     } else {
       sendRows(side, exchange, estimateExchange(side, exchange));
     }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Step;
@@ -18,7 +19,7 @@ import org.nunatak.query.operator.LookupStep;
  * @param scans the divided scans; without these and a source, the stage runs on one node
  * @param tableInputs the exchanges that fill its hash tables
  * @param replacements for some joins of the plan, the hash join that runs instead
- * @param ownerLookups the lookups whose keys the rows have been routed to
+ * @param ownerLookups the lookups whose keys are local, and which never switch to a hash table
  * @param output holds the pipeline, and receives its rows in a later stage
  * @param rowLimit the number of output rows after which a node may stop
  */
@@ -34,10 +35,14 @@ public record Stage(
   /**
    * A scan of which each node runs a part.
    *
-   * @param isBySubject whether it reads the SPO order, so that its rows start at the owners of
-   *     their subjects
+   * @param position the position of the pattern by whose values the parts are divided, or {@link
+   *     AccessPath#NO_POSITION} if they are intervals of the keys that the step reads by itself
    */
-  public record Scan(LookupStep step, boolean isBySubject) {}
+  public record Scan(LookupStep step, int position) {
+    public boolean isByValue() {
+      return position != AccessPath.NO_POSITION;
+    }
+  }
 
   /** Returns the source, if there is one, and then the table inputs. */
   public List<ExchangeStep> listInputs() {

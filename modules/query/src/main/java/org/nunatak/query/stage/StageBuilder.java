@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
@@ -31,6 +32,8 @@ import org.nunatak.query.table.SlotSet;
 final class StageBuilder {
   private final QueryTraits traits;
   private final List<Stage> stages;
+  private final int firstStageIndex;
+  private final @Nullable Exchange requestedScan;
   private final List<Stage.Scan> scans = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private final List<ExchangeStep> tableInputs = new ArrayList<>();
@@ -44,12 +47,53 @@ final class StageBuilder {
   private int[] outputSlots = Buffers.NO_INTS;
   private double rowCount = 1;
   private boolean isOrdered;
+  private double cost;
+  private List<Stage> detachedStages = List.of();
 
   /** Finished stages are appended to {@code stages}, which the spines of a fragment share. */
-  StageBuilder(QueryTraits traits, List<Stage> stages, List<LookupStep> firstScans) {
+  StageBuilder(
+      QueryTraits traits,
+      List<Stage> stages,
+      List<LookupStep> firstScans,
+      @Nullable Exchange requestedScan) {
+    this.requestedScan = requestedScan;
     this.traits = traits;
     this.stages = stages;
-    firstScans.forEach(scan -> scans.add(new Stage.Scan(scan, false)));
+    this.firstStageIndex = stages.size();
+    firstScans.forEach(scan -> scans.add(new Stage.Scan(scan, AccessPath.NO_POSITION)));
+  }
+
+  /** Returns the estimated time of the joins so far, in the unit of {@link JoinCosts}. */
+  double getCost() {
+    return cost;
+  }
+
+  void addCost(double joinCost) {
+    cost += joinCost;
+  }
+
+  /** Removes all stages that were appended since this builder was created. */
+  void detachStages() {
+    List<Stage> ownStages = stages.subList(firstStageIndex, stages.size());
+    detachedStages = List.copyOf(ownStages);
+    ownStages.clear();
+  }
+
+  /** Appends the stages that {@link #detachStages} has removed. */
+  void attachStages() {
+    stages.addAll(detachedStages);
+  }
+
+  /**
+   * Returns whether the rows are, or can be, divided as by {@code exchange} without any exchange.
+   */
+  boolean needsNoExchange(Exchange exchange) {
+    return detachedStages.isEmpty() && (exchange.equals(partitioning) || canScanBy(exchange));
+  }
+
+  /** Returns how the first scan should be divided, or null if its first join decides that. */
+  @Nullable Exchange findRequestedScan() {
+    return requestedScan;
   }
 
   /** Returns the estimated output rows of the last step, on all nodes together. */
@@ -70,15 +114,22 @@ final class StageBuilder {
     return scans.stream().mapToDouble(scan -> scan.step().getEstimatedRowCount()).sum();
   }
 
-  /**
-   * Returns whether reading the first scan from the SPO order divides the rows as {@code exchange}
-   * would.
-   */
-  boolean canScanBySubject(Exchange exchange) {
+  /** Returns whether the first scan can divide the rows as {@code exchange} would. */
+  boolean canScanBy(Exchange exchange) {
     return partitioning == null
-        && exchange instanceof Exchange.ByOwner owner
-        && owner.isBySubject()
-        && startsWithSubject(owner.slot());
+        && switch (exchange) {
+          case Exchange.ByOwner owner -> owner.isBySubject() && startsWithSubject(owner.slot());
+          case Exchange.ByInterval(int slot) -> startsWithSubject(slot) || startsWithObject(slot);
+          default -> false;
+        };
+  }
+
+  /** Only the POS order is used for intervals of objects, so the predicate must be a constant. */
+  private boolean startsWithObject(int slot) {
+    return !steps.isEmpty()
+        && steps.getFirst() instanceof LookupStep scan
+        && scan.getQuad().operands()[Pattern.Quad.OBJECT] == slot
+        && Operands.isConstant(scan.getQuad().operands()[Pattern.Quad.PREDICATE]);
   }
 
   /**
@@ -104,8 +155,9 @@ final class StageBuilder {
     return scans.getFirst().step();
   }
 
-  void scanBySubject(Exchange exchange) {
-    scans.set(0, new Stage.Scan(getFirstScan(), true));
+  void scanBy(Exchange exchange) {
+    int position = startsWithSubject(exchange.slot()) ? Pattern.Quad.SUBJECT : Pattern.Quad.OBJECT;
+    scans.set(0, new Stage.Scan(getFirstScan(), position));
     partitioning = exchange;
   }
 

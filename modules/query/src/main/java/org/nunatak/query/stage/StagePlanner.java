@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
@@ -105,7 +106,7 @@ public final class StagePlanner {
    */
   private int planFragment(Spine spine, long rowLimit, List<Fragment> fragments) {
     List<Spine.Position> positions = spine.positions();
-    StageBuilder builder = createBuilder(spine);
+    StageBuilder builder = createBuilder(spine, null);
     ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
     int length = addPositions(positions, 0, builder, modifiers);
     if (!shape.isForced()
@@ -144,10 +145,10 @@ public final class StagePlanner {
   /**
    * Plans all of {@code pipeline}; a modifier that needs all rows on one node gets a stage there.
    */
-  private StageBuilder planTable(Pipeline pipeline) {
+  private StageBuilder planTable(Pipeline pipeline, @Nullable Exchange requestedScan) {
     Spine spine = Spine.fromPipeline(pipeline);
     List<Spine.Position> positions = spine.positions();
-    StageBuilder builder = createBuilder(spine);
+    StageBuilder builder = createBuilder(spine, requestedScan);
     ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
     for (int index = addPositions(positions, 0, builder, modifiers);
         index < positions.size();
@@ -180,12 +181,13 @@ public final class StagePlanner {
     return positions.size();
   }
 
-  private StageBuilder createBuilder(Spine spine) {
+  private StageBuilder createBuilder(Spine spine, @Nullable Exchange requestedScan) {
     return new StageBuilder(
         traits,
         stages,
         spine.positions().isEmpty()
             ? List.of()
-            : Steps.findScans(spine.positions().getFirst().getStep()));
+            : Steps.findScans(spine.positions().getFirst().getStep()),
+        requestedScan);
   }
 }

@@ -23,10 +23,10 @@ class ExchangePacerTest {
     isBusy = true;
     assertThat(pacer.getPageWordCount()).isEqualTo(16_384);
     for (int burst = 0; burst < 2; burst++) {
-      assertThat(pacer.reserveSendDelayNanos(8000)).isZero();
-      assertThat(pacer.reserveSendDelayNanos(8000)).isEqualTo(1_000_000);
+      assertThat(pacer.reserveSendDelayNanos(3000)).isZero();
+      assertThat(pacer.reserveSendDelayNanos(3000)).isEqualTo(1_000_000);
       nowNanos += 500_000;
-      assertThat(pacer.reserveSendDelayNanos(8000)).isEqualTo(1_500_000);
+      assertThat(pacer.reserveSendDelayNanos(3000)).isEqualTo(1_500_000);
       nowNanos += 1_000_000_000;
     }
   }

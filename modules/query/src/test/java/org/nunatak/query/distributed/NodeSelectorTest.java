@@ -20,6 +20,15 @@ class NodeSelectorTest {
   }
 
   @Test
+  void nodeWithoutWeightIsChosenOnlyIfThereIsNoOther() {
+    NodeSelector selector =
+        new NodeSelector(new double[] {0, 0.3, 0.3}, new long[] {0, 1 << 30, 0});
+    assertThat(selector.selectReplicas(REPLICAS)).containsExactly(1, 2);
+    assertThat(selector.selectHashBuckets(3, 0)).containsOnly(1, 2);
+    assertThat(selector.selectReplicas(new int[] {0})).containsExactly(0);
+  }
+
+  @Test
   void firstRunUsesAllReplicas() {
     assertThat(new NodeSelector(EQUAL_WEIGHTS, null).selectReplicas(REPLICAS))
         .containsExactly(REPLICAS);

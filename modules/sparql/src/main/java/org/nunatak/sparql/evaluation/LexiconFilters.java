@@ -85,6 +85,7 @@ final class LexiconFilters {
       return null;
     }
     BitSet localShards = getShards(served.intersect(Span.ofAll(Keyspace.LEXICON)));
+    localShards.or(getShards(gateway.getReadCopies().getLocalShards().getSpans()));
     int[] remoteIndexes =
         IntStream.range(0, ids.length)
             .filter(index ->

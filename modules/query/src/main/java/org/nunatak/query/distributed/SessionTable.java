@@ -1,0 +1,143 @@
+package org.nunatak.query.distributed;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * A node's side of the stage protocol: its sessions and their leases. Thread-safe; never blocks.
+ */
+final class SessionTable {
+  /** A session ends if its coordinator is silent for this time. */
+  private static final Duration LEASE = Duration.ofSeconds(5);
+
+  private static final int MAX_SESSION_COUNT = 256;
+
+  /** Runs the tasks of one attempt on this node and holds their rows. Thread-safe. */
+  interface Session {
+    CompletableFuture<TaskResult> startTask(TaskRequest request);
+
+    /** Returns no blocks if the session does not have the rows. */
+    long[] readPage(PageRequest request, int pageWordCount);
+
+    /** Cancels the running tasks, and releases everything once they have ended. */
+    void closeSession();
+  }
+
+  private static final class Lease {
+    final Session session;
+    volatile long renewalNanos;
+
+    /** Whether a task has left rows in the session or may be followed by later stages. */
+    volatile boolean isPersistent;
+
+    Lease(Session session, long renewalNanos) {
+      this.session = session;
+      this.renewalNanos = renewalNanos;
+    }
+  }
+
+  private final ExchangePacer pacer;
+  private final LongSupplier nanoClock;
+  private final Function<TaskRequest, Session> sessionFactory;
+  private final Map<Long, Lease> leasesBySession = new ConcurrentHashMap<>();
+
+  /** {@code sessionFactory} is called with the first task of each session. */
+  SessionTable(
+      Transport transport,
+      ExchangePacer pacer,
+      LongSupplier nanoClock,
+      Function<TaskRequest, Session> sessionFactory) {
+    this.pacer = pacer;
+    this.nanoClock = nanoClock;
+    this.sessionFactory = sessionFactory;
+    transport.register(StageMessages.RUN_TASK, Runnable::run, this::startTask);
+    transport.register(StageMessages.READ_PAGE, Runnable::run, this::readPage);
+    transport.register(StageMessages.RENEW_SESSION, Runnable::run, this::renewSession);
+    transport.register(StageMessages.CLOSE_SESSION, Runnable::run, this::closeSession);
+  }
+
+  int getSessionCount() {
+    return leasesBySession.size();
+  }
+
+  void closeExpiredSessions() {
+    leasesBySession.forEach((sessionId, lease) -> {
+      if (nanoClock.getAsLong() - lease.renewalNanos > LEASE.toNanos()) {
+        closeSession(sessionId);
+      }
+    });
+  }
+
+  void closeAllSessions() {
+    leasesBySession.keySet().forEach(this::closeSession);
+  }
+
+  private CompletableFuture<TaskResult> startTask(TaskRequest request) {
+    long sessionId = request.context().sessionId();
+    if (getSessionCount() >= MAX_SESSION_COUNT && !leasesBySession.containsKey(sessionId)) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.UNAVAILABLE,
+              "the node is running stages of its limit of %d queries"
+                  .formatted(MAX_SESSION_COUNT)));
+    }
+    long now = nanoClock.getAsLong();
+    Lease lease =
+        leasesBySession.computeIfAbsent(
+            sessionId, _ -> new Lease(sessionFactory.apply(request), now));
+    lease.renewalNanos = now;
+    return lease
+        .session
+        .startTask(request)
+        .thenApply(result -> {
+          if (request.isOnlyStage() && result.isInline() && !lease.isPersistent) {
+            closeSession(sessionId);
+          } else {
+            lease.isPersistent = true;
+          }
+          return result;
+        });
+  }
+
+  private CompletableFuture<long[]> readPage(PageRequest request) {
+    Lease lease = leasesBySession.get(request.sessionId());
+    if (lease == null) {
+      return CompletableFuture.completedFuture(Buffers.NO_LONGS);
+    }
+    long[] page =
+        lease.session.readPage(
+            request, Math.min(request.pageWordCount(), pacer.getPageWordCount()));
+    long delayNanos = pacer.reserveSendDelayNanos(page.length);
+    return delayNanos == 0
+        ? CompletableFuture.completedFuture(page)
+        : new CompletableFuture<long[]>().completeOnTimeout(page, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private CompletableFuture<Empty> renewSession(Long sessionId) {
+    Lease lease = leasesBySession.get(sessionId);
+    if (lease != null) {
+      lease.renewalNanos = nanoClock.getAsLong();
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+
+  private CompletableFuture<Empty> closeSession(Long sessionId) {
+    Lease lease = leasesBySession.remove(sessionId);
+    if (lease != null) {
+      lease.session.closeSession();
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+}

@@ -1,0 +1,199 @@
+package org.nunatak.query.distributed;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+
+/**
+ * The tasks of one stage. Each partition of the input has an original task, and if that is late or
+ * fails, backups that divide it. Whichever finishes first, the original or all backups, supplies
+ * the partition's rows, and the other results are ignored. Performs no I/O.
+ */
+final class StageTasks {
+  /** No partition is late until this share has finished, which bounds the repeated work. */
+  private static final double MIN_FINISHED_FRACTION = 0.75;
+
+  /** A task is late after this multiple of the median time, and {@link #MIN_DELAY_NANOS}. */
+  private static final double LATE_FACTOR = 1.4;
+
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /**
+   * The input {@code keys} and the rows for the destination {@code partition}, run on {@code node}.
+   */
+  record Task(int index, int partition, int node, ScanSlice keys) {}
+
+  /** A task whose rows count. */
+  record Output(Task task, TaskResult result) {}
+
+  private static final class Partition {
+    final Task original;
+    final List<ScanSlice> slices;
+    final List<Task> backups = new ArrayList<>();
+    final List<Output> backupOutputs = new ArrayList<>();
+    @Nullable Task failedTask;
+
+    Partition(Task original, List<ScanSlice> slices) {
+      this.original = original;
+      this.slices = slices;
+    }
+
+    boolean isRunning(Task task) {
+      return !task.equals(failedTask)
+          && backupOutputs.stream().noneMatch(output -> output.task.index == task.index);
+    }
+
+    boolean hasFailed() {
+      return failedTask != null;
+    }
+  }
+
+  private final boolean allowsBackups;
+  private final long startNanos;
+  private final Map<Integer, Partition> openPartitions = new TreeMap<>();
+  private final List<Output> outputs = new ArrayList<>();
+  private final List<Task> replacedTasks = new ArrayList<>();
+
+  /** The nodes that have finished their task, fastest first. */
+  private final Deque<Integer> idleNodes = new ArrayDeque<>();
+
+  /** The ascending time from the start until each finished partition had finished. */
+  private final List<Long> elapsedNanos = new ArrayList<>();
+
+  private int taskCount;
+
+  StageTasks(boolean allowsBackups, long startNanos) {
+    this.allowsBackups = allowsBackups;
+    this.startNanos = startNanos;
+  }
+
+  /** Returns the original task of a partition. Backups may run each of {@code slices} by itself. */
+  Task addPartition(int partition, int node, List<ScanSlice> slices) {
+    Task task = new Task(taskCount++, partition, node, ScanSlice.mergeSlices(slices));
+    openPartitions.put(partition, new Partition(task, slices));
+    return task;
+  }
+
+  void recordResult(Task task, TaskResult result, long nowNanos) {
+    Partition partition = openPartitions.get(task.partition);
+    if (!replacedTasks.contains(task)) {
+      idleNodes.add(task.node);
+    }
+    if (partition == null) {
+      return;
+    }
+    if (isOriginal(task)) {
+      outputs.add(new Output(task, result));
+    } else {
+      partition.backupOutputs.add(new Output(task, result));
+      if (partition.backupOutputs.size() < partition.backups.size()) {
+        return;
+      }
+      outputs.addAll(partition.backupOutputs);
+      replacedTasks.add(partition.original);
+    }
+    openPartitions.remove(task.partition);
+    elapsedNanos.add(nowNanos - startNanos);
+  }
+
+  /** Returns whether the stage can still finish. A partition survives one failed task. */
+  boolean recordFailure(Task task) {
+    Partition partition = openPartitions.get(task.partition);
+    if (partition == null || task.equals(partition.failedTask)) {
+      return true;
+    }
+    if (!allowsBackups || partition.hasFailed()) {
+      return false;
+    }
+    partition.failedTask = task;
+    // With more failures, a new attempt on the remaining nodes divides the work better.
+    return 2 * openPartitions.values().stream().filter(open -> open.hasFailed()).count()
+        < getPartitionCount();
+  }
+
+  /** Returns the backups that should start now. */
+  List<Task> createBackups(long nowNanos) {
+    boolean isLate =
+        allowsBackups
+            && !isFinished()
+            && elapsedNanos.size() >= MIN_FINISHED_FRACTION * getPartitionCount()
+            && nowNanos - startNanos
+                > LATE_FACTOR * elapsedNanos.get(getPartitionCount() / 2) + MIN_DELAY_NANOS;
+    List<Partition> partitions =
+        openPartitions.values().stream()
+            .filter(partition -> partition.backups.isEmpty() && (isLate || partition.hasFailed()))
+            .limit(idleNodes.size())
+            .toList();
+    int nodesPerPartition = idleNodes.size() / Math.max(1, partitions.size());
+    List<Task> backups = new ArrayList<>();
+    for (Partition partition : partitions) {
+      int slicesPerTask = Math.ceilDiv(partition.slices.size(), nodesPerPartition);
+      for (List<ScanSlice> slices : Lists.partition(partition.slices, slicesPerTask)) {
+        partition.backups.add(
+            new Task(
+                taskCount++,
+                partition.original.partition,
+                idleNodes.removeFirst(),
+                ScanSlice.mergeSlices(slices)));
+      }
+      backups.addAll(partition.backups);
+    }
+    return backups;
+  }
+
+  /** Returns whether some partition is unfinished, but no task can finish it and none can start. */
+  boolean isBlocked() {
+    return !isFinished()
+        && idleNodes.isEmpty()
+        && openPartitions.values().stream()
+            .allMatch(partition -> partition.hasFailed() && partition.backups.isEmpty());
+  }
+
+  /** Returns the tasks of unfinished partitions that have neither failed nor returned a result. */
+  Stream<Task> streamAwaitedTasks() {
+    return openPartitions.values().stream()
+        .flatMap(open ->
+            Stream.concat(Stream.of(open.original), open.backups.stream()).filter(open::isRunning));
+  }
+
+  boolean isAwaited(Task task) {
+    return openPartitions.containsKey(task.partition);
+  }
+
+  boolean isOriginal(Task task) {
+    return task.index < getPartitionCount();
+  }
+
+  boolean isFinished() {
+    return openPartitions.isEmpty();
+  }
+
+  List<Output> getOutputs() {
+    return outputs;
+  }
+
+  /** Returns the original tasks whose backups finished first. */
+  List<Task> getReplacedTasks() {
+    return replacedTasks;
+  }
+
+  int getPartitionCount() {
+    return openPartitions.size() + elapsedNanos.size();
+  }
+
+  int getTaskCount() {
+    return taskCount;
+  }
+
+  long getElapsedNanos() {
+    return elapsedNanos.isEmpty() ? 0 : elapsedNanos.getLast();
+  }
+}
