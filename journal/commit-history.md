@@ -40,3 +40,19 @@ watermark, so that a slow reader of the feed finds the entries of its pinned sna
   component would have made backups unreadable for the commands of release 0.1.0.
 
 The price is that history ends where `max-log-size` truncates the log, even if `retention` is longer.
+
+## Cost
+
+3 nodes on 16 AMD EPYC cores with 1 million triples, and the driver on 16 others; three alternating runs of
+`bench --streams commits --commit-rate 0 --warmup 20 --duration 10`. The difference is within the noise of about 5%.
+
+| | Commits/s | p99, ms |
+|---|---|---|
+| Before, bdad6d5 | 18,464, 18,349, 19,871 | 14.4, 14.5, 13.3 |
+| After, d20d138 | 18,834, 18,837, 17,493 | 14.2, 14.1, 15.6 |
+
+## What a trial found
+
+On five nodes just upgraded from release 0.1.0, the first commit could not be undone by time: no earlier record
+had one, and the first checkpoint comes only after a sixteenth of the retention. A leader whose log has no
+time now appends a checkpoint at once.
