@@ -109,6 +109,7 @@ public final class FaultInjector {
     long startNanos = System.nanoTime();
     cluster.killNodes(laggingNodes);
     Thread.sleep(LAG_DURATION);
+    sweep.waitForOpenCase(fault.kind(), directory);
     String details;
     if (fault.kind() == FaultKind.DAMAGE_LIVE) {
       details = sweep.damageFile(fault.kind(), directory);

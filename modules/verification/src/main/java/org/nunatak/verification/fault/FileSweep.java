@@ -11,11 +11,14 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -29,6 +32,11 @@ public final class FileSweep {
   private static final Pattern NUMBER =
       Pattern.compile("[0-9]+-[0-9a-f]{8}(?=\\.)|[0-9]+|SPO|POS|OSP|GSPO");
 
+  /** Longer than the interval between the workload's loads, whose files exist for seconds. */
+  private static final Duration FILE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   private record Entry(Path path, BasicFileAttributes attributes) {}
 
   private record Case(FaultKind fault, String fileKind, FileDamage damage) {}
@@ -38,6 +46,9 @@ public final class FileSweep {
   private final RandomGenerator random;
   private final Multiset<Case> completedCases = HashMultiset.create();
 
+  /** The cases that {@link #hasOpenCase} has found, whose files may be gone by now. */
+  private final Set<Case> openCases = new HashSet<>();
+
   /** Creates a sweep over the kinds of files in which {@code pathFilter} finds a match. */
   public FileSweep(Path sampleDirectory, Pattern pathFilter, RandomGenerator random) {
     this.sampleDirectory = sampleDirectory;
@@ -46,15 +57,29 @@ public final class FileSweep {
   }
 
   /**
-   * Returns whether {@code fault} has met some file of {@code dataDirectory} less than {@code
-   * count} times.
+   * Returns whether {@code fault} has met some kind of file less than {@code count} times, among
+   * those that {@code dataDirectory} has now or had at an earlier call.
    */
   public boolean hasOpenCase(FaultKind fault, Path dataDirectory, int count) {
     try {
-      return listCases(fault, listEntriesByKind(dataDirectory)).stream()
-          .anyMatch(open -> completedCases.count(open) < count);
+      openCases.addAll(listCases(fault, listEntriesByKind(dataDirectory)));
+      openCases.removeIf(open -> completedCases.count(open) >= count);
+      return openCases.stream().anyMatch(open -> open.fault() == fault);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Waits until the file of an open case exists, and forgets the cases if none appears. */
+  void waitForOpenCase(FaultKind fault, Path dataDirectory)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (openCases.stream().anyMatch(open -> open.fault() == fault)
+        && Collections.disjoint(openCases, listCases(fault, listEntriesByKind(dataDirectory)))) {
+      if (System.nanoTime() - startNanos > FILE_TIMEOUT.toNanos()) {
+        openCases.removeIf(open -> open.fault() == fault);
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
