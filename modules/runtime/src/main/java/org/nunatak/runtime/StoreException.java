@@ -37,9 +37,9 @@ public final class StoreException extends RuntimeException {
     this.code = code;
   }
 
-  private StoreException(Throwable cause) {
-    super(cause.toString(), cause);
-    this.code = Code.INTERNAL;
+  private StoreException(Code code, String message, Throwable cause) {
+    super(message, cause);
+    this.code = code;
   }
 
   /** Returns the store exception in the cause chain of {@code failure}, or an internal one. */
@@ -49,10 +49,10 @@ public final class StoreException extends RuntimeException {
         return storeException;
       }
       if (cause instanceof DamagedReplicaException) {
-        return new StoreException(Code.UNAVAILABLE, String.valueOf(cause.getMessage()));
+        return new StoreException(Code.UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
       }
     }
-    return new StoreException(failure);
+    return new StoreException(Code.INTERNAL, failure.toString(), failure);
   }
 
   public Code getCode() {

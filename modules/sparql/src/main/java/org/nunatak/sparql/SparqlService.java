@@ -61,7 +61,9 @@ public final class SparqlService {
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
     RoundTrace trace = new RoundTrace();
-    long timestamp = trace.traceRequest(() -> writeResult(query, options, format, sink));
+    long timestamp =
+        trace.traceRequest(() ->
+            DamageRetry.runQuery(sink, output -> writeResult(query, options, format, output)));
     traceListener.accept(trace);
     return timestamp;
   }

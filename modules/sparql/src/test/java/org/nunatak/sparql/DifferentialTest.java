@@ -186,7 +186,7 @@ class DifferentialTest {
     return createSettings(rangeByteLimit, 0);
   }
 
-  private static ClusterSettings createSettings(long rangeByteLimit, long copyByteLimit) {
+  static ClusterSettings createSettings(long rangeByteLimit, long copyByteLimit) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     return new ClusterSettings(
         3,
