@@ -29,8 +29,8 @@ if [[ ! -e $work_directory/loaded ]]; then
 fi
 
 query_urls=$(seq -s, -f "http://127.0.0.%g:$port/sparql" "$node_count")
-# Short queries make every node copy the graph.
-"$nunatak" bench --query-url "$query_urls" --streams interactive --query-rate $((30 * node_count)) \
+# Every node copies the graph and compiles its code before it is confined to its core.
+"$nunatak" bench --query-url "$query_urls" --streams interactive,analytic --query-rate $((30 * node_count)) \
   --query-clients $((2 * node_count)) --warmup 0 --duration "${COPY_SECONDS:-15}" >/dev/null
 for ((core = 0; core < node_count; core++)); do
   taskset -apc "$core" "${process_ids[core]}" >/dev/null 2>&1 || true
