@@ -29,8 +29,10 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 
 /** Disturbs the nodes of a cluster while they run the stages of a query. */
@@ -131,6 +133,29 @@ class DistributedQueryTest {
             cluster.<String>runRequest(
                 List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))
         .doesNotContain("Gather");
+  }
+
+  @Test
+  void leaderOfALargeClusterRunsNoTask(@TempDir Path directory) {
+    try (EngineCluster large = new EngineCluster(directory, 9, 64 << 20, 1L << 30)) {
+      large.insertQuads(SocialGraph.generateQuads().subList(0, 2000));
+      Set<Long> taskNodeIds = ConcurrentHashMap.newKeySet();
+      for (int index = 0; index < 9; index++) {
+        Gateway gateway = large.getNodes().getGateway(index);
+        large
+            .getEngines()
+            .get(index)
+            .setTermsFactory((snapshot, deadline) -> {
+              taskNodeIds.add(gateway.getNodeId());
+              return new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
+            });
+      }
+      large.getEngine().getCoordinator().setMode(DistributionMode.ALWAYS);
+      large.selectRows("SELECT ?o (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?o", QueryDataset.STORED);
+
+      Peer leader = large.getNodes().getGateway(8).getLeaderTracker().getLeader();
+      assertThat(taskNodeIds).hasSize(8).doesNotContain(leader.nodeId());
+    }
   }
 
   @Test

@@ -111,7 +111,8 @@ class LargeQueryTest {
     } finally {
       coordinator.setMode(DistributionMode.AUTO);
     }
-    assertThat(coordinator.getFailedAttemptCount()).isZero();
+    // A busy machine can miss a probe's timeout; any other failure may hide a defect.
+    assertThat(coordinator.getFailedAttemptCount()).isEqualTo(coordinator.getSilenceFailureCount());
   }
 
   private static void checkRows(

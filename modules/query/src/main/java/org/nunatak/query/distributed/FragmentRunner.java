@@ -234,13 +234,17 @@ final class FragmentRunner {
   private List<Peer> selectWorkers(StagedPlan plan, List<Peer> nodes, Set<Peer> excludedNodes) {
     List<Peer> workers = new ArrayList<>(nodes);
     workers.removeIf(node -> excludedNodes.contains(node) || isReserved(node));
+    int minWorkerCount = 1;
     if (plan.shape().isFullyReplicated() && !isFullyReplicated()) {
+      // The owners are faster than the few holders that have not refused.
+      minWorkerCount = Math.ceilDiv(plan.shape().nodeCount(), 4);
       workers.removeIf(Predicate.not(refreshHolders()::isHolder));
     }
-    if (workers.isEmpty() || !isSelf(nodes.getFirst())) {
+    if (workers.size() < minWorkerCount || !isSelf(nodes.getFirst())) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "none of %d reachable nodes can run the stages".formatted(nodes.size()));
+          "%d of %d reachable nodes can run the stages, expected %d"
+              .formatted(workers.size(), nodes.size(), minWorkerCount));
     }
     return workers;
   }
