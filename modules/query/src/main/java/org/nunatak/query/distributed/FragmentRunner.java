@@ -50,7 +50,7 @@ final class FragmentRunner {
   /** In a larger cluster the log leader neither runs nor coordinates tasks. */
   private static final int MAX_NODE_COUNT_WITH_LEADER = 8;
 
-  /** The leader's fragments go to few nodes, because each learns sizes and speeds for itself. */
+  /** Delegated fragments go to few nodes, because each learns sizes and speeds for itself. */
   private static final int DELEGATE_COUNT = 4;
 
   /** The rows of a fragment, and a report for each exchange that this node coordinated. */
@@ -60,7 +60,7 @@ final class FragmentRunner {
   private final ExchangePacer pacer;
   private final ScanSamples samples;
   private final NodeHealth health;
-  private final CopyHolders holders;
+  private final NodeDirectory directory;
   private final StageHistory history = new StageHistory();
   private final LongAdder failedAttemptCount = new LongAdder();
   private final LongAdder silenceFailureCount = new LongAdder();
@@ -70,7 +70,7 @@ final class FragmentRunner {
     this.pacer = pacer;
     this.samples = samples;
     this.health = new NodeHealth(gateway.getTransport(), System::nanoTime);
-    this.holders = new CopyHolders(gateway.getTransport(), System::nanoTime);
+    this.directory = new NodeDirectory(gateway.getTransport(), System::nanoTime);
   }
 
   long getFailedAttemptCount() {
@@ -81,17 +81,17 @@ final class FragmentRunner {
     return silenceFailureCount.sum();
   }
 
-  CopyHolders getHolders() {
-    return holders;
+  NodeDirectory getDirectory() {
+    return directory;
   }
 
-  /** Returns the holders after a poll, if one is due. It waits briefly for the first. */
-  CopyHolders refreshHolders() {
-    holders
+  /** Returns the directory after a poll, if one is due. It waits briefly for the first. */
+  NodeDirectory refreshDirectory() {
+    directory
         .pollNodes(listUsableNodes(Set.of()))
         .completeOnTimeout(null, NodeHealth.MIN_SILENCE_NANOS, TimeUnit.NANOSECONDS)
         .join();
-    return holders;
+    return directory;
   }
 
   /** Returns whether the range map gives all statements to every node. Read copies do not count. */
@@ -222,12 +222,13 @@ final class FragmentRunner {
     return node.nodeId() == gateway.getNodeId();
   }
 
-  /** Every commit and snapshot waits for the leader. */
+  /** Every commit and snapshot waits for the leader, and many wait for a voter or a relay. */
   private boolean isReserved(Peer node) {
     Peer leader = gateway.getLeaderTracker().getLeader();
-    return leader != null
-        && leader.nodeId() == node.nodeId()
-        && gateway.getClusterState().getNodes().size() > MAX_NODE_COUNT_WITH_LEADER;
+    return directory.isReserved(node)
+        || (leader != null
+            && leader.nodeId() == node.nodeId()
+            && gateway.getClusterState().getNodes().size() > MAX_NODE_COUNT_WITH_LEADER);
   }
 
   /** Returns those of {@code nodes} that should get tasks, or throws if there are none. */
@@ -238,7 +239,7 @@ final class FragmentRunner {
     if (plan.shape().isFullyReplicated() && !isFullyReplicated()) {
       // The owners are faster than the few holders that have not refused.
       minWorkerCount = Math.ceilDiv(plan.shape().nodeCount(), 4);
-      workers.removeIf(Predicate.not(refreshHolders()::isHolder));
+      workers.removeIf(Predicate.not(refreshDirectory()::isHolder));
     }
     if (workers.size() < minWorkerCount || !isSelf(nodes.getFirst())) {
       throw new StoreException(

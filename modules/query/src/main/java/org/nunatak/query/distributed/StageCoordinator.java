@@ -87,7 +87,7 @@ public final class StageCoordinator {
 
   /** Returns whether so many nodes were last known to have all statements that stages use those. */
   public boolean hasCopyHolders() {
-    return runner.getHolders().hasEnoughHolders();
+    return runner.getDirectory().hasEnoughHolders();
   }
 
   public void setMode(DistributionMode mode) {
@@ -140,7 +140,8 @@ public final class StageCoordinator {
         && plan.cost() >= MIN_SLICED_PLAN_COST
         && mode != DistributionMode.NEVER
         && !runner.isFullyReplicated()
-        && (plan.cost() >= MIN_PARTITIONED_PLAN_COST || runner.refreshHolders().hasEnoughHolders());
+        && (plan.cost() >= MIN_PARTITIONED_PLAN_COST
+            || runner.refreshDirectory().hasEnoughHolders());
   }
 
   private boolean isCandidate(Plan plan) {
@@ -177,7 +178,7 @@ public final class StageCoordinator {
       return getStagedPlan(planned, basis, true);
     }
     if ((isForced || isOverrun || plan.cost() >= MIN_SLICED_PLAN_COST)
-        && runner.refreshHolders().hasEnoughHolders()) {
+        && runner.refreshDirectory().hasEnoughHolders()) {
       StagedPlan sliced = getStagedPlan(planned, basis, true);
       if (!sliced.fragments().isEmpty() || planned.bindings().source().isLocal()) {
         return sliced;

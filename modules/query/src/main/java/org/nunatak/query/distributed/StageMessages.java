@@ -23,11 +23,18 @@ final class StageMessages {
   static final RpcMethod<Long, Empty> CLOSE_SESSION =
       RpcMethod.of("query.closeSession", Long.class, Empty.class);
 
-  /** Asks whether a node has all statements, and tells it that large queries could use them. */
-  static final RpcMethod<Empty, Boolean> POLL_COPIES =
-      RpcMethod.of("query.pollCopies", Empty.class, Boolean.class);
+  /** Also tells the node that large queries could use copies of all statements. */
+  static final RpcMethod<Empty, NodeStatus> POLL_NODE =
+      RpcMethod.of("query.pollNode", Empty.class, NodeStatus.class);
 
   private StageMessages() {}
+
+  /**
+   * What a node can do for stages.
+   *
+   * @param isReserved whether it should get no task, because other nodes' requests wait for it
+   */
+  record NodeStatus(boolean hasAllStatements, boolean isReserved) {}
 
   /**
    * One attempt at one fragment of a query.

@@ -9,8 +9,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.nunatak.cluster.ClusterState;
+import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.query.distributed.StageMessages.NodeStatus;
+import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
@@ -21,6 +25,9 @@ import org.nunatak.storage.Key;
 public final class StageServer implements AutoCloseable {
   /** About eight polls within a few minutes make a node copy the statements, if they fit. */
   private static final int LOOKUPS_PER_POLL = 32;
+
+  /** From this size on, log voters and relays are less than half of the nodes. */
+  private static final int MIN_NODE_COUNT_FOR_RESERVATION = 24;
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -51,7 +58,7 @@ public final class StageServer implements AutoCloseable {
             services.pacer(),
             System::nanoTime,
             request -> new StageSession(services, taskThreads, this::getPlan, request.timeout()));
-    transport.register(StageMessages.POLL_COPIES, taskThreads, _ -> handlePoll());
+    transport.register(StageMessages.POLL_NODE, taskThreads, _ -> handlePoll());
     timer.scheduleWithFixedDelay(sessions::closeExpiredSessions, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -59,20 +66,36 @@ public final class StageServer implements AutoCloseable {
    * Stages use copies only of whole orders. Lookups of one key ask for those, and displace no chunk
    * that short queries need if the orders do not fit.
    */
-  private CompletableFuture<Boolean> handlePoll() {
+  private CompletableFuture<NodeStatus> handlePoll() {
     Gateway gateway = services.gateway();
     for (int i = 0; i < LOOKUPS_PER_POLL; i++) {
       gateway.getReadCopies().recordLookup(IndexOrder.SPO, Key.MIN);
       gateway.getReadCopies().recordLookup(IndexOrder.POS, Key.MIN);
     }
+    return CompletableFuture.completedFuture(new NodeStatus(hasAllStatements(), isReserved()));
+  }
+
+  private boolean hasAllStatements() {
+    long timestamp = services.gateway().getLeaderTracker().getKnownSnapshot();
     try {
-      StageSnapshots.openCompleteSnapshot(
-              services, gateway.getLeaderTracker().getKnownSnapshot(), new Deadline(POLL_TIMEOUT))
-          .close();
-      return CompletableFuture.completedFuture(true);
+      StageSnapshots.openCompleteSnapshot(services, timestamp, new Deadline(POLL_TIMEOUT)).close();
+      return true;
     } catch (StoreException _) {
-      return CompletableFuture.completedFuture(false);
+      return false;
     }
+  }
+
+  /**
+   * All snapshots and commits pass through log voters and relays, so a busy cluster spares them.
+   */
+  private boolean isReserved() {
+    long nodeId = services.gateway().getNodeId();
+    ClusterState state = services.gateway().getClusterState();
+    LeaderTracker tracker = services.gateway().getLeaderTracker();
+    Peer relay = tracker.getRelay();
+    return state.getNodes().size() >= MIN_NODE_COUNT_FOR_RESERVATION
+        && (state.getLogVoters().contains(nodeId) || (relay != null && relay.nodeId() == nodeId))
+        && (services.scheduler().isServingShortQueries() || tracker.relaysCommits());
   }
 
   private StagedPlan getPlan(byte[] description, Deadline deadline) {

@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nunatak.query.distributed.StageMessages.NodeStatus;
 import org.nunatak.rpc.Peer;
 import org.nunatak.simulator.SimulatedNode;
 import org.nunatak.simulator.Simulation;
 
-class CopyHoldersTest {
+class NodeDirectoryTest {
   private final Simulation simulation = new Simulation(1);
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
@@ -20,19 +21,21 @@ class CopyHoldersTest {
   @Test
   void stagesUseCopiesWhileHalfOfTheNodesReportThem() {
     IntStream.range(0, 8).forEach(index -> addNode(index >= 4));
-    CopyHolders holders = new CopyHolders(nodes.getFirst().getTransport(), simulation::getNanoTime);
-    simulation.await(holders.pollNodes(peers));
-    assertThat(peers).filteredOn(holders::isHolder).isEqualTo(peers.subList(4, 8));
-    assertThat(holders.hasEnoughHolders()).isTrue();
+    NodeDirectory directory =
+        new NodeDirectory(nodes.getFirst().getTransport(), simulation::getNanoTime);
+    simulation.await(directory.pollNodes(peers));
+    assertThat(peers).filteredOn(directory::isHolder).isEqualTo(peers.subList(4, 8));
+    assertThat(peers).filteredOn(directory::isReserved).isEqualTo(peers.subList(0, 4));
+    assertThat(directory.hasEnoughHolders()).isTrue();
 
     nodes.getLast().kill();
-    holders.pollNodes(peers);
+    directory.pollNodes(peers);
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(holders.hasEnoughHolders()).as("before the next poll is due").isTrue();
+    assertThat(directory.hasEnoughHolders()).as("before the next poll is due").isTrue();
 
-    assertThat(holders.pollNodes(peers)).as("a later poll delays no query").isDone();
+    assertThat(directory.pollNodes(peers)).as("a later poll delays no query").isDone();
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(holders.hasEnoughHolders()).isFalse();
+    assertThat(directory.hasEnoughHolders()).isFalse();
   }
 
   private void addNode(boolean isHolder) {
@@ -42,8 +45,8 @@ class CopyHoldersTest {
     node.getTransport().setIdentity(1, nodes.size());
     node.getTransport()
         .register(
-            StageMessages.POLL_COPIES,
+            StageMessages.POLL_NODE,
             Runnable::run,
-            _ -> CompletableFuture.completedFuture(isHolder));
+            _ -> CompletableFuture.completedFuture(new NodeStatus(isHolder, !isHolder)));
   }
 }

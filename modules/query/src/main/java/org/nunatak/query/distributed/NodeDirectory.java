@@ -8,15 +8,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.nunatak.cluster.Futures;
+import org.nunatak.query.distributed.StageMessages.NodeStatus;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 
 /**
- * Knows which nodes had all statements when they were last polled. A wrong entry costs only time,
- * because such a node refuses its task. Thread-safe.
+ * Knows the status of each node at its last poll. A stale one costs only time, because a node
+ * without all statements refuses its task. Thread-safe.
  */
-final class CopyHolders {
+final class NodeDirectory {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   /** This many holders outrun the owners of a few predicates in a cluster of any size. */
@@ -25,10 +26,11 @@ final class CopyHolders {
   private final Transport transport;
   private final LongSupplier nanoClock;
   private final Set<Long> holderIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> reservedIds = ConcurrentHashMap.newKeySet();
   private volatile int nodeCount;
   private long nextPollNanos;
 
-  CopyHolders(Transport transport, LongSupplier nanoClock) {
+  NodeDirectory(Transport transport, LongSupplier nanoClock) {
     this.transport = transport;
     this.nanoClock = nanoClock;
     this.nextPollNanos = nanoClock.getAsLong();
@@ -42,18 +44,33 @@ final class CopyHolders {
     nextPollNanos = nanoClock.getAsLong() + POLL_INTERVAL.toNanos();
     boolean isFirst = nodeCount == 0;
     nodeCount = nodes.size();
-    holderIds.retainAll(Set.copyOf(Lists.transform(nodes, Peer::nodeId)));
+    Set<Long> nodeIds = Set.copyOf(Lists.transform(nodes, Peer::nodeId));
+    holderIds.retainAll(nodeIds);
+    reservedIds.retainAll(nodeIds);
     CompletableFuture<?> replies = Futures.collect(nodes.stream().map(this::pollNode).toList());
     return isFirst ? replies : CompletableFuture.completedFuture(null);
   }
 
-  private CompletableFuture<Boolean> pollNode(Peer node) {
+  private CompletableFuture<Void> pollNode(Peer node) {
     return transport
-        .call(node, StageMessages.POLL_COPIES, Empty.INSTANCE, POLL_INTERVAL)
-        .handle((isHolder, failure) ->
-            (failure == null && isHolder)
-                ? holderIds.add(node.nodeId())
-                : holderIds.remove(node.nodeId()));
+        .call(node, StageMessages.POLL_NODE, Empty.INSTANCE, POLL_INTERVAL)
+        .exceptionally(_ -> new NodeStatus(false, false))
+        .thenAccept(status -> {
+          setMembership(reservedIds, node, status.isReserved());
+          setMembership(holderIds, node, status.hasAllStatements());
+        });
+  }
+
+  private static void setMembership(Set<Long> nodeIds, Peer node, boolean isMember) {
+    if (isMember) {
+      nodeIds.add(node.nodeId());
+    } else {
+      nodeIds.remove(node.nodeId());
+    }
+  }
+
+  boolean isReserved(Peer node) {
+    return reservedIds.contains(node.nodeId());
   }
 
   boolean isHolder(Peer node) {
