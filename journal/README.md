@@ -21,6 +21,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Commit protocol](commit-protocol.md)
 - [One trip through the log per commit](one-trip-commits.md)
 - [Commit throughput and tail latency](commit-throughput.md)
+- [Admission of commits](commit-admission.md)
 - [Times and users of commits](commit-history.md)
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)

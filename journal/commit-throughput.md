@@ -56,8 +56,16 @@ In the earlier runs neither serial stage nor the cores were saturated: 150 clien
 large batches, so the 7 ms of latency set the rate. Starting a round early once it is large is the
 next thing to try.
 
+## Packed quads
+
+Nodes with read copies receive the whole log: 18 MB/s left the leader of 24 machines at 2,000 commits/s. A quad
+took 32 bytes, although most repeat the subject and the graph. It is now four varints, with one byte for a repeated ID.
+Compressing whole batches was not built: the log's hash and its files are per entry, so each hop would compress again.
+
 ## What did not work
 
+- Log files that are filled with zeros in advance, in place of 256 KiB at a time. Beside two bulk writers on ext4 without a
+  journal, fsyncs of 6 KB had a p99 of 4.7 ms against 4.9 ms, in a scratch program. A file system with a journal may differ.
 - A merge sort without branches for the delivered rows took 28% of the apply thread, against 24% with
   branches. Each step waits for ten loads, while a predicted branch mostly needs two.
 - Two milliseconds between rounds saved no further CPU (3.15 and 3.2 cores) and raised p50 to 5.0 and

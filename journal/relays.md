@@ -86,6 +86,29 @@ The message counts exposed an old fault: after an election one member reopened i
 as long as commits continued. A replaced stream answered its call with entries, so the member took its newer stream
 for outdated and replaced that too. A replaced stream now ends without entries.
 
+## Commits through the relays
+
+A direct commit costs the leader two packets, and gateways are too many to batch by themselves. The simulator now
+charges each node a time per packet and 2 ns per byte. On 24 machines the leader's control thread used 0.4 cores at
+2,000 commits/s, which suggests at most 50 us per packet; 100 us stands for a smaller machine. Admission and applying still
+cost nothing, and no node has read copies, so these runs compare designs and do not predict a rate. One seed each.
+
+| p50; p99 in ms; packets/s at the leader | Direct | Through the relays |
+|---|---|---|
+| 48 nodes, 50 us, 2,000/s | 17.6; 20.8; 12,400 | 21.2; 25.8; 10,700 |
+| 4,000/s | 18.5; 23.7; 16,000 | 21.5; 26.3; 11,300 |
+| 10,000/s | 45.9; 59.0; 17,300 | 22.6; 28.5; 12,300 |
+| 48 nodes, 100 us, 2,000/s | 33.7; 40.9 | 25.9; 33.8 |
+| 10,000/s | 844; 1,426 | 37.0; 45.6 |
+| 200 nodes, 100 us, rounds of 5 ms, 2,000/s | 58; 82 | 50; 71 |
+| 4,000/s direct, 10,000/s relayed | 137; 214 | 66; 108 |
+| Rounds of 7.5 ms (chosen): 2,000/s direct, 10,000/s relayed | 53; 81 | 49; 82 |
+
+The relay adds two hops and a wait, so the leader asks for it only above about 3,000 commits/s. A slow leader would gain
+from it earlier. The relay forwards each commit as a call of its own, in the packet of its reports: one call for the whole
+batch would make every commit wait for the slowest range of the others. Batching at the gateways instead was not
+built; for 3,000 packets/s it would hold a commit for up to 11 ms on 48 nodes, and 47 ms on 200.
+
 ## Snapshots
 
 The design sends snapshot requests through the relays. At the working day's 4,500 requests/s on 201

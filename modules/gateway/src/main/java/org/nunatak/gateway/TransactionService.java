@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LogRecord;
@@ -29,6 +30,7 @@ final class TransactionService {
   private final NewTermFinder newTermFinder;
   private final CollisionFinder collisionFinder;
   private final Committer committer;
+  private final CommitWindow window;
 
   TransactionService(
       GatewayContext context,
@@ -42,6 +44,9 @@ final class TransactionService {
     encoder = resolver.getEncoder();
     newTermFinder = encoder.getNewTermFinder();
     collisionFinder = new CollisionFinder(context, reader);
+    window =
+        new CommitWindow(context.loop()::getNanoTime, () -> context.getState().getNodes().size());
+    expirePermits();
   }
 
   CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
@@ -53,6 +58,23 @@ final class TransactionService {
         quadCount,
         Transaction.QUAD_LIMIT);
     long startNanos = context.loop().getNanoTime();
+    CommitWindow.Permit permit = window.requestPermit(timeout);
+    // A later grant comes on the control thread, which must not read the lexicon.
+    Executor executor =
+        permit.grant.isDone() ? Runnable::run : context.environment().getIoExecutor();
+    return permit
+        .grant
+        .thenComposeAsync(_ -> startCommit(transaction, startNanos, timeout), executor)
+        .whenComplete((_, failure) -> window.releasePermit(permit, failure == null));
+  }
+
+  private void expirePermits() {
+    context.loop().schedule(CommitWindow.TARGET_DELAY, this::expirePermits);
+    window.expirePermits();
+  }
+
+  private CompletableFuture<Long> startCommit(
+      Transaction transaction, long startNanos, Duration timeout) {
     return encoder
         .encodeKnownTerms(transaction.terms())
         .thenCompose(

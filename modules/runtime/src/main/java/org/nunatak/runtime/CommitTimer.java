@@ -6,7 +6,7 @@ public interface CommitTimer {
 
   /** A part of the path of a commit, as one node sees it. */
   enum Phase {
-    /** On a gateway, per commit: finding the IDs of its terms. */
+    /** On a gateway, per commit: waiting for admission, and finding the IDs of its terms. */
     LOOKUP,
     /** On a gateway, per commit: from then until the leader's answer. */
     SUBMISSION,

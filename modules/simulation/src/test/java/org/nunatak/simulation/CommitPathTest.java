@@ -37,6 +37,27 @@ final class CommitPathTest {
   }
 
   @Test
+  void anOverloadRepeatsNoSubmissionAndEndsWithItsCause() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    // The leader can then send about 4,500 commits per second.
+    traffic
+        .getContext()
+        .simulation()
+        .getNetwork()
+        .setPacketCost(Duration.ofNanos(50_000), Duration.ofNanos(60));
+    traffic.runCommits(300, Duration.ofSeconds(4));
+
+    CommitTraffic.Result overload = traffic.runCommits(6000, Duration.ofSeconds(2));
+    CommitTraffic.Result recovered = traffic.runCommits(1000, Duration.ofMillis(500));
+
+    assertThat(overload.getLatencyMillis(0.99)).isGreaterThan(500);
+    assertThat(overload.failureCount()).isZero();
+    assertThat(overload.messageCounts().get(LeaderMethods.SUBMIT.name()))
+        .isLessThanOrEqualTo(2L * overload.latencyNanos().length);
+    assertThat(recovered.getLatencyMillis(0.99)).isLessThan(25);
+  }
+
+  @Test
   void relaysBatchFrequentCommitsAndAFailedRelayIsBypassed() {
     int commitsPerSecond = 8000;
     CommitTraffic traffic = new CommitTraffic(1, 20);
