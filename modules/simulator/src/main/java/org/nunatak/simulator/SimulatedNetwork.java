@@ -143,7 +143,10 @@ public final class SimulatedNetwork {
         drawEvent(stragglerProbability)
             ? stragglerLatency
             : Objects.requireNonNullElse(orderedLatency, USUAL_LATENCY);
-    long arrivalNanos = simulation.getNanoTime() + latency.drawNanos(simulation.getRandom());
+    long arrivalNanos =
+        simulation.getNanoTime()
+            + latency.drawNanos(simulation.getRandom())
+                * Math.max(sender.getSlowdownFactor(), receiver.getSlowdownFactor());
     if (orderedLatency != null) {
       arrivalNanos = lastArrivalNanosByLink.merge(link, arrivalNanos, Math::max);
     }

@@ -21,6 +21,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private SimulatedProcess process;
   private SimulatedTransport transport;
+  private int slowdownFactor = 1;
   private Latency ioLatency = Latency.ofMicros(100, 2000);
   private Consumer<Throwable> haltHandler;
   private boolean isPoweredOn = true;
@@ -99,6 +100,15 @@ public final class SimulatedNode {
   /** Sets the delay of tasks on the I/O executor, which stands for the time of an fsync. */
   public void setIoLatency(Latency ioLatency) {
     this.ioLatency = ioLatency;
+  }
+
+  /** Multiplies the latencies of this machine's messages, tasks and disk operations. */
+  public void setSlowdownFactor(int slowdownFactor) {
+    this.slowdownFactor = slowdownFactor;
+  }
+
+  int getSlowdownFactor() {
+    return slowdownFactor;
   }
 
   /**

@@ -45,12 +45,12 @@ final class SimulatedProcess implements Environment {
 
   @Override
   public Executor getIoExecutor() {
-    return task -> runAfter(node.getIoLatency().drawNanos(random), task);
+    return task -> runAfter(drawDelayNanos(node.getIoLatency()), task);
   }
 
   @Override
   public Executor getBackgroundExecutor() {
-    return task -> runAfter(BACKGROUND_LATENCY.drawNanos(random), task);
+    return task -> runAfter(drawDelayNanos(BACKGROUND_LATENCY), task);
   }
 
   @Override
@@ -108,6 +108,10 @@ final class SimulatedProcess implements Environment {
     }
   }
 
+  private long drawDelayNanos(Latency latency) {
+    return latency.drawNanos(random) * node.getSlowdownFactor();
+  }
+
   private void runDeferredTasks() {
     while (!deferredTasks.isEmpty() && simulation.getNanoTime() >= resumeTimeNanos) {
       try {
@@ -149,7 +153,7 @@ final class SimulatedProcess implements Environment {
     @Override
     public void execute(Runnable task) {
       lastTaskTimeNanos =
-          Math.max(lastTaskTimeNanos, simulation.getNanoTime() + latency.get().drawNanos(random));
+          Math.max(lastTaskTimeNanos, simulation.getNanoTime() + drawDelayNanos(latency.get()));
       simulation.scheduleAt(lastTaskTimeNanos, () -> runTask(task));
     }
 
