@@ -10,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.nunatak.cluster.Backoff;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.RangeReader;
 import org.nunatak.rpc.Peer;
@@ -19,7 +21,6 @@ import org.nunatak.runtime.StoreException;
 
 /** Sends the same read to every filled replica of a range, for one check. Thread-safe. */
 final class ReplicaPoll {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final AdminReads reads;
   private final long snapshot;
@@ -48,7 +49,11 @@ final class ReplicaPoll {
    */
   <Q, R> Map<String, R> readReplicas(
       RangeReader.Operation<Q, R> operation, Span span, Function<Boolean, Q> createRequest) {
-    long deadlineNanos = System.nanoTime() + replicaTimeout.toNanos();
+    Backoff backoff =
+        reads
+            .getGateway()
+            .getRetrier()
+            .startBackoff(RetryPolicy.BULK.withOutageTimeout(replicaTimeout));
     while (true) {
       Range range = reads.findFirstRange(span);
       List<Span> spans = List.of(span.intersect(range.span()));
@@ -67,11 +72,11 @@ final class ReplicaPoll {
             StoreException.Code.UNAVAILABLE,
             "no replica of a %s range answers".formatted(span.keyspace()));
       }
-      Map<String, R> responses = collectResponses(futures, System.nanoTime() - deadlineNanos >= 0);
+      Map<String, R> responses = collectResponses(futures, backoff.isExhausted());
       if (responses.size() == futures.size()) {
         return responses;
       }
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      Uninterruptibles.sleepUninterruptibly(backoff.reserveRetry());
     }
   }
 
@@ -83,15 +88,13 @@ final class ReplicaPoll {
       try {
         responses.put(address, AdminReads.waitFor(future));
       } catch (StoreException failure) {
-        switch (failure.getCode()) {
-          case WRONG_NODE, UNAVAILABLE, TIMEOUT -> {
-            if (isLastAttempt && failedNodeIds.add(peer.nodeId())) {
-              problemHandler.accept(
-                  "the replicas on node %s were not verified: %s"
-                      .formatted(address, failure.getMessage()));
-            }
-          }
-          default -> throw failure;
+        if (!failure.isTransient()) {
+          throw failure;
+        }
+        if (isLastAttempt && failedNodeIds.add(peer.nodeId())) {
+          problemHandler.accept(
+              "the replicas on node %s were not verified: %s"
+                  .formatted(address, failure.getMessage()));
         }
       }
     });

@@ -1,16 +1,21 @@
 package org.nunatak.cluster;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 
 /** Combinators for futures whose timers must come from an {@link EventLoop}. */
 public final class Futures {
+  private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(50);
+
   private Futures() {}
 
   /** Blocks for the value of {@code future}, or throws its {@link StoreException}. */
@@ -20,6 +25,16 @@ public final class Futures {
     } catch (CompletionException failure) {
       throw StoreException.from(failure);
     }
+  }
+
+  /** Like the other form, but stops waiting when {@code deadline} passes or is cancelled. */
+  public static <T> T await(CompletableFuture<T> future, Deadline deadline) {
+    CountDownLatch completion = new CountDownLatch(1);
+    future.whenComplete((_, _) -> completion.countDown());
+    while (!Uninterruptibles.awaitUninterruptibly(completion, CANCELLATION_POLL_INTERVAL)) {
+      deadline.checkActive();
+    }
+    return await(future);
   }
 
   /** Completes {@code target} as {@code source} completes. */

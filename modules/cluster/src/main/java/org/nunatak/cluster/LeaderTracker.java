@@ -30,13 +30,20 @@ public final class LeaderTracker {
   private static final Duration CUT_OFF_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
+  private final PeerHealth peerHealth;
   private final List<Consumer<Heartbeat>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong knownSnapshot = new AtomicLong();
   private volatile @Nullable Heartbeat lastHeartbeat;
   private volatile long lastHeartbeatNanos;
 
   public LeaderTracker(EventLoop loop, Transport transport) {
+    this(loop, transport, new PeerHealth(loop::getNanoTime));
+  }
+
+  /** Passes the leader's suspicions to {@code peerHealth}. */
+  public LeaderTracker(EventLoop loop, Transport transport, PeerHealth peerHealth) {
     this.loop = loop;
+    this.peerHealth = peerHealth;
     lastHeartbeatNanos = loop.getNanoTime();
     transport.register(HEARTBEAT, loop, this::handleHeartbeat);
   }
@@ -103,12 +110,13 @@ public final class LeaderTracker {
     return getSilenceNanos() > CUT_OFF_TIMEOUT.toNanos();
   }
 
-  /**
-   * Returns whether the leader misses the node. The opinion of a leader that is long gone lapses.
-   */
+  public PeerHealth getPeerHealth() {
+    return peerHealth;
+  }
+
+  /** See {@link PeerHealth#isSuspected}. */
   public boolean isSuspected(long nodeId) {
-    Heartbeat heartbeat = lastHeartbeat;
-    return heartbeat != null && heartbeat.suspectedNodeIds().contains(nodeId) && !isCutOff();
+    return peerHealth.isSuspected(nodeId);
   }
 
   /** Returns a timestamp that no snapshot issued from now on is below. */
@@ -127,6 +135,7 @@ public final class LeaderTracker {
       observeSnapshot(heartbeat.snapshot());
       lastHeartbeatNanos = loop.getNanoTime();
       lastHeartbeat = heartbeat;
+      peerHealth.setSuspectedNodes(heartbeat.suspectedNodeIds(), CUT_OFF_TIMEOUT);
       listeners.forEach(listener -> listener.accept(heartbeat));
     }
     return CompletableFuture.completedFuture(Empty.INSTANCE);

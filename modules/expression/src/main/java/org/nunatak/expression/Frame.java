@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
 
 /** The batch that an evaluator tree is reading, and the registers of that tree. */
 final class Frame {

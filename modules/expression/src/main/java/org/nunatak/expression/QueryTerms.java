@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;

@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
 
 /** A compiled XPath regular expression whose matching obeys the deadline. Not thread-safe. */
 final class RegularExpression {

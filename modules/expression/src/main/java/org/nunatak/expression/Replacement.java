@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
 
 /** The parsed replacement string of fn:replace. */
 final class Replacement {

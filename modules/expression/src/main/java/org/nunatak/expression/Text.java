@@ -2,6 +2,7 @@ package org.nunatak.expression;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.Words;
 

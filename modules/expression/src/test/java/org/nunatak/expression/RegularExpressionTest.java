@@ -12,6 +12,7 @@ import net.sf.saxon.regex.ARegularExpression;
 import net.sf.saxon.str.StringView;
 import net.sf.saxon.trans.XPathException;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.Deadline;
 
 /** Compares the translation to Java's syntax with Saxon's own engine for XPath's syntax. */
 class RegularExpressionTest {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.MemoryDictionary;
 

@@ -12,6 +12,7 @@ import org.apache.jena.sparql.util.ExprUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.term.MemoryDictionary;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;

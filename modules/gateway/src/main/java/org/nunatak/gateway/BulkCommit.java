@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.KeySample;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.gateway.BulkCommits.RetractionCheck;
 import org.nunatak.runtime.StoreException;
@@ -59,7 +60,9 @@ public final class BulkCommit {
 
   void beginLoad(List<KeySample> samples, Duration outageTimeout) {
     Futures.onCompletion(
-        LoadRetries.retryStep(context.loop(), outageTimeout, requests::beginLoad),
+        context
+            .retrier()
+            .retryAsync(RetryPolicy.BULK.withOutageTimeout(outageTimeout), requests::beginLoad),
         context.loop(),
         newLoadId -> prepareRanges(newLoadId, samples),
         error -> startAbort(StoreException.from(error)));
@@ -164,7 +167,7 @@ public final class BulkCommit {
   private <T> void runStep(Supplier<CompletableFuture<T>> step, Consumer<T> nextStep) {
     Phase stepPhase = phase;
     Futures.onCompletion(
-        LoadRetries.retryStep(context.loop(), step),
+        context.retrier().retryAsync(RetryPolicy.BULK, step),
         context.loop(),
         result -> {
           if (phase == stepPhase) {
@@ -216,7 +219,7 @@ public final class BulkCommit {
     }
     // The first failure of a step may have been a timeout, but the outcome is about to be known.
     StoreException refusal =
-        LoadRetries.isTransient(cause)
+        cause.isTransient()
             ? new StoreException(
                 StoreException.Code.UNAVAILABLE, String.valueOf(cause.getMessage()))
             : cause;
@@ -238,16 +241,18 @@ public final class BulkCommit {
   /** Aborts the load unless it is published, and returns its timestamp if it is. */
   private CompletableFuture<Long> closeLoad(
       long closedLoadId, @Nullable IdempotencyKey key, long earliestPosition) {
-    return LoadRetries.retryStep(
-        context.loop(),
-        () ->
-            requests
-                .abortLoad(closedLoadId)
-                .thenCompose(_ -> requests.findOutcome(closedLoadId, key, earliestPosition)));
+    return context
+        .retrier()
+        .retryAsync(
+            RetryPolicy.BULK,
+            () ->
+                requests
+                    .abortLoad(closedLoadId)
+                    .thenCompose(_ -> requests.findOutcome(closedLoadId, key, earliestPosition)));
   }
 
   private StoreException interpretFailure(StoreException lookupFailure, StoreException refusal) {
-    if (LoadRetries.isTransient(lookupFailure)) {
+    if (lookupFailure.isTransient()) {
       return new StoreException(
           StoreException.Code.TIMEOUT,
           "the outcome of load %d is unknown: %s".formatted(loadId, refusal.getMessage()));

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Range;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.cluster.Span;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.runtime.StoreException;
@@ -40,7 +41,9 @@ final class BulkCommitService implements BulkCommits {
 
   @Override
   public CompletableFuture<Void> awaitRanges(long loadId) {
-    return LoadRetries.retryStep(context.loop(), () -> requests.prepareRanges(loadId, List.of()));
+    return context
+        .retrier()
+        .retryAsync(RetryPolicy.BULK, () -> requests.prepareRanges(loadId, List.of()));
   }
 
   @Override
@@ -49,8 +52,9 @@ final class BulkCommitService implements BulkCommits {
     ReplicaMethods.Segment segment =
         new ReplicaMethods.Segment(loadId, segmentId, span.keyspace().getOrder(), data);
     Set<Long> storingNodeIds = new ConcurrentSkipListSet<>();
-    return LoadRetries.retryStep(
-        context.loop(), () -> stageOnReplicas(segment, span, storingNodeIds));
+    return context
+        .retrier()
+        .retryAsync(RetryPolicy.BULK, () -> stageOnReplicas(segment, span, storingNodeIds));
   }
 
   /** Sends {@code segment} to the replicas that are not yet in {@code storingNodeIds}. */

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.PeerMonitor;
+import org.nunatak.cluster.Retrier;
 import org.nunatak.cluster.Submission;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.rpc.Transport;
@@ -69,4 +71,8 @@ public interface Gateway {
 
   /** Returns the transport, on which other modules may register messages of their own. */
   Transport getTransport();
+
+  PeerMonitor getPeerMonitor();
+
+  Retrier getRetrier();
 }

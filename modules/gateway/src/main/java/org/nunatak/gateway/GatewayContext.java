@@ -8,10 +8,13 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.PeerMonitor;
+import org.nunatak.cluster.Retrier;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 
@@ -23,6 +26,8 @@ record GatewayContext(
     Peer self,
     LeaderTracker leaderTracker,
     LeaderClient leader,
+    PeerMonitor peers,
+    Retrier retrier,
     Replica replica,
     Supplier<ReadCopies> copySupplier) {
 
@@ -34,6 +39,10 @@ record GatewayContext(
 
   ClusterState getState() {
     return replica.getClusterState();
+  }
+
+  Deadline startDeadline(Duration timeout) {
+    return new Deadline(timeout, loop::getNanoTime);
   }
 
   /** Returns the read copies, which are created after the reader that fills them. */

@@ -7,6 +7,8 @@ import java.util.function.Function;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.PeerMonitor;
+import org.nunatak.cluster.Retrier;
 import org.nunatak.cluster.Submission;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.replica.Replica;
@@ -42,6 +44,7 @@ public final class NodeGateway implements Gateway {
       long termCacheBytes,
       Function<RangeReader, ReadCopies> copyFactory) {
     this.clusterId = clusterId;
+    Retrier retrier = new Retrier(loop, environment.getRandom());
     LeaderClient leader = new LeaderClient(loop, transport, leaderTracker);
     context =
         new GatewayContext(
@@ -51,6 +54,9 @@ public final class NodeGateway implements Gateway {
             self,
             leaderTracker,
             leader,
+            new PeerMonitor(
+                loop, transport, leaderTracker, self.nodeId(), replica::getClusterState),
+            retrier,
             replica,
             this::getReadCopies);
     snapshots = new SnapshotService(context, maximumQueryAge);
@@ -158,5 +164,15 @@ public final class NodeGateway implements Gateway {
   @Override
   public Transport getTransport() {
     return context.transport();
+  }
+
+  @Override
+  public PeerMonitor getPeerMonitor() {
+    return context.peers();
+  }
+
+  @Override
+  public Retrier getRetrier() {
+    return context.retrier();
   }
 }

@@ -11,48 +11,29 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
-import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.HedgePolicy;
+import org.nunatak.cluster.PeerHealth;
+import org.nunatak.cluster.PeerState;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.cluster.Span;
 import org.nunatak.rpc.Peer;
-import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Cancellable;
-import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** One read of a list of spans, with its hedges and retries. */
 final class RoutedRead<Q, R> {
 
-  /** After this time a request is repeated elsewhere even if its node answers others. */
-  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(3);
-
-  private static final Duration SHORT_STRAGGLER_TIMEOUT = Duration.ofMillis(150);
-
-  /** After this time a short request counts as failed, so that the read can start over. */
-  private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(10);
-
-  /** How long a read is retried while some range has no usable replica. */
-  private static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(3);
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
-
   private static final Duration REPEAT_DELAY = Duration.ofMillis(50);
-
-  private static final Duration BULK_CHECK_INTERVAL = Duration.ofMillis(20);
-
-  /** A long request does not show whether its node is alive, so a silent node is pinged first. */
-  private static final int PING_SILENT_INTERVAL_COUNT = 3;
-
-  private static final int BULK_SILENT_INTERVAL_COUNT = 6;
-
-  static final RpcMethod<Empty, Empty> PING = RpcMethod.of("read.ping", Empty.class, Empty.class);
 
   private final GatewayContext context;
   private final ReplicaChooser chooser;
   private final ReadEndpoint<Q, R> endpoint;
   private final long snapshot;
   private final Function<List<Span>, Q> createRequest;
-  private final Duration timeout;
-  private final long startNanos;
+  private final Deadline deadline;
+  private final PeerHealth health;
+  private final HedgePolicy hedgePolicy;
 
   RoutedRead(
       GatewayContext context,
@@ -66,35 +47,22 @@ final class RoutedRead<Q, R> {
     this.endpoint = endpoint;
     this.snapshot = snapshot;
     this.createRequest = createRequest;
-    this.timeout = timeout;
-    startNanos = context.loop().getNanoTime();
+    deadline = context.startDeadline(timeout);
+    health = context.peers().getHealth();
+    hedgePolicy = new HedgePolicy(health, endpoint.isBulk());
   }
 
   /** Reads {@code spans}, and starts over with a newer range map if all replicas of one fail. */
   CompletableFuture<List<RangeReader.Part<R>>> read(List<Span> spans) {
-    return read(spans, null);
-  }
-
-  private CompletableFuture<List<RangeReader.Part<R>>> read(
-      List<Span> spans, @Nullable Long firstFailureNanos) {
-    return readSpans(spans, Set.of())
-        .exceptionallyCompose(error -> {
+    return context
+        .retrier()
+        .retryAsync(RetryPolicy.INTERACTIVE, deadline, () -> readSpans(spans, Set.of()))
+        .exceptionally(error -> {
           StoreException failure = StoreException.from(error);
-          if (!isRetryable(failure)) {
-            throw failure;
-          }
-          if (!getRemainingTime().isPositive()) {
-            throw new StoreException(
-                StoreException.Code.TIMEOUT, "the deadline passed: " + failure.getMessage());
-          }
-          long failingSinceNanos =
-              firstFailureNanos == null ? context.loop().getNanoTime() : firstFailureNanos;
-          if (getElapsedSince(failingSinceNanos).compareTo(UNAVAILABLE_TIMEOUT) > 0) {
-            throw new StoreException(
-                StoreException.Code.UNAVAILABLE, String.valueOf(failure.getMessage()));
-          }
-          return Futures.delay(context.loop(), RETRY_DELAY)
-              .thenCompose(_ -> read(spans, failingSinceNanos));
+          throw failure.isTransient() && !deadline.hasPassed()
+              ? new StoreException(
+                  StoreException.Code.UNAVAILABLE, String.valueOf(failure.getMessage()))
+              : failure;
         });
   }
 
@@ -120,28 +88,12 @@ final class RoutedRead<Q, R> {
             .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
-  private Duration getRemainingTime() {
-    return timeout.minus(getElapsedSince(startNanos));
-  }
-
-  private Duration getElapsedSince(long nanoTime) {
-    return Duration.ofNanos(context.loop().getNanoTime() - nanoTime);
-  }
-
-  /** Returns whether another attempt, possibly on another node, may succeed. */
-  static boolean isRetryable(StoreException failure) {
-    return switch (failure.getCode()) {
-      case WRONG_NODE, UNAVAILABLE, TIMEOUT -> true;
-      default -> false;
-    };
-  }
-
   /** A request to one node, raced against the other replicas if it is late or fails. */
   private final class GroupRead {
     private final Peer peer;
     private final List<Span> spans;
     private final Set<Long> excludedNodeIds;
-    private final ReplicaChooser.NodeLoad load;
+    private final PeerState peerState;
     private final CompletableFuture<List<RangeReader.Part<R>>> result = new CompletableFuture<>();
     private final AtomicBoolean isBackupRunning = new AtomicBoolean();
     private volatile long sendNanos;
@@ -153,17 +105,17 @@ final class RoutedRead<Q, R> {
       this.peer = peer;
       this.spans = spans;
       this.excludedNodeIds = excludedNodeIds;
-      load = chooser.getLoad(peer.nodeId());
+      peerState = health.getPeer(peer.nodeId());
     }
 
     CompletableFuture<List<RangeReader.Part<R>>> start() {
       sendNanos = context.loop().getNanoTime();
       CompletableFuture<R> response =
-          endpoint.read(peer, snapshot, spans, createRequest.apply(spans), getRemainingTime());
-      load.unansweredCount.incrementAndGet();
+          endpoint.read(peer, snapshot, spans, createRequest.apply(spans), deadline.getRemaining());
+      peerState.recordRequest();
       isAwaitingResponse = true;
       if (peer.nodeId() != context.self().nodeId()) {
-        scheduleCheck(0);
+        scheduleCheck();
       }
       response.whenComplete(this::handleResponse);
       return result;
@@ -171,22 +123,23 @@ final class RoutedRead<Q, R> {
 
     private void handleResponse(R response, @Nullable Throwable error) {
       isAwaitingResponse = false;
-      load.unansweredCount.decrementAndGet();
+
       Cancellable currentTimer = timer;
       if (currentTimer != null) {
         currentTimer.cancel();
       }
       if (error == null) {
-        load.answerCount.incrementAndGet();
+        peerState.recordResponse();
         if (currentTimer != null && !endpoint.isBulk()) {
-          chooser.recordLatency(load, sendNanos);
+          health.recordReadLatency(peerState, context.loop().getNanoTime() - sendNanos);
         }
         result.complete(List.of(new RangeReader.Part<>(spans, response)));
         return;
       }
       StoreException failure = StoreException.from(error);
-      if (isRetryable(failure) && getRemainingTime().isPositive()) {
-        load.lastFailureNanos = context.loop().getNanoTime();
+      boolean isRetryable = failure.isTransient() && !deadline.hasPassed();
+      peerState.recordFailure(isRetryable);
+      if (isRetryable) {
         hasRequestFailed = true;
         startBackup();
         if (failure.getCode() == StoreException.Code.WRONG_NODE && !result.isDone()) {
@@ -208,45 +161,33 @@ final class RoutedRead<Q, R> {
       }
     }
 
-    private void scheduleCheck(int silentIntervalCount) {
-      long answerCount = load.answerCount.get();
+    private void scheduleCheck() {
+      long nowNanos = context.loop().getNanoTime();
       timer =
           context
               .loop()
               .schedule(
-                  endpoint.isBulk() ? BULK_CHECK_INTERVAL : chooser.getHedgeDelay(),
-                  () ->
-                      checkProgress(
-                          load.answerCount.get() == answerCount ? silentIntervalCount + 1 : 0));
+                  hedgePolicy.getCheckInterval(),
+                  () -> checkProgress(peerState.hasAnsweredSince(nowNanos)));
     }
 
-    /** In an overload, a node that still answers is hedged later, because hedges add to it. */
-    private void checkProgress(int silentIntervalCount) {
+    private void checkProgress(boolean hasAnsweredOthers) {
       if (result.isDone() || !isAwaitingResponse) {
         return;
       }
-      LeaderTracker tracker = context.leaderTracker();
-      boolean isSuspected = tracker.isSuspected(peer.nodeId()) || tracker.getLeader() == null;
-      boolean isStraggler = getElapsedSince(sendNanos).compareTo(STRAGGLER_TIMEOUT) > 0;
-      boolean isLost = !endpoint.isBulk() && getElapsedSince(sendNanos).compareTo(LOSS_TIMEOUT) > 0;
-      if (isLost || (isSuspected && isStraggler)) {
+      Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - sendNanos);
+      if (hedgePolicy.needsProbe(elapsed, hasAnsweredOthers)) {
+        context.peers().probePeer(peer);
+      }
+      HedgePolicy.Action action =
+          hedgePolicy.chooseAction(peer.nodeId(), elapsed, hasAnsweredOthers);
+      if (action == HedgePolicy.Action.ABANDON) {
         hasRequestFailed = true;
       }
-      boolean isSilent =
-          silentIntervalCount >= (endpoint.isBulk() ? BULK_SILENT_INTERVAL_COUNT : 1);
-      boolean isLate =
-          !endpoint.isBulk()
-              && (chooser.getHedgeDelay().compareTo(HedgeDelay.MAXIMUM) < 0
-                  || getElapsedSince(sendNanos).compareTo(SHORT_STRAGGLER_TIMEOUT) > 0);
-      if (isSuspected || isStraggler || isSilent || isLate) {
+      if (action != HedgePolicy.Action.WAIT) {
         startBackup();
-      } else if (silentIntervalCount == PING_SILENT_INTERVAL_COUNT) {
-        context
-            .transport()
-            .call(peer, PING, Empty.INSTANCE, STRAGGLER_TIMEOUT)
-            .thenRun(load.answerCount::incrementAndGet);
       }
-      scheduleCheck(silentIntervalCount);
+      scheduleCheck();
     }
 
     private void startBackup() {
@@ -262,7 +203,7 @@ final class RoutedRead<Q, R> {
               return;
             }
             isBackupRunning.set(false);
-            if (hasRequestFailed || !isRetryable(StoreException.from(error))) {
+            if (hasRequestFailed || !StoreException.from(error).isTransient()) {
               result.completeExceptionally(error);
             }
           });

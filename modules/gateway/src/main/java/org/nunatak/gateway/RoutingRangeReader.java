@@ -17,9 +17,6 @@ final class RoutingRangeReader implements RangeReader {
   RoutingRangeReader(GatewayContext context) {
     this.context = context;
     chooser = new ReplicaChooser(context);
-    context
-        .transport()
-        .register(RoutedRead.PING, Runnable::run, CompletableFuture::completedFuture);
   }
 
   @Override

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
@@ -20,10 +20,10 @@ import org.slf4j.LoggerFactory;
 final class StagingClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingClient.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** A node that misses the seal copies its whole ranges afterwards, so a pause is waited out. */
-  private static final Duration SEAL_OUTAGE_TIMEOUT = Duration.ofSeconds(5);
+  private static final RetryPolicy SEAL_RETRY_POLICY =
+      RetryPolicy.BULK.withOutageTimeout(Duration.ofSeconds(5));
 
   private final GatewayContext context;
 
@@ -60,10 +60,9 @@ final class StagingClient {
   /** Returns whether the node has sealed the load. */
   CompletableFuture<Boolean> sealLoad(long nodeId, ReplicaMethods.Seal seal) {
     CompletableFuture<Boolean> poll =
-        LoadRetries.retryStep(
-            context.loop(),
-            SEAL_OUTAGE_TIMEOUT,
-            () -> callNode(nodeId, ReplicaMethods.SEAL_LOAD, seal));
+        context
+            .retrier()
+            .retryAsync(SEAL_RETRY_POLICY, () -> callNode(nodeId, ReplicaMethods.SEAL_LOAD, seal));
     return toOptional(nodeId, ReplicaMethods.SEAL_LOAD, poll)
         .thenCompose(isSealed ->
             isSealed.orElse(true)
@@ -87,38 +86,18 @@ final class StagingClient {
   }
 
   private void logFailure(long nodeId, RpcMethod<?, ?> method, StoreException failure) {
-    if (!LoadRetries.isTransient(failure)) {
+    if (!failure.isTransient()) {
       LOGGER.warn("node {} failed {}: {}", nodeId, method.name(), failure.getMessage());
     }
   }
 
   private <Q, R> CompletableFuture<R> callNode(long nodeId, RpcMethod<Q, R> method, Q request) {
     NodeInfo node = context.getState().findNode(nodeId);
-    if (node == null
-        || node.state() == NodeInfo.State.LOST
-        || context.leaderTracker().isSuspected(nodeId)) {
-      return failAsUnreachable(nodeId);
+    if (node == null || node.state() == NodeInfo.State.LOST) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.UNAVAILABLE, "node %d is unreachable".formatted(nodeId)));
     }
-    return awaitUnlessSuspected(
-        nodeId, context.transport().call(node.peer(), method, request, CALL_TIMEOUT));
-  }
-
-  private <R> CompletableFuture<R> awaitUnlessSuspected(
-      long nodeId, CompletableFuture<R> response) {
-    return Futures.waitAtMost(context.loop(), response, POLL_INTERVAL)
-        .thenCompose(_ -> {
-          if (response.isDone()) {
-            return response;
-          }
-          return context.leaderTracker().isSuspected(nodeId)
-              ? failAsUnreachable(nodeId)
-              : awaitUnlessSuspected(nodeId, response);
-        });
-  }
-
-  private static <R> CompletableFuture<R> failAsUnreachable(long nodeId) {
-    return CompletableFuture.failedFuture(
-        new StoreException(
-            StoreException.Code.UNAVAILABLE, "node %d is unreachable".formatted(nodeId)));
+    return context.peers().callUnlessSuspected(node.peer(), method, request, CALL_TIMEOUT);
   }
 }

@@ -152,8 +152,8 @@ final class TermMinter {
       peers.add(requireNonNull(state.findNode(nodeId)).peer());
       receipts.add(
           context
-              .transport()
-              .call(
+              .peers()
+              .callUnlessSuspected(
                   peers.getLast(),
                   ReplicaMethods.STAGE_TERMS,
                   new ReplicaMethods.TermStaging(staged, starts),

@@ -17,13 +17,14 @@ import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.sparql.core.Quad;
+import org.nunatak.cluster.RetryPolicy;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.client.LoadConnection;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
-import org.nunatak.load.write.Retries;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryPool;
@@ -99,9 +100,12 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public long getSnapshot(int nodeIndex) {
+    Gateway gateway = cluster.getGateway(nodeIndex);
     try (Snapshot snapshot =
-        Retries.awaitWithRetries(
-            () -> cluster.getGateway(nodeIndex).openSnapshot(Duration.ofSeconds(30)))) {
+        gateway
+            .getRetrier()
+            .retryAsync(RetryPolicy.BULK, () -> gateway.openSnapshot(Duration.ofSeconds(30)))
+            .join()) {
       return snapshot.getTimestamp();
     }
   }

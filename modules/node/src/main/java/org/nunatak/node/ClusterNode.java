@@ -11,6 +11,7 @@ import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.PeerHealth;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.log.StoredLog;
@@ -77,6 +78,7 @@ final class ClusterNode implements Node {
             hasPeers && !UnreplicatedMarker.isPresent(environment.getDisk()),
             settings.memtableBytes(),
             settings.lexiconBytes());
+    PeerHealth peerHealth = new PeerHealth(loop::getNanoTime);
     transport.setIdentity(identity.clusterId(), identity.nodeId());
     try {
       sequencer =
@@ -93,6 +95,7 @@ final class ClusterNode implements Node {
                       self,
                       settings.cluster(),
                       placementFactory,
+                      peerHealth,
                       identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();
@@ -102,7 +105,7 @@ final class ClusterNode implements Node {
       // Before the first commit, so that a log that goes missing is never founded again.
       identity.withKnownPeers(identity.knownPeers()).write(environment.getDisk());
     }
-    LeaderTracker tracker = new LeaderTracker(loop, transport);
+    LeaderTracker tracker = new LeaderTracker(loop, transport, peerHealth);
     leaderTracker = tracker;
     tracker.addListener(sequencer::onHeartbeat);
     replica =

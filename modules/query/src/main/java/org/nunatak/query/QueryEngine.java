@@ -12,7 +12,6 @@ import java.util.function.BiFunction;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.ReadCopies;
@@ -39,6 +38,7 @@ import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.ThreadClass;
 

@@ -27,12 +27,12 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Disturbs the nodes of a cluster while they run the stages of a query. */

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.expression.Deadline;
 import org.nunatak.query.table.Batch;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Checks plan choice, early termination and the limits on a running query. */

@@ -58,4 +58,9 @@ public final class StoreException extends RuntimeException {
   public Code getCode() {
     return code;
   }
+
+  /** Returns whether another attempt, on this node or another, may succeed. */
+  public boolean isTransient() {
+    return code == Code.WRONG_NODE || code == Code.UNAVAILABLE || code == Code.TIMEOUT;
+  }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ final class HeartbeatSender {
   private final Peer self;
   private final Transport transport;
   private final LeaderContext context;
+  private final SlowNodeDetector slowNodes;
   private final long startNanos;
   private final Map<Long, Long> relayedReportNanosByNode = new HashMap<>();
   private final Map<Long, Peer> relaysByNode = new HashMap<>();
@@ -41,7 +43,9 @@ final class HeartbeatSender {
   private long groupingNanos;
   private long lastPosition;
 
-  HeartbeatSender(Peer self, Transport transport, LeaderContext context) {
+  HeartbeatSender(
+      Peer self, Transport transport, LeaderContext context, SlowNodeDetector slowNodes) {
+    this.slowNodes = slowNodes;
     this.self = self;
     this.transport = transport;
     this.context = context;
@@ -98,8 +102,10 @@ final class HeartbeatSender {
 
   private void updateGroups(Set<Long> suspectedIds) {
     ClusterState state = context.getState();
+    Set<Long> excludedIds =
+        Sets.union(suspectedIds, Set.copyOf(slowNodes.updateSlowNodes(state, relays)));
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), suspectedIds, relays);
+        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
     long nowNanos = context.loop().getNanoTime();
     if (newRelays.equals(relays)
         && state.getNodes().equals(groupedState.getNodes())

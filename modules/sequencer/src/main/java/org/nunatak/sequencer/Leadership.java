@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.NodeStatistics;
+import org.nunatak.cluster.PeerHealth;
 import org.nunatak.cluster.ProgressReport;
 import org.nunatak.cluster.TermProbe;
 import org.nunatak.log.LogEntry;
@@ -35,6 +36,7 @@ final class Leadership {
     ENDED
   }
 
+  private final SlowNodeDetector slowNodes;
   private final HeartbeatSender heartbeats;
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
@@ -55,9 +57,11 @@ final class Leadership {
       Transport transport,
       LeaderContext context,
       SnapshotHistory history,
+      PeerHealth peerHealth,
       Executor planningExecutor) {
 
-    heartbeats = new HeartbeatSender(self, transport, context);
+    slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
+    heartbeats = new HeartbeatSender(self, transport, context, slowNodes);
     this.context = context;
     acknowledgements =
         new AcknowledgementTracker(context.committedLog(), context.nodes(), context.timer());
@@ -120,6 +124,11 @@ final class Leadership {
       placement.startRound();
       loads.tick();
       retention.tick();
+      if (slowNodes.tryStartHandover(context.getState(), context.loop().getNanoTime())) {
+        LOGGER.warn(
+            "handing over the leadership, because this node is slower than the other voters");
+        context.log().transferLeadership();
+      }
     }
   }
 
@@ -188,6 +197,7 @@ final class Leadership {
 
   void close() {
     phase = Phase.ENDED;
+    slowNodes.stopWatching();
     StoreException failure =
         new StoreException(StoreException.Code.TIMEOUT, "the leader changed during the request");
     admission.close(failure);

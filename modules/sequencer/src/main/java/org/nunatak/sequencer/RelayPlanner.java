@@ -32,14 +32,14 @@ final class RelayPlanner {
    * zone, {@code currentRelays} go first.
    */
   static List<NodeInfo> chooseRelays(
-      ClusterState state, int nodeLimit, Set<Long> suspectedIds, List<NodeInfo> currentRelays) {
+      ClusterState state, int nodeLimit, Set<Long> excludedIds, List<NodeInfo> currentRelays) {
     if (state.getNodes().size() <= nodeLimit) {
       return List.of();
     }
     List<NodeInfo> members = listMembers(state);
     Map<String, Deque<NodeInfo>> candidatesByZone = new LinkedHashMap<>();
     for (NodeInfo node : members) {
-      if (node.state() == NodeInfo.State.ACTIVE && !suspectedIds.contains(node.getNodeId())) {
+      if (node.state() == NodeInfo.State.ACTIVE && !excludedIds.contains(node.getNodeId())) {
         Deque<NodeInfo> candidates =
             candidatesByZone.computeIfAbsent(node.zone(), _ -> new ArrayDeque<>());
         if (currentRelays.contains(node)) {

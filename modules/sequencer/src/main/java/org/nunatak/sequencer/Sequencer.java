@@ -15,6 +15,7 @@ import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.LogStream;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.PeerHealth;
 import org.nunatak.cluster.TermProbe;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
@@ -39,6 +40,7 @@ public final class Sequencer implements AutoCloseable {
   private final NodeInfo self;
   private final ClusterSettings settings;
   private final Supplier<Placement> placementFactory;
+  private final PeerHealth peerHealth;
   private final Executor planningExecutor;
   private final CommittedLog committedLog = new CommittedLog();
   private final SnapshotHistory history;
@@ -67,7 +69,9 @@ public final class Sequencer implements AutoCloseable {
       NodeInfo self,
       ClusterSettings settings,
       Supplier<Placement> placementFactory,
+      PeerHealth peerHealth,
       boolean isFounder) {
+    this.peerHealth = peerHealth;
     this.placementFactory = placementFactory;
     planningExecutor = environment.createEventLoop("placement");
     this.loop = loop;
@@ -203,7 +207,8 @@ public final class Sequencer implements AutoCloseable {
       LeaderContext context =
           new LeaderContext(
               loop, settings, log, committedLog, appender, nodes, placementFactory.get(), timer);
-      leadership = new Leadership(self.peer(), transport, context, history, planningExecutor);
+      leadership =
+          new Leadership(self.peer(), transport, context, history, peerHealth, planningExecutor);
       leadership.tick();
     }
 

@@ -61,6 +61,8 @@ final class FailoverLatencyTest {
     "LEADER_ZONE, PARTITION"
   })
   void boundsStallsAndRecoversWithinThreeSeconds(Role role, Fault fault) {
+    // A slow leader hands over only after it has led for this long.
+    context.simulation().runFor(Duration.ofSeconds(30));
     Member leader = setup.findLeader();
     List<Member> victims = selectVictims(role, leader);
     List<Member> healthyMembers = new ArrayList<>(context.cluster().listMembers());
@@ -75,23 +77,15 @@ final class FailoverLatencyTest {
     restoreMachines(victims);
     long returnNanos = runPhase();
 
-    traffic.finishRequests();
-    for (Kind kind : Kind.values()) {
-      StringBuilder b = new StringBuilder("@@ " + role + " " + fault + " " + kind);
-      for (int i = 3; i < 15; i++)
-        b.append(i % 5 == 0 ? " | " : " ")
-            .append(
-                (int)
-                    traffic.getLatencyMillis(
-                        kind, 0.99, startNanos + i * 1000000000L, Duration.ofSeconds(1)));
-      System.out.println(
-          b
-              + " max "
-              + (int) traffic.getLatencyMillis(kind, 1, faultNanos, PHASE_DURATION)
-              + " "
-              + (int) traffic.getLatencyMillis(kind, 1, returnNanos, PHASE_DURATION));
-    }
     assertThat(traffic.finishRequests()).isEmpty();
+    for (Kind kind : Kind.values()) {
+      System.out.printf(
+          "%s %s, longest %s of each second in ms: %s%n",
+          role,
+          fault,
+          kind,
+          traffic.listMaximumMillis(kind, startNanos, PHASE_DURATION.multipliedBy(3)));
+    }
     assertThat(tracker.getTerm()).as("term after the return").isEqualTo(termBeforeReturn);
     for (Kind kind : Kind.values()) {
       assertThat(traffic.getLatencyMillis(kind, 1, faultNanos, PHASE_DURATION))

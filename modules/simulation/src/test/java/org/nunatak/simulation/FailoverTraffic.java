@@ -64,6 +64,15 @@ final class FailoverTraffic {
     return sortedNanos[(int) (quantile * (sortedNanos.length - 1))] / 1e6;
   }
 
+  /** Returns the longest latency of each second within {@code duration} of {@code startNanos}. */
+  List<Long> listMaximumMillis(Kind kind, long startNanos, Duration duration) {
+    Duration second = Duration.ofSeconds(1);
+    return LongStream.range(0, duration.toSeconds())
+        .mapToObj(index ->
+            Math.round(getLatencyMillis(kind, 1, startNanos + index * second.toNanos(), second)))
+        .toList();
+  }
+
   private void repeatRequest(Kind kind, Function<Session, CompletableFuture<?>> request) {
     Choices.repeatRandomly(
         context.simulation(),

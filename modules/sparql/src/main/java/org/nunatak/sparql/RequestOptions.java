@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Attribution;
-import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.Deadline;
 
 /**
  * The parameters of a request other than its text.

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RoundTrace;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;

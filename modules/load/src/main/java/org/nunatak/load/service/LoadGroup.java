@@ -12,11 +12,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits;
 import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.gateway.BulkCommits.RetractionCheck;
-import org.nunatak.gateway.LoadRetries;
 import org.nunatak.load.protocol.LoadMethods.Failure;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
@@ -139,7 +139,8 @@ final class LoadGroup {
       boolean asksEarly = state.samples() != null && state.input() == null;
       if (asksEarly || sampledMembers.size() == memberCount) {
         observeCommit(
-            commits.beginLoad(sampler.getSamples(BulkWriter.SAMPLE_COUNT), LoadRetries.TIMEOUT));
+            commits.beginLoad(
+                sampler.getSamples(BulkWriter.SAMPLE_COUNT), RetryPolicy.BULK.outageTimeout()));
       }
     } else if (loadId != 0 && getStagedData().size() == memberCount) {
       isEnding = true;

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods;
@@ -29,7 +30,6 @@ import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.RetractionCounter;
-import org.nunatak.load.write.Retries;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -199,7 +199,8 @@ public final class LoadService implements AutoCloseable {
   private long internGraphName(String iri) {
     RdfSource.checkAbsolute("graph", iri);
     TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
-    return Retries.retry(() -> gateway.getDictionary().internTerms(terms))[0];
+    return gateway.getRetrier()
+        .retryBlocking(RetryPolicy.BULK, () -> gateway.getDictionary().internTerms(terms))[0];
   }
 
   private Empty closeSession(long sessionId) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.load.parse.InvalidLineHandler;
@@ -21,7 +22,6 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.load.write.GraphScanner;
-import org.nunatak.load.write.Retries;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 
@@ -103,7 +103,11 @@ final class LoadSession implements AutoCloseable {
   /** Returns the number of statements. All calls read the same snapshot. */
   long retractGraphs(long[] graphIds, GraphScanner scanner) {
     if (getBaseSnapshot() == 0) {
-      keepSnapshot(Retries.awaitWithRetries(() -> gateway.openSnapshot(SNAPSHOT_TIMEOUT)));
+      keepSnapshot(
+          Futures.await(
+              gateway
+                  .getRetrier()
+                  .retryAsync(RetryPolicy.BULK, () -> gateway.openSnapshot(SNAPSHOT_TIMEOUT))));
     }
     writer.markReplacement();
     LongAdder retractedCount = new LongAdder();

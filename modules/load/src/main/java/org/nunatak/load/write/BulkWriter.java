@@ -19,6 +19,7 @@ import org.nunatak.cluster.Keyspace;
 import org.nunatak.gateway.BulkCommit;
 import org.nunatak.gateway.BulkCommits.Receipt;
 import org.nunatak.gateway.BulkCommits.RetractionCheck;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
@@ -105,17 +106,29 @@ public final class BulkWriter implements AutoCloseable {
    * @throws StoreException {@code CONFLICT} if a retracted quad changed after {@code baseSnapshot}
    */
   public long commit(long baseSnapshot, @Nullable IdempotencyKey idempotencyKey, String user) {
+    return commit(baseSnapshot, idempotencyKey, user, Deadline.createUnlimited());
+  }
+
+  /**
+   * Like the other form, within {@code deadline}. If that ends the wait for the publication, the
+   * outcome is unknown; if it ends an earlier step, nothing commits.
+   */
+  public long commit(
+      long baseSnapshot, @Nullable IdempotencyKey idempotencyKey, String user, Deadline deadline) {
     BulkCommit commit =
         node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
     List<Receipt> receipts;
     try {
-      receipts = stage(Futures.await(commit.getLoadId()));
+      receipts = stage(Futures.await(commit.getLoadId(), deadline), deadline);
+      deadline.checkActive();
     } catch (RuntimeException | Error failure) {
       commit.abortLoad(StoreException.from(failure));
       throw failure;
     }
+    // A cancellation would claim that nothing was applied, so only the time limit still counts.
     return Futures.await(
-        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey, user));
+        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey, user),
+        new Deadline(deadline.getRemaining()));
   }
 
   /** Sorts all quads so far to disk and returns their key samples. A step of {@link #commit}. */
@@ -129,10 +142,14 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Stages all quads so far in an open load. A step of {@link #commit}. */
   public List<Receipt> stage(long loadId) {
+    return stage(loadId, Deadline.createUnlimited());
+  }
+
+  private List<Receipt> stage(long loadId, Deadline deadline) {
     finishSorting();
     return runs.isEmpty()
         ? List.of()
-        : new RunMerger(node, file, isClosed::get, stagedRowCount::add)
+        : new RunMerger(node, file, deadline, isClosed::get, stagedRowCount::add)
             .stageRuns(loadId, List.copyOf(runs), sampler);
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.DocumentPiece;
@@ -21,6 +22,7 @@ import org.nunatak.load.parse.InvalidLineHandler;
 import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -59,7 +61,10 @@ public final class DocumentEncoder {
     dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
-            dictionary::internTerms,
+            terms ->
+                gateway
+                    .getRetrier()
+                    .retryBlocking(RetryPolicy.BULK, () -> dictionary.internTerms(terms)),
             () -> gateway.getClusterState().getNodes().size(),
             throttle::isServingClients);
     // Workers wait for input and for the lexicon about half of the time.
@@ -113,7 +118,8 @@ public final class DocumentEncoder {
    * Encodes {@code input} on several workers, and passes the quads to {@code consumer} in document
    * order on the calling thread. A small document needs no worker.
    */
-  public void encodeDocument(InputStream input, RdfSource source, Consumer<long[]> consumer)
+  public void encodeDocument(
+      InputStream input, RdfSource source, Deadline deadline, Consumer<long[]> consumer)
       throws IOException {
     Queue<CompletableFuture<List<long[]>>> results = new ArrayDeque<>();
     AtomicBoolean isFirstPiece = new AtomicBoolean(true);
@@ -122,23 +128,24 @@ public final class DocumentEncoder {
         addNodeContexts(source),
         piece -> {
           if (isFirstPiece.getAndSet(false) || piece.isOversized()) {
-            drainResults(results, 0, consumer);
+            drainResults(results, 0, deadline, consumer);
             QuadEncoder encoder = new QuadEncoder(dictionary);
             piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
           } else {
             results.add(startPiece(piece));
-            drainResults(results, MAX_PIECES_PER_DOCUMENT, consumer);
+            drainResults(results, MAX_PIECES_PER_DOCUMENT, deadline, consumer);
           }
         });
-    drainResults(results, 0, consumer);
+    drainResults(results, 0, deadline, consumer);
   }
 
   private static void drainResults(
       Queue<CompletableFuture<List<long[]>>> results,
       int remainingCount,
+      Deadline deadline,
       Consumer<long[]> consumer) {
     while (results.size() > remainingCount) {
-      Futures.await(results.remove()).forEach(consumer);
+      Futures.await(results.remove(), deadline).forEach(consumer);
     }
   }
 

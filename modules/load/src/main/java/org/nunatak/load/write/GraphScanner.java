@@ -9,10 +9,13 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.RangeMap;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.RangeReader;
@@ -81,9 +84,13 @@ public final class GraphScanner implements AutoCloseable {
         .forEach(rangeSpans -> requests.addAll(Lists.partition(rangeSpans, REQUEST_SPAN_COUNT)));
     while (!requests.isEmpty()) {
       List<Span> requestedSpans = List.copyOf(requests.remove());
-      for (RangeReader.Part<Page> part :
-          Retries.awaitWithRetries(
-              () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT))) {
+      CompletableFuture<List<RangeReader.Part<Page>>> parts =
+          gateway
+              .getRetrier()
+              .retryAsync(
+                  RetryPolicy.BULK,
+                  () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
+      for (RangeReader.Part<Page> part : Futures.await(parts)) {
         consumer.accept(part.response().quads());
         if (!part.response().remainingSpans().isEmpty()) {
           requests.add(part.response().remainingSpans());

@@ -13,8 +13,7 @@ import org.nunatak.term.TermBatchBuilder;
 
 /**
  * Combines the new terms of concurrent workers. A request to the lexicon sends messages to every
- * node, so its size must grow with the cluster. Requests are repeated across failovers.
- * Thread-safe.
+ * node, so its size must grow with the cluster. Thread-safe.
  */
 final class InternBatcher {
   private static final int TERMS_PER_NODE = 1000;
@@ -86,7 +85,7 @@ final class InternBatcher {
     int permitCount = isServingClients.getAsBoolean() ? IDLE_CONCURRENCY / SERVING_CONCURRENCY : 1;
     requestPermits.acquireUninterruptibly(permitCount);
     try {
-      return Retries.retry(() -> internFunction.apply(terms));
+      return internFunction.apply(terms);
     } finally {
       requestPermits.release(permitCount);
     }

@@ -20,6 +20,7 @@ import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.BulkCommits;
 import org.nunatak.gateway.BulkCommits.Receipt;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
@@ -39,14 +40,20 @@ final class RunMerger {
 
   private final BulkWriters node;
   private final RunFile file;
+  private final Deadline deadline;
   private final BooleanSupplier isCancelled;
   private final LongConsumer progressListener;
   private volatile boolean hasFailed;
 
   RunMerger(
-      BulkWriters node, RunFile file, BooleanSupplier isCancelled, LongConsumer progressListener) {
+      BulkWriters node,
+      RunFile file,
+      Deadline deadline,
+      BooleanSupplier isCancelled,
+      LongConsumer progressListener) {
     this.node = node;
     this.file = file;
+    this.deadline = deadline;
     this.isCancelled = isCancelled;
     this.progressListener = progressListener;
   }
@@ -133,17 +140,18 @@ final class RunMerger {
         (segment, rowCount, firstKey, lastKey) -> {
           awaitThrottle(rowCount);
           if (!pendingReceipts.isEmpty()) {
-            receipts.add(Futures.await(pendingReceipts.remove()));
+            receipts.add(Futures.await(pendingReceipts.remove(), deadline));
           }
           Span span = Span.of(keyspace, firstKey, Span.ofKey(keyspace, lastKey).getEnd());
           pendingReceipts.add(commits.stageSegment(loadId, span, segment));
           progressListener.accept(rowCount);
         });
-    pendingReceipts.forEach(pending -> receipts.add(Futures.await(pending)));
+    pendingReceipts.forEach(pending -> receipts.add(Futures.await(pending, deadline)));
     return receipts;
   }
 
   private void awaitThrottle(int rowCount) {
+    deadline.checkActive();
     if (hasFailed || isCancelled.getAsBoolean()) {
       throw new StoreException(StoreException.Code.CANCELLED, "the load was cancelled");
     }

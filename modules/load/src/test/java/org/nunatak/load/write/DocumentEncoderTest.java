@@ -18,6 +18,7 @@ import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.Deadline;
 
 class DocumentEncoderTest {
   @ParameterizedTest
@@ -40,6 +41,7 @@ class DocumentEncoderTest {
           .encodeDocument(
               new ByteArrayInputStream(bytes),
               source,
+              Deadline.createUnlimited(),
               ids -> actual.addElements(actual.size(), ids));
       LongArrayList expected = new LongArrayList();
       QuadEncoder encoder = new QuadEncoder(writers.getGateway().getDictionary());
@@ -51,8 +53,10 @@ class DocumentEncoderTest {
 
       ByteArrayInputStream invalid =
           new ByteArrayInputStream((text + "oops").getBytes(StandardCharsets.UTF_8));
-      assertThatThrownBy(
-              () -> writers.getDocumentEncoder().encodeDocument(invalid, source, _ -> {}))
+      assertThatThrownBy(() ->
+              writers
+                  .getDocumentEncoder()
+                  .encodeDocument(invalid, source, Deadline.createUnlimited(), _ -> {}))
           .hasMessageStartingWith("input, line 100001, column 1");
     }
   }

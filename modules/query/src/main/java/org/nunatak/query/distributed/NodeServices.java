@@ -3,7 +3,6 @@ package org.nunatak.query.distributed;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
@@ -11,6 +10,7 @@ import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.replica.LocalRead;
+import org.nunatak.runtime.Deadline;
 
 /**
  * What the stages on one node run with.

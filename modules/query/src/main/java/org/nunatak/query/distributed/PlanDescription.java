@@ -8,7 +8,6 @@ import java.util.List;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.execution.Step;
@@ -22,6 +21,7 @@ import org.nunatak.query.stage.Stage;
 import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermNodes;
 

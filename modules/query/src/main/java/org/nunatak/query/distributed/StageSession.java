@@ -14,7 +14,6 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.GraphSet;
@@ -42,6 +41,7 @@ import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.term.TermBatch;
 
 /** One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe. */

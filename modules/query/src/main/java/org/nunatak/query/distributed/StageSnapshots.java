@@ -3,10 +3,10 @@ package org.nunatak.query.distributed;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import org.nunatak.cluster.Futures;
-import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.ReadCopies;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Opens the snapshots of other nodes' queries. Blocking. */

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.Operands;
@@ -19,6 +18,7 @@ import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.table.SlotSet;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.IndexOrder;
 
 /** Estimates rows and work for one planning run. The unit of work is one scanned row. */

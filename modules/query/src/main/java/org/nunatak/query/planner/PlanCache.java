@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
-import org.nunatak.expression.Deadline;
 import org.nunatak.expression.DeepStack;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
@@ -26,6 +25,7 @@ import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.KeyInterval;
 

@@ -2,7 +2,7 @@ package org.nunatak.query.schedule;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.Deadline;
 
 /** The scheduling state of one admitted query. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.expression.TermMemory;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.load.parse.Decompression;
+import org.nunatak.runtime.Deadline;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
 public final class Exchange {

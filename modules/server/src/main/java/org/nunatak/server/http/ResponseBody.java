@@ -15,7 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /**

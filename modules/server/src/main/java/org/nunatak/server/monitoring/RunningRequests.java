@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.monitoring.StatusReport.RequestReport;

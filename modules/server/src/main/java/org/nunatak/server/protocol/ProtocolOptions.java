@@ -1,7 +1,7 @@
 package org.nunatak.server.protocol;
 
 import java.util.List;
-import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.Exchange;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Parameters;

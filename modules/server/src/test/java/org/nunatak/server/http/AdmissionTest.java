@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.nunatak.expression.Deadline;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.server.settings.Ports;
 
 /** The memory bound and the timeouts of connections. Every test ends with an empty pool. */

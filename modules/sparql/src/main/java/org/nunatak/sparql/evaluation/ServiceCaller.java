@@ -25,8 +25,8 @@ import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.nunatak.expression.BlankNodeLabels;
-import org.nunatak.expression.Deadline;
 import org.nunatak.query.ServiceHandler;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.ResultFormat;
 
 /** Evaluates SERVICE patterns with the SPARQL protocol. */

@@ -13,10 +13,10 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.cluster.Placeholders;
-import org.nunatak.expression.Deadline;
 import org.nunatak.gateway.Transaction;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.storage.IndexOrder;
@@ -173,7 +173,7 @@ final class ChangeSet implements AutoCloseable {
         Placeholders.resolve(addedIds, bulkWriters.getGateway().getDictionary().internTerms(terms)),
         addCount);
     writer.retractQuads(retractedIds, retractions.size());
-    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key, user));
+    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key, user, deadline));
   }
 
   @Override

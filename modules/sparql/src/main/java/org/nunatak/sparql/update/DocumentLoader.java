@@ -8,11 +8,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.UpdateLoad;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Deadline;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.DocumentEncoder;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.RemoteClient;
 

@@ -220,7 +220,7 @@ final class UpdateTransaction implements AutoCloseable {
         RdfParser.parseDocument(
             content, source, batch -> addQuads.accept(encoder.encodeQuads(batch)));
       } else {
-        documentEncoder.encodeDocument(content, source, addQuads);
+        documentEncoder.encodeDocument(content, source, options.deadline(), addQuads);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

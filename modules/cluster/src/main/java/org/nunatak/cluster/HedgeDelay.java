@@ -1,4 +1,4 @@
-package org.nunatak.gateway;
+package org.nunatak.cluster;
 
 import java.time.Duration;
 

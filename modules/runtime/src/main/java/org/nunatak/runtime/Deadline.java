@@ -1,0 +1,77 @@
+package org.nunatak.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The time limit and cancellation flag of one request. Thread-safe. */
+public final class Deadline {
+  private final LongSupplier nanoClock;
+  private final long startNanos;
+  private final long timeoutNanos;
+  private final @Nullable Deadline parent;
+  private volatile boolean isCancelled;
+
+  /** Starts a deadline on the system's clock. Code that the simulation runs must pass its own. */
+  public Deadline(Duration timeout) {
+    this(timeout, System::nanoTime);
+  }
+
+  public Deadline(Duration timeout, LongSupplier nanoClock) {
+    this(nanoClock, nanoClock.getAsLong(), TimeUnit.NANOSECONDS.convert(timeout), null);
+  }
+
+  private Deadline(
+      LongSupplier nanoClock, long startNanos, long timeoutNanos, @Nullable Deadline parent) {
+    this.nanoClock = nanoClock;
+    this.startNanos = startNanos;
+    this.timeoutNanos = timeoutNanos;
+    this.parent = parent;
+  }
+
+  /** Returns a deadline that never passes, but can be cancelled. */
+  public static Deadline createUnlimited() {
+    return new Deadline(Duration.ofNanos(Long.MAX_VALUE), () -> 0);
+  }
+
+  /** Returns a deadline that ends with this one, and that can also be cancelled by itself. */
+  public Deadline createChild() {
+    return new Deadline(nanoClock, startNanos, timeoutNanos, this);
+  }
+
+  /** Makes every later {@link #checkActive} fail. */
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return isCancelled || (parent != null && parent.isCancelled());
+  }
+
+  public boolean hasPassed() {
+    return getRemainingNanos() <= 0;
+  }
+
+  /** Returns the time until the deadline, or zero if it has passed. */
+  public Duration getRemaining() {
+    return Duration.ofNanos(Math.max(0, getRemainingNanos()));
+  }
+
+  /** Throws a {@code CANCELLED} or {@code TIMEOUT} exception if the request must stop. */
+  public void checkActive() {
+    if (isCancelled()) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the request was cancelled");
+    }
+    if (hasPassed()) {
+      throw new StoreException(
+          StoreException.Code.TIMEOUT,
+          "the request exceeded its timeout of %d ms"
+              .formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    }
+  }
+
+  private long getRemainingNanos() {
+    return timeoutNanos - (nanoClock.getAsLong() - startNanos);
+  }
+}
