@@ -42,6 +42,9 @@ public interface ReadCopies extends AutoCloseable {
   /** Opens the copied statements at {@code timestamp}, or returns null if none is exact there. */
   @Nullable LocalRead openRead(long timestamp);
 
+  /** Returns the cache for rows that the copies lack, or null while there is none. */
+  @Nullable RowCache getRowCache();
+
   /** Returns the ID of each term, or 0 if it is not copied, which does not prove its absence. */
   long[] findIds(TermBatch terms);
 

@@ -62,6 +62,19 @@ public final class RowTerms {
     receivedTerms.addTerms(attachment.ids, attachment.terms);
   }
 
+  /** Keeps those of the minted {@code ids} that a reply has just brought for later queries. */
+  public void retainTerms(LongCollection ids) {
+    LongArrayList foundIds = new LongArrayList();
+    TermBatchBuilder terms = new TermBatchBuilder(ids.size(), EXPECTED_TERM_BYTES * ids.size());
+    ids.forEach((long id) -> {
+      if (!storedRowTerms.containsTerm(id) && receivedTerms.copyTerm(id, terms) > 0) {
+        foundIds.add(id);
+        terms.finishTerm();
+      }
+    });
+    storedRowTerms.addTerms(foundIds.toLongArray(), terms.buildView());
+  }
+
   /** Returns a count that rises while this node's queries wait for terms from the lexicon. */
   public long getMissCount() {
     return reader.getMissCount();

@@ -44,7 +44,7 @@ final class ClusterNode implements Node {
   private static final long READY_LAG_LIMIT = 10_000;
 
   /** The read copies get the cache memory divided by this. */
-  private static final int COPY_CACHE_DIVISOR = 4;
+  private static final double COPY_CACHE_FRACTION = 0.375;
 
   private final EventLoop loop;
   private final ReplicaStorage storage;
@@ -120,6 +120,7 @@ final class ClusterNode implements Node {
             settings.cluster());
     sequencer.setSyncListener(replica::reportNewProgress);
     Relay.registerHandlers(environment, loop, transport, tracker, peer, replica::getClusterState);
+    long copyCacheBytes = (long) (COPY_CACHE_FRACTION * (double) settings.cacheBytes());
     gateway =
         new NodeGateway(
             environment,
@@ -130,7 +131,7 @@ final class ClusterNode implements Node {
             tracker,
             replica,
             settings.cluster().maximumQueryAge(),
-            settings.cacheBytes() - settings.cacheBytes() / COPY_CACHE_DIVISOR,
+            settings.cacheBytes() - copyCacheBytes,
             reader ->
                 new NodeReadCopies(
                     environment,
@@ -140,7 +141,7 @@ final class ClusterNode implements Node {
                     replica,
                     reader,
                     settings.cluster(),
-                    settings.cacheBytes() / COPY_CACHE_DIVISOR));
+                    copyCacheBytes));
     discovery.setSuppliers(
         () -> new Discovery.Announcement(identity.clusterId(), true, peer, tracker.getLeader()),
         replica::getClusterState);

@@ -9,6 +9,7 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.LogFetch;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Span;
+import org.nunatak.gateway.RowCache;
 import org.nunatak.gateway.TermCache;
 import org.nunatak.lexicon.TermFileSet;
 import org.nunatak.runtime.Disk;
@@ -29,6 +30,9 @@ final class CopySession implements AutoCloseable {
   /** Queries are slow until the copies are filled, so that is worth more than a move. */
   private static final int FILL_RATE_FACTOR = 4;
 
+  /** The memtables, the recent terms and the row cache get equal shares of the memory. */
+  private static final int MEMORY_SHARE_COUNT = 3;
+
   final StatementCopies statements;
   final TermFileSet termFiles;
 
@@ -36,6 +40,7 @@ final class CopySession implements AutoCloseable {
   final TermCache recentTerms;
 
   private final CopyContext context;
+  private final long shareBytes;
   private final VersionFetcher versionFetcher;
   private final TermFileFetcher termFileFetcher;
   private final LoadPrefetcher loadPrefetcher;
@@ -43,6 +48,9 @@ final class CopySession implements AutoCloseable {
 
   /** The end of the newest part of the log that the replica has passed on, or left out. */
   private volatile long offeredPosition;
+
+  /** Null while the plan holds everything that the queries read. */
+  private volatile @Nullable RowCache rowCache;
 
   /** Creates the files, blocking. {@code context} has a {@link CopyEnvironment}. */
   CopySession(
@@ -52,14 +60,14 @@ final class CopySession implements AutoCloseable {
       long memoryBytes,
       long copyBytesPerSecond) {
     this.context = context;
+    shareBytes = memoryBytes / MEMORY_SHARE_COUNT;
     Environment environment = context.environment();
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
-    recentTerms = new TermCache(memoryBytes / 2);
+    recentTerms = new TermCache(shareBytes);
     statements =
         new StatementCopies(
-            context,
-            LsmStore.open(environment, directory.openDirectory("statements"), memoryBytes / 2));
+            context, LsmStore.open(environment, directory.openDirectory("statements"), shareBytes));
     statements.getStore().setPressureSignal(context.replica()::isUnderPressure);
     TransferPacer pacer =
         new TransferPacer(
@@ -94,7 +102,17 @@ final class CopySession implements AutoCloseable {
         .execute(() -> {
           versionFetcher.setPlan(plan);
           termFileFetcher.setPlan(plan);
+          if (plan.isComplete()) {
+            rowCache = null;
+          } else if (rowCache == null) {
+            rowCache = new RowCache(shareBytes, statements.getPosition());
+          }
         });
+  }
+
+  /** Thread-safe. */
+  @Nullable RowCache getRowCache() {
+    return rowCache;
   }
 
   /** See {@link LoadPrefetcher#addLoad}. */
@@ -139,16 +157,32 @@ final class CopySession implements AutoCloseable {
     if (statements.getStore().isFull() || afterPosition < statements.getPosition()) {
       return;
     }
-    statements.skipTo(afterPosition);
+    skipTo(afterPosition);
+    RowCache rows = rowCache;
     for (LogFetch.Entry entry : entries) {
-      switch (LogRecord.decode(entry.payload())) {
+      LogRecord record = LogRecord.decode(entry.payload());
+      if (rows != null) {
+        rows.applyRecord(record, entry.position());
+      }
+      switch (record) {
         case LogRecord.Commit commit -> statements.addCommit(commit, entry.position());
         case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
         case LogRecord.Publish publish -> loadPrefetcher.publishLoad(publish, entry.position());
         default -> {}
       }
     }
+    if (rows != null) {
+      rows.advanceTo(position);
+    }
     statements.advanceTo(position);
+  }
+
+  private void skipTo(long position) {
+    RowCache rows = rowCache;
+    if (rows != null) {
+      rows.skipTo(position);
+    }
+    statements.skipTo(position);
   }
 
   private void tick() {
@@ -156,7 +190,7 @@ final class CopySession implements AutoCloseable {
     // In this order, because a part is queued before it counts as offered.
     long position = offeredPosition;
     if (queuedBytes.get() == 0) {
-      statements.skipTo(position);
+      skipTo(position);
     }
     statements.tick();
     ClusterState state = context.getState();

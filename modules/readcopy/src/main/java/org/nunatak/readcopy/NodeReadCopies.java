@@ -17,6 +17,7 @@ import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
 import org.nunatak.gateway.RangeReader;
 import org.nunatak.gateway.ReadCopies;
+import org.nunatak.gateway.RowCache;
 import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
@@ -116,6 +117,12 @@ public final class NodeReadCopies implements ReadCopies {
     } catch (StoreException closed) {
       return null;
     }
+  }
+
+  @Override
+  public @Nullable RowCache getRowCache() {
+    CopySession current = session;
+    return current == null ? null : current.getRowCache();
   }
 
   @Override

@@ -119,6 +119,7 @@ final class Readers {
               if (copyRead != null) {
                 checkLocalRead(session, "read of a copy", copyRead, span);
               }
+              new CachedLookups(context, checkers, vocabulary).lookUpNodes(session, timestamp);
               for (int count = 0; count < LOOKUPS_PER_READ; count++) {
                 session
                     .getNode()

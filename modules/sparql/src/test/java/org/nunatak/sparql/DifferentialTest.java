@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.exec.UpdateExec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -129,6 +130,45 @@ class DifferentialTest {
       assertThat(coordinators).allMatch(node -> node.getFinishedFragmentCount() > 0);
     }
     assertNoDifferences();
+  }
+
+  /** Repeats queries across updates, at the newest and the previous snapshot. */
+  @Test
+  void agreesWithJenaOnCachedRows() throws InterruptedException {
+    forcedPlanCount = 0;
+    try (TestCluster cluster = new TestCluster(directory, 7, createSettings(1024, 1), _ -> false)) {
+      for (int seed : getSeeds(2)) {
+        RandomSparql generator = new RandomSparql(seed, false);
+        List<String> queries = Stream.generate(generator::generateQuery).limit(21).toList();
+        List<String> updates = new ArrayList<>();
+        long snapshot = 0;
+        for (int index = 0; index < 8; index++) {
+          DatasetGraph previous = applyUpdates(updates);
+          long previousSnapshot = snapshot;
+          updates.add(
+              index % 4 == 0
+                  ? "DROP ALL ; INSERT DATA { " + generator.generateQuads(150) + " }"
+                  : generator.generateUpdate());
+          snapshot = cluster.runUpdate(updates.getLast());
+          cluster.waitForRowCaches();
+          DatasetGraph expected = applyUpdates(updates);
+          for (String query : queries) {
+            compareQuery(cluster, query, expected, snapshot);
+            if (index > 0) {
+              compareQuery(cluster, query, previous, previousSnapshot);
+            }
+          }
+        }
+      }
+    }
+    assertNoDifferences();
+  }
+
+  private static DatasetGraph applyUpdates(List<String> updates) {
+    DatasetGraph dataset = DatasetGraphFactory.create();
+    updates.forEach(update ->
+        UpdateExec.dataset(dataset).update(JenaOracle.translateRequest(update)).execute());
+    return dataset;
   }
 
   /** The joins are large enough for eager aggregation, sort cutoffs and parallel serialization. */

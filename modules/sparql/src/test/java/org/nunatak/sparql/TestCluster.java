@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
@@ -25,6 +26,7 @@ import org.apache.jena.sparql.exec.RowSetRewindable;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.Futures;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.ReadCopies;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.query.QueryEngine;
@@ -34,6 +36,8 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
+import org.nunatak.storage.IndexOrder;
+import org.nunatak.storage.Key;
 
 /** In-process nodes with a service each. Requests go to the nodes in turn. */
 final class TestCluster implements AutoCloseable {
@@ -123,6 +127,20 @@ final class TestCluster implements AutoCloseable {
             createOptions());
         Thread.sleep(1);
       }
+    }
+  }
+
+  /** Reports lookups until every node has a row cache. */
+  void waitForRowCaches() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    List<ReadCopies> copies =
+        IntStream.range(0, services.size())
+            .mapToObj(index -> cluster.getGateway(index).getReadCopies())
+            .toList();
+    while (copies.stream().anyMatch(node -> node.getRowCache() == null)) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      copies.forEach(node -> node.recordLookup(IndexOrder.SPO, Key.MIN));
+      Thread.sleep(1);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.query.access;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
+import org.nunatak.gateway.RowCache;
 import org.nunatak.query.access.ClusterSource.SpanResult;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Request;
@@ -98,11 +100,15 @@ final class ClusterReader implements RowReader {
     pageRowLimit = MAX_PAGE_ROW_COUNT;
   }
 
-  /** Starts a read of {@code spans}, and returns the local reader if it serves all of them. */
-  private @Nullable RowReader startRead(List<Span> spans) {
+  private void clearRead() {
     pieces.clear();
     pageOffset = 0;
     delegate = null;
+  }
+
+  /** Starts a read of {@code spans}, and returns the local reader if it serves all of them. */
+  private @Nullable RowReader startRead(List<Span> spans) {
+    clearRead();
     LocalData.Store store = source.getLocalData().findStore(spans);
     if (store != null) {
       delegate = localReaders.computeIfAbsent(store, this::openLocalReader);
@@ -167,25 +173,33 @@ final class ClusterReader implements RowReader {
     }
   }
 
+  boolean servesNode(long node, long predicate) {
+    return source.getLocalData().findStore(List.of(RowCache.createSpan(order, node, predicate)))
+        != null;
+  }
+
   boolean servesPrefixes(Prefixes probes, int firstIndex) {
     return source.getLocalData().findStore(source.coverPrefixes(keyspace, probes, firstIndex))
         != null;
   }
 
-  /** Returns all columns after {@code probes} in one round, or null if that does not suffice. */
+  /**
+   * Returns all columns after {@code probes} in one round. If that does not suffice, it returns
+   * null and leaves this reader at the start of a read of {@code probes}, with the pages that it
+   * has.
+   */
   @Nullable List<Page> readInOneRound(Prefixes probes, Consumer<SpanMessages.Level> levelConsumer) {
     int columnMask = (1 << IndexOrder.COLUMN_COUNT) - (1 << probes.length());
-    List<Page> pages =
-        Lists.transform(
-            requestPages(
-                probes, source.coverPrefixes(keyspace, probes, 0), columnMask, star, levelConsumer),
-            SpanResult::value);
-    for (Page page : pages) {
-      if (page.resumeKey() != null) {
-        return null;
-      }
+    List<SpanResult<Page>> results =
+        requestPages(
+            probes, source.coverPrefixes(keyspace, probes, 0), columnMask, star, levelConsumer);
+    if (Iterables.all(results, result -> result.value().resumeKey() == null)) {
+      return Lists.transform(results, SpanResult::value);
     }
-    return pages;
+    clearRead();
+    prefixes = probes;
+    results.forEach(result -> addPage(result, pieces));
+    return null;
   }
 
   private List<SpanResult<Page>> requestPages(

@@ -16,6 +16,7 @@ import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.RangeReader;
 import org.nunatak.gateway.ReadCopies;
+import org.nunatak.gateway.RowCache;
 import org.nunatak.query.access.SpanMessages.Counts;
 import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Request;
@@ -112,11 +113,11 @@ public final class ClusterSource implements StatementSource {
   private RowReader openRemoteStarReader(IndexOrder order, Star star) {
     ClusterReader reader = new ClusterReader(this, order, star);
     if (order == IndexOrder.SPO) {
-      return new StarReader(reader, subjectStars, order, star);
+      return new StarReader(reader, subjectStars, openCachedRows(), order, star);
     }
-    return star.followedPredicate() == Star.NO_PREDICATE
+    return star.followedPredicate() == Star.NO_PREDICATE && openCachedRows() == null
         ? reader
-        : new StarReader(reader, objectStars, order, star);
+        : new StarReader(reader, objectStars, openCachedRows(), order, star);
   }
 
   @Override
@@ -198,6 +199,11 @@ public final class ClusterSource implements StatementSource {
 
   SpanOperations getOperations() {
     return operations;
+  }
+
+  @Nullable CachedRows openCachedRows() {
+    RowCache cache = copies == null ? null : copies.getRowCache();
+    return cache == null ? null : new CachedRows(cache, operations.rowTerms, snapshot);
   }
 
   LocalData getLocalData() {

@@ -56,7 +56,8 @@ final class StarCache {
     return addRows(nodes, predicates, columns, prefixIndexes);
   }
 
-  private synchronized Rows[] addRows(
+  /** Adds key {@code columns} whose rows have the prefixes of {@link Star#createPrefixes}. */
+  synchronized Rows[] addRows(
       long[] nodes, long[] predicates, long[][] columns, int[] prefixIndexes) {
     if (rowCount > MAX_ROW_COUNT) {
       rowsByNode.clear();

@@ -17,6 +17,7 @@ final class StarReader implements RowReader {
 
   private final ClusterReader reader;
   private final StarCache cache;
+  private final @Nullable CachedRows cachedRows;
   private final IndexOrder order;
   private final Star star;
   private final int nodeColumn;
@@ -33,7 +34,13 @@ final class StarReader implements RowReader {
   private boolean isDisabled;
 
   /** {@code star} includes the predicate of every prefix, and no other in the POS order. */
-  StarReader(ClusterReader reader, StarCache cache, IndexOrder order, Star star) {
+  StarReader(
+      ClusterReader reader,
+      StarCache cache,
+      @Nullable CachedRows cachedRows,
+      IndexOrder order,
+      Star star) {
+    this.cachedRows = cachedRows;
     this.reader = reader;
     this.cache = cache;
     this.order = order;
@@ -51,8 +58,8 @@ final class StarReader implements RowReader {
         !isDisabled
             && newPrefixes.length() >= Star.TARGET_COLUMN
             && newPrefixes.count() <= MAX_PREFIX_COUNT;
-    rowsByPrefix = isApplicable ? findRows() : null;
-    if (rowsByPrefix == null) {
+    rowsByPrefix = null;
+    if (!isApplicable || !seekStars()) {
       reader.seekPrefixes(newPrefixes, firstIndex);
     }
   }
@@ -61,6 +68,11 @@ final class StarReader implements RowReader {
   public void seekIntervals(List<KeyInterval> intervals) {
     rowsByPrefix = null;
     reader.seekIntervals(intervals);
+  }
+
+  @Override
+  public void expectManyRows() {
+    reader.expectManyRows();
   }
 
   @Override
@@ -99,44 +111,80 @@ final class StarReader implements RowReader {
   }
 
   /**
-   * Returns the rows of each prefix, fetching those that are not cached, or null if they are too
-   * many or all on this node.
+   * Starts the read from stars, and fetches those that are not cached. Returns false if they are
+   * too large or all on this node.
    */
-  private Rows @Nullable [] findRows() {
-    long[] nodes = prefixes.columns()[nodeColumn];
+  private boolean seekStars() {
     Rows[] found = new Rows[prefixes.count()];
+    long[] missingNodes = findRows(found);
+    if (missingNodes.length > 0) {
+      reader.recordLookup(prefixes);
+      if (reader.servesPrefixes(prefixes, prefixIndex)) {
+        return false;
+      }
+      if (cachedRows != null && missingNodes.length <= CachedRows.MAX_NODE_COUNT) {
+        cachedRows.copyStars(order, star, missingNodes, cache);
+        missingNodes = findRows(found);
+      }
+    }
+    if (missingNodes.length > 0 && !fetchRows(missingNodes, found)) {
+      isDisabled = true;
+      // If the prefixes of the stars are the requested ones, the reader continues after its pages.
+      return star.predicates().length == 1
+          && prefixes.length() == Star.TARGET_COLUMN
+          && missingNodes.length == prefixes.count();
+    }
+    rowsByPrefix = found;
+    return true;
+  }
+
+  /** Fills the null elements of {@code found} from the query's cache; returns the missing nodes. */
+  private long[] findRows(Rows[] found) {
+    long[] nodes = prefixes.columns()[nodeColumn];
     LongArrayList missingNodes = new LongArrayList();
     for (int i = prefixIndex; i < found.length; i++) {
-      found[i] = cache.findRows(nodes[i], prefixes.columns()[predicateColumn][i]);
+      if (found[i] == null) {
+        found[i] = cache.findRows(nodes[i], prefixes.columns()[predicateColumn][i]);
+      }
       if (found[i] == null && (missingNodes.isEmpty() || missingNodes.topLong() != nodes[i])) {
         missingNodes.add(nodes[i]);
       }
     }
-    if (missingNodes.isEmpty()) {
-      return found;
-    }
-    reader.recordLookup(prefixes);
-    if (reader.servesPrefixes(prefixes, prefixIndex)) {
-      return null;
-    }
-    long[] fetchedNodes = missingNodes.toLongArray();
+    return missingNodes.toLongArray();
+  }
+
+  /** Fills the null elements of {@code found}, and returns false if one round does not suffice. */
+  private boolean fetchRows(long[] missingNodes, Rows[] found) {
     List<SpanMessages.Page> pages =
         reader.readInOneRound(
-            star.createPrefixes(order, fetchedNodes),
-            level -> cache.addPages(order, star, level.nodes(), List.of(level.page())));
+            star.createPrefixes(order, missingNodes),
+            level -> addStars(level.nodes(), List.of(level.page())));
     if (pages == null) {
-      isDisabled = true;
-      return null;
+      return false;
     }
-    Rows[] fetched = cache.addPages(order, star, fetchedNodes, pages);
+    Rows[] fetched = addStars(missingNodes, pages);
     for (int i = prefixIndex, next = 0; i < found.length; i++) {
       if (found[i] == null) {
-        while (fetchedNodes[next] != nodes[i]) {
+        while (missingNodes[next] != prefixes.columns()[nodeColumn][i]) {
           next++;
         }
         found[i] = fetched[next];
       }
     }
-    return found;
+    return true;
+  }
+
+  private Rows[] addStars(long[] nodes, List<SpanMessages.Page> pages) {
+    Rows[] stars = cache.addPages(order, star, nodes, pages);
+    if (cachedRows != null
+        && nodes.length <= CachedRows.MAX_NODE_COUNT
+        && cachedRows.drawAdmission()) {
+      for (int i = 0; i < nodes.length; i++) {
+        if (!reader.servesNode(nodes[i], star.predicates()[0])) {
+          cachedRows.addStar(order, nodes[i], stars[i]);
+        }
+      }
+    }
+    return stars;
   }
 }

@@ -40,11 +40,10 @@ public final class SubjectStars {
         lookup.setStar(IndexOrder.SPO, addLookup(lookup, subject, Star.NO_PREDICATE));
       } else if (step instanceof LookupStep lookup && lookup.hasPrefix(Pattern.Quad.OBJECT)) {
         int[] operands = lookup.getQuad().operands();
-        if (isDecodedOnly(operands[Pattern.Quad.SUBJECT])) {
-          long[] predicates = {operands[Pattern.Quad.PREDICATE]};
-          lookup.setStar(
-              IndexOrder.POS, new Star(predicates, Star.NO_PREDICATE, false, predicates));
-        }
+        long[] predicates = {operands[Pattern.Quad.PREDICATE]};
+        long[] decoded =
+            isDecodedOnly(operands[Pattern.Quad.SUBJECT]) ? predicates : Buffers.NO_LONGS;
+        lookup.setStar(IndexOrder.POS, new Star(predicates, Star.NO_PREDICATE, false, decoded));
       } else if (step instanceof ClosureStep closure
           && closure.allowsRepetition()
           && closure.getChildren().getFirst().steps().size() == 1
