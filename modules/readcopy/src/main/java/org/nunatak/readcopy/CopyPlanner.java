@@ -25,6 +25,10 @@ import org.nunatak.storage.Key;
  *   <li>its share of those chunks and of the lexicon, and then the densest other chunks;
  *   <li>only the densest chunks.
  * </ol>
+ *
+ * <p>A replica attaches terms to its SPO rows, and a copy has none. So unless the node has the
+ * whole lexicon, the density of an SPO chunk counts the bytes of the terms that the node must then
+ * cache.
  */
 final class CopyPlanner {
   /** An order is copied from this fraction of all lookups on, and dropped below a tenth of it. */
@@ -69,7 +73,7 @@ final class CopyPlanner {
 
   /** {@code random} orders equally useful chunks, so that nodes fetch from different replicas. */
   CopyPlan createPlan(RandomGenerator random) {
-    long lexiconBytes = groups.stream().mapToLong(LexiconGroup::byteCount).sum();
+    long lexiconBytes = sumLexiconBytes();
     long demandedBytes = sumBytes(chunks.stream().filter(CopyPlanner::isDemanded).toList());
     int maximumShareCount = cell.getMaximumShareCount();
     int shareCount = 1;
@@ -102,13 +106,14 @@ final class CopyPlanner {
         remainingBytes -= groups.get(index).byteCount();
       }
     }
+    double termBytesPerSpoByte = shareCount == 1 ? 0 : estimateTermBytesPerSpoByte();
     List<DemandTable.Chunk> candidates = new ArrayList<>(chunks);
     Collections.shuffle(candidates, random);
     candidates.sort(
         Comparator.comparing(
                 (DemandTable.Chunk chunk) -> !(sharesStatements && isOwnShare(chunk, shareCount)))
             .thenComparing(chunk -> !isDemanded(chunk))
-            .thenComparingDouble(chunk -> -computeDensity(chunk)));
+            .thenComparingDouble(chunk -> -computeDensity(chunk, termBytesPerSpoByte)));
     // A chunk without lookups is worth copying only if that makes its whole order local.
     boolean isComplete = sumBytes(chunks) <= remainingBytes;
     List<DemandTable.Chunk> chosen = new ArrayList<>();
@@ -136,11 +141,22 @@ final class CopyPlanner {
   }
 
   /** Lookups arrive at random, so a count is uncertain by about its square root. */
-  private double computeDensity(DemandTable.Chunk chunk) {
+  private double computeDensity(DemandTable.Chunk chunk, double termBytesPerSpoByte) {
     double count = chunk.lookupCount();
     double adjustedCount =
         copied.contains(chunk.span()) ? (count + 2 * Math.sqrt(count)) * REPLACEMENT_RATIO : count;
-    return adjustedCount / Math.max(1, chunk.byteCount());
+    double byteFactor = chunk.span().keyspace() == Keyspace.SPO ? 1 + termBytesPerSpoByte : 1;
+    return adjustedCount / (byteFactor * (double) Math.max(1, chunk.byteCount()));
+  }
+
+  private double estimateTermBytesPerSpoByte() {
+    long spoBytes =
+        sumBytes(chunks.stream().filter(chunk -> chunk.span().keyspace() == Keyspace.SPO).toList());
+    return (double) sumLexiconBytes() / Math.max(1, spoBytes);
+  }
+
+  private long sumLexiconBytes() {
+    return groups.stream().mapToLong(LexiconGroup::byteCount).sum();
   }
 
   private List<DemandTable.Chunk> selectUsedOrders(List<DemandTable.Chunk> allChunks) {

@@ -85,6 +85,15 @@ class CopyPlannerTest {
   }
 
   @Test
+  void chargesSubjectChunksForTheirTermsIfTheLexiconIsNotCopied() {
+    // Each SPO byte needs 2.5 bytes of terms, so 10 lookups in POS are worth 35 in SPO.
+    List<DemandTable.Chunk> chunks = createChunks(Keyspace.SPO, index -> index == 0 ? 40 : 30);
+    chunks.addAll(createChunks(Keyspace.POS, index -> index == 0 ? 10 : 1));
+    CopyPlan plan = createPlan(chunks, 8, 0, CopyPlan.EMPTY, 25);
+    assertThat(plan.chunks()).containsExactly(getSpan(Keyspace.SPO, 0), getSpan(Keyspace.POS, 0));
+  }
+
+  @Test
   void keepsItsChunksUnderNoiseAndFollowsARealShift() {
     Random random = new Random(1);
     CopyPlan plan = createPlan(createChunks(Keyspace.SPO, _ -> 100), 1, 0, CopyPlan.EMPTY, 100);

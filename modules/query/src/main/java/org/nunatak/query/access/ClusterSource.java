@@ -33,21 +33,16 @@ import org.nunatak.storage.KeyInterval;
  */
 public final class ClusterSource implements StatementSource {
 
-  /** Later seeks belong to a large query, which a copy would not spare many messages. */
-  private static final int MAX_SAMPLED_SEEK_COUNT = 32;
-
   private final SpanOperations operations;
   private final long snapshot;
   private final LocalData local;
   private final @Nullable ReadCopies copies;
+  private final @Nullable SeekSampler sampler;
   private final RangeMap rangeMap;
   private final Deadline deadline;
   private final StarCache subjectStars = new StarCache();
   private final StarCache objectStars = new StarCache();
   private final AtomicLong messageCount = new AtomicLong();
-
-  /** A lost update does no harm. */
-  private int sampledSeekCount;
 
   /** The answer for one span. */
   record SpanResult<T>(Span span, T value) {}
@@ -64,6 +59,7 @@ public final class ClusterSource implements StatementSource {
     this.snapshot = read.getTimestamp();
     this.local = new LocalData(read, copyRead);
     this.copies = copies;
+    this.sampler = copies == null ? null : new SeekSampler(copies::recordLookup);
     this.rangeMap = rangeMap;
     this.deadline = deadline;
   }
@@ -96,18 +92,9 @@ public final class ClusterSource implements StatementSource {
   }
 
   private RowReader addSampling(IndexOrder order, RowReader reader) {
-    ReadCopies target = copies;
-    if (target == null || sampledSeekCount >= MAX_SAMPLED_SEEK_COUNT) {
-      return reader;
-    }
-    return new SampledReader(
-        reader,
-        key -> {
-          if (sampledSeekCount < MAX_SAMPLED_SEEK_COUNT) {
-            sampledSeekCount++;
-            target.recordLookup(order, key);
-          }
-        });
+    return sampler != null && sampler.isActive()
+        ? new SampledReader(reader, order, sampler)
+        : reader;
   }
 
   private RowReader openRemoteStarReader(IndexOrder order, Star star) {

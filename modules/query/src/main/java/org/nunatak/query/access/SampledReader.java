@@ -1,27 +1,22 @@
 package org.nunatak.query.access;
 
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.storage.Key;
+import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.KeyInterval;
 
-/** Reports one key of each seek, from which the node chooses its read copies. */
-record SampledReader(RowReader reader, Consumer<Key> keyListener) implements RowReader {
+/** Passes its seeks to the sampler from which the node chooses its read copies. */
+record SampledReader(RowReader reader, IndexOrder order, SeekSampler sampler) implements RowReader {
   @Override
   public void seekPrefixes(Prefixes prefixes, int firstIndex) {
-    if (firstIndex < prefixes.count()) {
-      keyListener.accept(
-          prefixes.getStart(ThreadLocalRandom.current().nextInt(firstIndex, prefixes.count())));
-    }
+    sampler.samplePrefixes(order, prefixes, firstIndex);
     reader.seekPrefixes(prefixes, firstIndex);
   }
 
   @Override
   public void seekIntervals(List<KeyInterval> intervals) {
     if (!intervals.isEmpty()) {
-      keyListener.accept(intervals.getFirst().start());
+      sampler.sampleKey(order, intervals.getFirst().start());
     }
     reader.seekIntervals(intervals);
   }
