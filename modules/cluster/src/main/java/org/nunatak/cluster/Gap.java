@@ -1,6 +1,7 @@
 package org.nunatak.cluster;
 
 import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 
 /**
  * Data that a node must copy from a peer, because the log does not deliver it.
@@ -14,10 +15,10 @@ public record Gap(Span span, long afterTimestamp, long throughPosition) {
   }
 
   /** Encodes the versions that fill the start of this gap. {@code view} must have all of them. */
-  public StoreView.VersionChunk exportVersions(StoreView view, int byteLimit) {
+  public TransferChunk exportChunk(StoreView view, int byteLimit) {
     // A full copy takes all versions, because compaction may have merged older into newer ones.
     long throughTimestamp = afterTimestamp == 0 ? Long.MAX_VALUE : throughPosition;
-    return view.exportVersions(
+    return view.exportChunk(
         span.keyspace().getOrder(), span.interval(), afterTimestamp, throughTimestamp, byteLimit);
   }
 

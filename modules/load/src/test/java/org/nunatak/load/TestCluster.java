@@ -160,6 +160,7 @@ public final class TestCluster implements AutoCloseable {
                   new LoadMethods.NodeList(
                       IntStream.range(0, services.size()).mapToObj(String::valueOf).toList(),
                       index,
+                      List.of(),
                       !cutOffNodes.contains(index)));
         }
         ByteArrayOutputStream request = new ByteArrayOutputStream();

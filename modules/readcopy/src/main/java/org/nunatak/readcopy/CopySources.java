@@ -20,14 +20,15 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 
 /** Both ends of the reads that fill read copies. Replicas answer them on one background thread. */
 final class CopySources {
-  /** Asks for the versions in (afterTimestamp, throughTimestamp] at the start of each span. */
+  /** Asks for the versions in (afterTimestamp, throughTimestamp] at the start of one span. */
   record VersionRequest(long afterTimestamp, long throughTimestamp, int byteLimit) {}
 
-  /** A chunk for each span. The chunks are exact from {@code watermark} on. */
-  record Versions(List<StoreView.VersionChunk> chunks, long watermark) {}
+  /** A chunk that is exact from {@code watermark} on. */
+  record Versions(TransferChunk chunk, long watermark) {}
 
   record LoadRowRequest(long loadId, Span span, int byteLimit) {}
 
@@ -40,8 +41,8 @@ final class CopySources {
 
   record TermFileRequest(long bootId, long number, long offset, int byteCount) {}
 
-  static final RpcMethod<LoadRowRequest, StoreView.VersionChunk> READ_LOAD_ROWS =
-      RpcMethod.ofBulk("copy.readLoadRows", LoadRowRequest.class, StoreView.VersionChunk.class);
+  static final RpcMethod<LoadRowRequest, TransferChunk> READ_LOAD_ROWS =
+      RpcMethod.ofBulk("copy.readLoadRows", LoadRowRequest.class, TransferChunk.class);
   static final RpcMethod<Empty, TermFiles> LIST_TERM_FILES =
       RpcMethod.ofBulk("copy.listTermFiles", Empty.class, TermFiles.class);
   static final RpcMethod<TermFileRequest, byte[]> READ_TERM_FILE =
@@ -87,15 +88,12 @@ final class CopySources {
   }
 
   private Versions readVersions(LocalRead read, List<Span> spans, VersionRequest request) {
-    List<StoreView.VersionChunk> chunks = new ArrayList<>();
-    for (Span span : spans) {
-      Gap gap = new Gap(span, request.afterTimestamp(), request.throughTimestamp());
-      chunks.add(gap.exportVersions(read.getView(), request.byteLimit()));
-    }
-    return new Versions(chunks, context.getState().getWatermark());
+    Gap gap = new Gap(spans.getFirst(), request.afterTimestamp(), request.throughTimestamp());
+    return new Versions(
+        gap.exportChunk(read.getView(), request.byteLimit()), context.getState().getWatermark());
   }
 
-  private StoreView.VersionChunk readLoadRows(LoadRowRequest request) {
+  private TransferChunk readLoadRows(LoadRowRequest request) {
     Span span = request.span();
     return context
         .replica()

@@ -17,7 +17,7 @@ import org.nunatak.cluster.SpanSet;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.DetachedRun;
-import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 
 /**
  * Fetches the copied part of a sealed load before its publication, so that the copies need not stop
@@ -143,9 +143,8 @@ final class LoadPrefetcher implements AutoCloseable {
         _ -> endFetch(load));
   }
 
-  private void storeRows(
-      Load load, LogRecord.StagedSpan staged, Peer source, StoreView.VersionChunk chunk) {
-    pacer.chargeBytes(chunk.data().length);
+  private void storeRows(Load load, LogRecord.StagedSpan staged, Peer source, TransferChunk chunk) {
+    pacer.chargeBytes(chunk.getByteCount());
     Span span = staged.span();
     if (chunk.end().compareTo(span.getEnd()) < 0) {
       load.missingSpans.add(
@@ -153,7 +152,7 @@ final class LoadPrefetcher implements AutoCloseable {
               Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds()));
     }
     Futures.onCompletion(
-        copies.getStore().storeDetachedRun(span.keyspace().getOrder(), chunk.data()),
+        copies.getStore().storeDetachedRun(span.keyspace().getOrder(), chunk),
         context.loop(),
         run -> {
           if (loadsById.containsValue(load)) {

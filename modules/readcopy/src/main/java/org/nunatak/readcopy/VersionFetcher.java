@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Futures;
@@ -13,9 +15,9 @@ import org.nunatak.cluster.Range;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.cluster.Span;
 import org.nunatak.cluster.SpanSet;
-import org.nunatak.gateway.RangeReader;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 
 /**
  * Brings the copied statements in line with a plan, and fills their gaps. Confined to the copy
@@ -42,6 +44,9 @@ final class VersionFetcher {
 
   /** The planned chunks that were not stored when the plan arrived, the most useful first. */
   private final Deque<Span> missingChunks = new ArrayDeque<>();
+
+  /** The nodes that are avoided until some range has no other source. */
+  private final Set<Long> failedSourceIds = new HashSet<>();
 
   private int undemandedChunkCount;
 
@@ -117,31 +122,48 @@ final class VersionFetcher {
   }
 
   private void startFetch(Fetch fetch) {
-    fetches.add(fetch);
     Gap part = fetch.part;
     CopySources.VersionRequest request =
         new CopySources.VersionRequest(
             part.afterTimestamp(), part.throughPosition(), 2 * context.chunkBytes());
+    Range range =
+        context.getState().getRangeMap().findRange(part.span().keyspace(), part.span().getStart());
+    Peer source =
+        context.chooseSource(
+            range.voters().stream().filter(nodeId -> !failedSourceIds.contains(nodeId)).toList());
+    if (source == null) {
+      failedSourceIds.clear();
+      pacer.handleFailure();
+      return;
+    }
+
+    fetches.add(fetch);
     Futures.onCompletion(
-        sources.versions.read(
-            part.throughPosition(), List.of(part.span()), _ -> request, CopyContext.CALL_TIMEOUT),
+        sources.versions.readFrom(
+            source,
+            part.throughPosition(),
+            List.of(part.span()),
+            request,
+            CopyContext.CALL_TIMEOUT),
         context.loop(),
-        replies -> importVersions(fetch, replies.getFirst()),
-        failure -> handleFailure(fetch, StoreException.from(failure)));
+        reply -> importVersions(fetch, reply),
+        failure -> {
+          failedSourceIds.add(source.nodeId());
+          handleFailure(fetch, StoreException.from(failure));
+        });
   }
 
-  /** Takes the reply's first span. If the range was split meanwhile, the rest is fetched again. */
-  private void importVersions(Fetch fetch, RangeReader.Part<CopySources.Versions> reply) {
-    StoreView.VersionChunk chunk = reply.response().chunks().getFirst();
-    Span span = reply.spans().getFirst();
-    pacer.chargeBytes(chunk.data().length);
+  private void importVersions(Fetch fetch, CopySources.Versions reply) {
+    TransferChunk chunk = reply.chunk();
+    Span span = fetch.part.span();
+    pacer.chargeBytes(chunk.getByteCount());
     if (fetch.isCancelled) {
       fetches.remove(fetch);
       return;
     }
-    copies.raiseWatermark(reply.response().watermark());
+    copies.raiseWatermark(reply.watermark());
     Futures.onCompletion(
-        copies.getStore().importVersions(span.keyspace().getOrder(), chunk.data()),
+        copies.getStore().importVersions(span.keyspace().getOrder(), chunk),
         context.loop(),
         _ -> {
           fetches.remove(fetch);

@@ -13,6 +13,7 @@ import org.nunatak.cluster.Span;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 import org.nunatak.term.TermBatch;
 
 /** Serves the copies with which other nodes fill their gaps. */
@@ -59,11 +60,11 @@ final class CopyServer {
     ReplicaContext.ConsistentView opened = context.openView();
     try (StoreView view = opened.view()) {
       checkSource(opened.state(), gap.span(), gap.throughPosition());
-      StoreView.VersionChunk chunk = gap.exportVersions(view, copy.limit().byteCount());
+      TransferChunk chunk = gap.exportChunk(view, copy.limit().byteCount());
       return new ReplicaMethods.CopiedVersions(
           chunk,
           context.getState().cluster().getWatermark(),
-          chargeBytes(copy.limit(), chunk.data().length));
+          chargeBytes(copy.limit(), chunk.getByteCount()));
     }
   }
 

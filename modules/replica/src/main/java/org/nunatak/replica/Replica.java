@@ -26,7 +26,7 @@ import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Key;
 import org.nunatak.storage.KeyInterval;
 import org.nunatak.storage.StoreMaintenance;
-import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 
 /**
  * The storage role of one node: it follows the log, copies what the log does not deliver, reports
@@ -181,7 +181,7 @@ public final class Replica {
   }
 
   /** See {@link StatementStore#exportLoadRows}. Blocking. */
-  public StoreView.VersionChunk exportLoadRows(
+  public TransferChunk exportLoadRows(
       long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
     return context.storage().store.exportLoadRows(loadId, order, interval, byteLimit);
   }

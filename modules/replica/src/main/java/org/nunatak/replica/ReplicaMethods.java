@@ -11,7 +11,7 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.storage.IndexOrder;
 import org.nunatak.storage.Replacement;
 import org.nunatak.storage.StagedSegments;
-import org.nunatak.storage.StoreView;
+import org.nunatak.storage.TransferChunk;
 import org.nunatak.term.TermBatch;
 
 /** The messages that a storage node handles, apart from routed reads. */
@@ -51,11 +51,11 @@ public final class ReplicaMethods {
   record VersionCopy(Gap gap, ChunkLimit limit) {}
 
   /** The versions that fill the start of a gap, which are exact from {@code watermark} on. */
-  record CopiedVersions(StoreView.VersionChunk chunk, long watermark, long delayNanos)
+  record CopiedVersions(TransferChunk chunk, long watermark, long delayNanos)
       implements CopiedChunk {
     @Override
     public long getByteCount() {
-      return chunk.data().length;
+      return chunk.getByteCount();
     }
   }
 

@@ -72,7 +72,7 @@ final class StatementCopy extends RangeCopy {
     importCount++;
     IndexOrder order = part.span().keyspace().getOrder();
     Futures.onCompletion(
-        context.storage().store.importVersions(order, copied.chunk().data()),
+        context.storage().store.importVersions(order, copied.chunk()),
         context.loop(),
         _ -> {
           if (--importCount == 0 && isFetchedCompletely()) {

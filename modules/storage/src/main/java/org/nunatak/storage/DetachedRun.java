@@ -2,21 +2,20 @@ package org.nunatak.storage;
 
 import java.util.List;
 
-/** Rows of a load in a file that no view sees until {@link StatementStore#publishRuns}. */
+/** Rows of a load in files that no view sees until {@link StatementStore#publishRuns}. */
 public final class DetachedRun implements AutoCloseable {
   final IndexOrder order;
 
-  /** One file, or none if there are no rows. */
-  final List<SegmentFile> files;
+  final List<Slice> slices;
 
-  DetachedRun(IndexOrder order, List<SegmentFile> files) {
+  DetachedRun(IndexOrder order, List<Slice> slices) {
     this.order = order;
-    this.files = files;
+    this.slices = slices;
   }
 
-  /** Deletes the file, unless it was published. Call it once. */
+  /** Deletes the files, unless they were published. Call it once. */
   @Override
   public void close() {
-    files.forEach(SegmentFile::release);
+    slices.forEach(slice -> slice.file().release());
   }
 }

@@ -3,11 +3,9 @@ package org.nunatak.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -208,7 +206,7 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
-  public CompletableFuture<Void> importVersions(IndexOrder order, byte[] chunk) {
+  public CompletableFuture<Void> importVersions(IndexOrder order, TransferChunk chunk) {
     StateManager.Task task = states.beginTask(order);
     return directory
         .runTask(() -> importChunk(task, chunk))
@@ -278,7 +276,7 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
-  public StoreView.VersionChunk exportLoadRows(
+  public TransferChunk exportLoadRows(
       long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
     List<SegmentFile> files =
         loads.retainSealedFiles(
@@ -288,32 +286,33 @@ public final class LsmStore implements StatementStore {
                     .filter(file -> Slice.of(file, 0).getBounds().overlaps(interval))
                     .toList());
     try {
-      return VersionCursor.mergeSegments(Lists.transform(files, SegmentFile::getSegment), interval)
-          .encodeChunk(interval.end(), byteLimit, 0);
+      return new ChunkExporter(
+              SegmentIndex.EMPTY.addRun(Slice.ofAll(files, 0)), List.of(), VersionFilter.ALL, 0)
+          .exportChunk(interval, byteLimit);
     } finally {
       files.forEach(SegmentFile::release);
     }
   }
 
   @Override
-  public CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, byte[] chunk) {
-    List<SegmentFile> files = new ArrayList<>();
+  public CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, TransferChunk chunk) {
+    List<Slice> slices = new ArrayList<>();
     return directory
-        .runTask(() -> files.addAll(writeChunk(Segment.verifyReceivedBytes(chunk), chunk)))
-        .thenApply(_ -> new DetachedRun(order, files));
+        .runTask(() -> slices.addAll(chunk.writeSlices(directory)))
+        .thenApply(_ -> new DetachedRun(order, slices));
   }
 
   @Override
   public void publishRuns(List<DetachedRun> runs, long timestamp) {
     for (IndexOrder order : IndexOrder.values()) {
-      List<SegmentFile> files =
+      List<Slice> slices =
           runs.stream()
               .filter(run -> run.order == order)
-              .flatMap(run -> run.files.stream())
-              .sorted(Comparator.comparing(file -> file.getSegment().getKey(0)))
+              .flatMap(run -> run.slices.stream())
+              .map(slice -> new Slice(slice.file(), slice.firstRow(), slice.rowLimit(), timestamp))
               .toList();
-      if (!files.isEmpty()) {
-        states.addRun(order, Slice.ofAll(files, timestamp));
+      if (!slices.isEmpty()) {
+        states.importSlices(order, slices, 0);
       }
     }
     compactor.requestCompaction();
@@ -378,21 +377,13 @@ public final class LsmStore implements StatementStore {
     return new LsmView(states.retainState(), spiller);
   }
 
-  private void importChunk(StateManager.Task task, byte[] chunk) {
-    Segment segment = Segment.verifyReceivedBytes(chunk);
-    List<SegmentFile> files = writeChunk(segment, chunk);
-    Rewrite rewrite = new Rewrite(List.of(), files, List.of(), 0, segment.getCollectedTimestamp());
+  private void importChunk(StateManager.Task task, TransferChunk chunk) {
+    List<Slice> slices = chunk.writeSlices(directory);
     try {
-      states.installImport(task, rewrite);
+      states.installImport(task, slices, chunk.collectedTimestamp());
     } finally {
-      rewrite.releaseFiles();
+      slices.forEach(slice -> slice.file().release());
     }
-  }
-
-  private List<SegmentFile> writeChunk(Segment segment, byte[] chunk) {
-    return segment.getRowCount() == 0
-        ? List.of()
-        : List.of(directory.writeSegment("imported", chunk));
   }
 
   private long countMemtableBytes(boolean includesFrozen) {

@@ -52,13 +52,33 @@ final class LsmView implements StoreView {
       int byteLimit) {
     return selectChanges(order, afterTimestamp, throughTimestamp)
         .openVersionCursor(interval)
-        .encodeChunk(interval.end(), byteLimit, indexes.getCollectedTimestamp());
+        .encodeChunk(
+            new SegmentEncoder(), interval.end(), byteLimit, indexes.getCollectedTimestamp());
+  }
+
+  @Override
+  public TransferChunk exportChunk(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit) {
+    return new ChunkExporter(
+            getIndex(order),
+            memtablesByOrder.get(order.ordinal()),
+            createChangeFilter(afterTimestamp, throughTimestamp),
+            indexes.getCollectedTimestamp())
+        .exportChunk(interval, byteLimit);
   }
 
   /** Selects the versions in (afterTimestamp, throughTimestamp], if all of them still exist. */
   SourceSelector selectChanges(IndexOrder order, long afterTimestamp, long throughTimestamp) {
+    return createSelector(order, createChangeFilter(afterTimestamp, throughTimestamp));
+  }
+
+  private VersionFilter createChangeFilter(long afterTimestamp, long throughTimestamp) {
     checkNotCollected(afterTimestamp > 0 ? afterTimestamp : throughTimestamp);
-    return createSelector(order, new VersionFilter(afterTimestamp, throughTimestamp, false));
+    return new VersionFilter(afterTimestamp, throughTimestamp, false);
   }
 
   @Override

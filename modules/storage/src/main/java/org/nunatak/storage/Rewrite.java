@@ -29,11 +29,6 @@ record Rewrite(
 
   private static List<Slice> createSlices(
       List<SegmentFile> files, List<KeyInterval> droppedIntervals) {
-    List<Slice> slices = Slice.ofAll(files, 0);
-    for (KeyInterval interval : droppedIntervals) {
-      KeyRange range = KeyRange.of(interval);
-      slices = slices.stream().flatMap(slice -> slice.subtract(range).stream()).toList();
-    }
-    return slices;
+    return Slice.subtractIntervals(Slice.ofAll(files, 0), droppedIntervals);
   }
 }

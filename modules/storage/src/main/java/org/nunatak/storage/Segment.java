@@ -243,9 +243,14 @@ final class Segment {
     }
   }
 
+  /** Returns the size of {@code block}, which only a later {@link #copyBlock} verifies. */
+  int getBlockByteCount(int block) {
+    return getBlockOffset(block + 1) - getBlockOffset(block);
+  }
+
   private byte[] copyVerifiedBlock(int block, byte[] buffer) {
     int offset = getBlockOffset(block);
-    int length = getBlockOffset(block + 1) - offset;
+    int length = getBlockByteCount(block);
     if (offset < 0
         || length <= 0
         || length > Math.min(SegmentFormat.MAX_BLOCK_BYTES, prefixesOffset - offset)) {

@@ -82,6 +82,10 @@ public final class SegmentEncoder {
     if ((rowCount & SegmentFormat.BLOCK_MASK) != 0) {
       encodeBlock(rowCount & SegmentFormat.BLOCK_MASK);
     }
+    return assembleSegment(collectedTimestamp);
+  }
+
+  private byte[] assembleSegment(long collectedTimestamp) {
     appendEntry(0, 0, output.position(), 0);
     long[] filter = createFilter();
     int indexOffset = output.position();
@@ -106,6 +110,36 @@ public final class SegmentEncoder {
     appendChecksum(segment, footerOffset);
     resetState();
     return segment.array();
+  }
+
+  /**
+   * Returns a segment of the blocks [firstBlock, blockLimit) of {@code source}, which has one add
+   * per key. The encoder must be empty.
+   */
+  byte[] copyBlocks(Segment source, int firstBlock, int blockLimit, long collectedTimestamp) {
+    source.prefetchBlocks(firstBlock, blockLimit);
+    byte[] buffer = {};
+    Block reader = new Block();
+    for (int block = firstBlock; block < blockLimit; block++) {
+      int byteCount = source.getBlockByteCount(block);
+      buffer = source.copyBlock(block, buffer);
+      int blockOffset = output.position();
+      output = reserveBytes(output, byteCount).put(buffer, 0, byteCount);
+      int firstRow = block << SegmentFormat.BLOCK_SHIFT;
+      rowCount += Math.min(BLOCK_ROW_COUNT, source.getRowCount() - firstRow);
+      firstPrefixCount =
+          source.getPrefixCountBefore(block + 1, 1) - source.getPrefixCountBefore(firstBlock, 1);
+      secondPrefixCount =
+          source.getPrefixCountBefore(block + 1, 2) - source.getPrefixCountBefore(firstBlock, 2);
+      indexBlock(reader.readKey(reader.loadRow(source, firstRow)), blockOffset);
+    }
+
+    int firstRow = firstBlock << SegmentFormat.BLOCK_SHIFT;
+    Rows.copyKey(source.getKey(firstRow).toArray(), 0, firstKey, 0);
+    Rows.copyKey(source.getKey(firstRow + rowCount - 1).toArray(), 0, lastKey, 0);
+    minTimestamp = source.getMinTimestamp();
+    maxTimestamp = source.getMaxTimestamp();
+    return assembleSegment(collectedTimestamp);
   }
 
   int getEncodedByteCount() {
@@ -187,11 +221,18 @@ public final class SegmentEncoder {
     if (rowCount <= BLOCK_ROW_COUNT) {
       Arrays.setAll(firstKey, column -> columns[column].values[0]);
     }
+    indexBlock(
+        new Key(firstValues[0], secondValues[0], thirdValues[0], fourthValues[0]), blockOffset);
+  }
+
+  /** Adds the block at the end of the output to the index. */
+  private void indexBlock(Key blockKey, int blockOffset) {
+    long[] values = blockKey.toArray();
     prefixes = reserveBytes(prefixes, SegmentFormat.PREFIX_BYTES);
-    prefixes.putLong(firstValues[0]).putLong(secondValues[0]);
+    prefixes.putLong(values[0]).putLong(values[1]);
     appendEntry(
-        thirdValues[0],
-        fourthValues[0],
+        values[2],
+        values[3],
         blockOffset,
         Checksums.computeChecksum(output.array(), blockOffset, output.position() - blockOffset)
             ^ ((rowCount - 1) >>> SegmentFormat.BLOCK_SHIFT));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.nunatak.runtime.DamagedReplicaException;
 
 /**
@@ -111,6 +112,23 @@ final class SegmentIndex {
   /** Adds non-empty slices that are in key order and do not overlap each other. */
   SegmentIndex addRun(List<Slice> run) {
     return replaceSlices(List.of(), run);
+  }
+
+  /**
+   * Adds non-empty slices in any order. One that is larger than all rows between its bounds gets a
+   * partition of its own, so that adjacent chunks of a transfer need no compaction.
+   */
+  SegmentIndex importSlices(List<Slice> slices) {
+    List<Partition> result = new ArrayList<>(partitions);
+    for (Slice slice : slices) {
+      KeyInterval bounds = slice.getBounds();
+      Predicate<Partition> isOutnumbered =
+          partition -> partition.clip(bounds).getRowCount() < slice.getRowCount();
+      splitPartition(result, bounds.start(), isOutnumbered);
+      splitPartition(result, bounds.end(), isOutnumbered);
+      insertSlice(result, slice, -1);
+    }
+    return new SegmentIndex(joinPartitions(result), history);
   }
 
   /** Removes whatever remains of {@code inputs}, and adds {@code run} as {@link #addRun} does. */
@@ -259,7 +277,14 @@ final class SegmentIndex {
     int index = Collections.binarySearch(Lists.transform(partitions, Partition::start), firstKey);
     if (index < 0) {
       index = -index - 2;
-      index += splitPartition(partitions, index, slice, index == previousIndex) ? 1 : 0;
+      boolean hasPreviousSlice = index == previousIndex;
+      index +=
+          splitPartition(
+                  partitions,
+                  firstKey,
+                  partition -> hasPreviousSlice || isExtension(partition, slice, firstKey))
+              ? 1
+              : 0;
     }
     for (int row = slice.firstRow(); ; index++) {
       long[] end = getInterval(partitions, index).end().toArray();
@@ -274,17 +299,20 @@ final class SegmentIndex {
     }
   }
 
-  /** Returns whether it has split the partition at the first key of {@code slice}. */
+  /**
+   * Returns whether it has split the partition of {@code key} there, which {@code condition} must
+   * allow.
+   */
   private static boolean splitPartition(
-      List<Partition> partitions, int index, Slice slice, boolean hasPreviousSlice) {
-    Partition partition = partitions.get(index);
-    Key firstKey = slice.getSegment().getKey(slice.firstRow());
+      List<Partition> partitions, Key key, Predicate<Partition> condition) {
+    int index = -Collections.binarySearch(Lists.transform(partitions, Partition::start), key) - 2;
     try {
-      if (!hasPreviousSlice && !isExtension(partition, slice, firstKey)) {
+      if (index < 0 || key.equals(Key.MAX) || !condition.test(partitions.get(index))) {
         return false;
       }
-      Partition left = partition.clip(new KeyInterval(partition.start(), firstKey));
-      partitions.add(index + 1, partition.clip(new KeyInterval(firstKey, Key.MAX)));
+      Partition partition = partitions.get(index);
+      Partition left = partition.clip(new KeyInterval(partition.start(), key));
+      partitions.add(index + 1, partition.clip(new KeyInterval(key, Key.MAX)));
       partitions.set(index, left);
       return true;
     } catch (DamagedReplicaException _) {

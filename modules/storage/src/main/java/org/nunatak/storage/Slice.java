@@ -19,6 +19,16 @@ record Slice(SegmentFile file, int firstRow, int rowLimit, long loadTimestamp) {
     return files.stream().map(file -> of(file, loadTimestamp)).toList();
   }
 
+  /** Returns the non-empty parts of {@code slices} outside {@code intervals}. */
+  static List<Slice> subtractIntervals(List<Slice> slices, List<KeyInterval> intervals) {
+    List<Slice> parts = slices;
+    for (KeyInterval interval : intervals) {
+      KeyRange range = KeyRange.of(interval);
+      parts = parts.stream().flatMap(slice -> slice.subtract(range).stream()).toList();
+    }
+    return parts;
+  }
+
   Segment getSegment() {
     return file.getSegment();
   }

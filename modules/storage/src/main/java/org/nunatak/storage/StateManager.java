@@ -205,11 +205,16 @@ final class StateManager {
     replaceOrder(order, current.withIndex(current.index().replaceHistory(inputs, run)), 0);
   }
 
-  synchronized void installImport(Task task, Rewrite rewrite) {
-    Slice.ofAll(rewrite.currentFiles(), 0).forEach(slice -> prepareSlice(task.order, slice));
-    OrderState current = state.getOrder(task.order);
-    SegmentIndex index = rewrite.applyTo(current.index(), task.droppedIntervals);
-    replaceOrder(task.order, current.withIndex(index), rewrite.collectedTimestamp());
+  synchronized void installImport(Task task, List<Slice> slices, long collectedTimestamp) {
+    importSlices(
+        task.order, Slice.subtractIntervals(slices, task.droppedIntervals), collectedTimestamp);
+  }
+
+  synchronized void importSlices(IndexOrder order, List<Slice> slices, long collectedTimestamp) {
+    slices.forEach(slice -> prepareSlice(order, slice));
+    OrderState current = state.getOrder(order);
+    replaceOrder(
+        order, current.withIndex(current.index().importSlices(slices)), collectedTimestamp);
   }
 
   synchronized void endTask(Task task) {

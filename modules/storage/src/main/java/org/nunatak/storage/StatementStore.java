@@ -69,10 +69,10 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   boolean isFull();
 
   /**
-   * Adds the versions of a chunk from {@link StoreView#exportVersions}. A checkpoint covers them if
-   * it starts after the result completes.
+   * Adds the versions of a chunk from {@link StoreView#exportChunk}. A checkpoint covers them if it
+   * starts after the result completes.
    */
-  CompletableFuture<Void> importVersions(IndexOrder order, byte[] chunk);
+  CompletableFuture<Void> importVersions(IndexOrder order, TransferChunk chunk);
 
   /** Stores a segment of a load, invisible to readers. Idempotent and thread-safe. */
   CompletableFuture<Void> stageSegment(long loadId, long segmentId, IndexOrder order, byte[] data);
@@ -110,11 +110,10 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    * Encodes the rows that a sealed load has in a prefix of {@code interval}. Fails with {@code
    * WRONG_NODE} unless the load is sealed and unpublished. Blocking and thread-safe.
    */
-  StoreView.VersionChunk exportLoadRows(
-      long loadId, IndexOrder order, KeyInterval interval, int byteLimit);
+  TransferChunk exportLoadRows(long loadId, IndexOrder order, KeyInterval interval, int byteLimit);
 
   /** Stores a chunk from {@link #exportLoadRows}, which a restart does not recover. Thread-safe. */
-  CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, byte[] chunk);
+  CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, TransferChunk chunk);
 
   /** Adds the rows of {@code runs}, which do not overlap, at {@code timestamp}. */
   void publishRuns(List<DetachedRun> runs, long timestamp);

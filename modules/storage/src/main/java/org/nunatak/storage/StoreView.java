@@ -29,6 +29,14 @@ public interface StoreView extends AutoCloseable {
       long throughTimestamp,
       int byteLimit);
 
+  /** Like {@link #exportVersions}, for {@link StatementStore#importVersions}. */
+  TransferChunk exportChunk(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit);
+
   /**
    * Estimates the number of statements in {@code interval} without scanning it. The result is exact
    * for compacted data, and 0 only if a snapshot of the newest versions has no statement there.

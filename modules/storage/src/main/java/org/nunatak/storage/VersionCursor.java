@@ -62,8 +62,8 @@ final class VersionCursor {
   /**
    * Encodes the following keys until they reach {@code byteLimit}; the cursor ends at {@code end}.
    */
-  StoreView.VersionChunk encodeChunk(Key end, int byteLimit, long collectedTimestamp) {
-    SegmentEncoder encoder = new SegmentEncoder();
+  StoreView.VersionChunk encodeChunk(
+      SegmentEncoder encoder, Key end, int byteLimit, long collectedTimestamp) {
     while (advance()) {
       if (isNewKey && encoder.getRowCount() > 0 && encoder.getEncodedByteCount() >= byteLimit) {
         return new StoreView.VersionChunk(encoder.finish(collectedTimestamp), Key.of(row, 0));

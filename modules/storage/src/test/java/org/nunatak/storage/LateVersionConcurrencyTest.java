@@ -67,14 +67,14 @@ class LateVersionConcurrencyTest {
     KeyInterval interval =
         new KeyInterval(new Key(first, 0, 0, 0), new Key(first + 1_000, 0, 0, 0));
     try (StoreView view = peer.openView()) {
-      StoreView.VersionChunk chunk =
-          view.exportVersions(
+      TransferChunk chunk =
+          view.exportChunk(
               IndexOrder.SPO,
               interval,
               Math.max(0, timestamp - random.nextInt(50)),
               timestamp + random.nextInt(50),
               1 << 22);
-      store.importVersions(IndexOrder.SPO, chunk.data()).join();
+      store.importVersions(IndexOrder.SPO, chunk).join();
     }
   }
 

@@ -58,6 +58,33 @@ class LsmStoreTest {
   }
 
   @Test
+  void chunksImportedInAnyOrderAreExactAndNeedNoCompaction() {
+    List<Key> keys = createKeys(0, 50_000);
+    loadKeys(7, keys);
+    List<TransferChunk> chunks = new ArrayList<>();
+    Key end = keys.get(49_001);
+    try (StoreView view = store.openView()) {
+      for (Key start = keys.get(1_001); start.compareTo(end) < 0; start = chunks.getLast().end()) {
+        chunks.add(view.exportChunk(ORDER, new KeyInterval(start, end), 0, Long.MAX_VALUE, 2_000));
+      }
+    }
+    assertThat(chunks.stream().flatMap(chunk -> chunk.parts().stream()))
+        .filteredOn(part -> part.firstRow() > 0)
+        .hasSizeGreaterThan(3);
+
+    store.dropInterval(ORDER, new KeyInterval(Key.MIN, Key.MAX));
+    Collections.shuffle(chunks, new Random(1));
+    chunks.forEach(chunk -> simulation.await(store.importVersions(ORDER, chunk)));
+    assertThat(store.getStatistics().meanDepth()).isEqualTo(1);
+    assertThat(readKeys(6)).isEmpty();
+
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    store.close();
+    store = openStore();
+    assertThat(readKeys(7)).isEqualTo(keys.subList(1_001, 49_001));
+  }
+
+  @Test
   void repeatedLoadsShrinkToTheSizeOfAFreshOne() {
     loadKeys(1, createKeys(0, 50_000));
     long freshByteCount = node.getDisk().getUsedBytes();

@@ -174,12 +174,17 @@ final class StoreScenario {
   /** Exports an interval, optionally drops it, and imports it again. */
   private void copyInterval() {
     KeyInterval interval = generateInterval();
-    List<byte[]> chunks = new ArrayList<>();
+    List<TransferChunk> chunks = new ArrayList<>();
     try (StoreView view = store.openView()) {
       for (Key start = interval.start(); start.compareTo(interval.end()) < 0; ) {
-        StoreView.VersionChunk chunk =
-            view.exportVersions(ORDER, new KeyInterval(start, interval.end()), 0, timestamp, 500);
-        chunks.add(chunk.data());
+        TransferChunk chunk =
+            view.exportChunk(
+                ORDER,
+                new KeyInterval(start, interval.end()),
+                0,
+                timestamp,
+                500 << random.nextInt(6));
+        chunks.add(chunk);
         start = chunk.end();
       }
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -108,6 +109,11 @@ public final class BulkLoad implements AutoCloseable {
     preferredNodes.remove(endpoint);
     Collections.shuffle(preferredNodes);
     preferredNodes.addFirst(endpoint);
+    if (nodes.size() > Math.max(SessionPool.MAX_SESSION_COUNT, options.getLoaderCount())) {
+      // Every query and commit waits for the log voters, so they parse only if no other node can.
+      List<LoadConnection> voters = nodeList.voterIndexes().stream().map(nodes::get).toList();
+      preferredNodes.sort(Comparator.comparing(voters::contains));
+    }
     int partLimit =
         Math.clamp(
             Runtime.getRuntime().maxMemory() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);

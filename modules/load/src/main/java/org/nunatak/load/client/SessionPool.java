@@ -27,7 +27,7 @@ import org.nunatak.runtime.StoreException;
  */
 final class SessionPool implements AutoCloseable {
   /** Every session stages a segment for every range, so more of them make segments smaller. */
-  private static final int MAX_SESSION_COUNT = 16;
+  static final int MAX_SESSION_COUNT = 16;
 
   private static final int BUSY_PART_COUNT = 2;
 

@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.cluster.NodeInfo;
 import org.nunatak.cluster.RetryPolicy;
@@ -148,6 +149,11 @@ public final class LoadService implements AutoCloseable {
     return new NodeList(
         Lists.transform(nodes, NodeInfo::httpUrl),
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
+        IntStream.range(0, nodes.size())
+            .filter(index ->
+                gateway.getClusterState().getLogVoters().contains(nodes.get(index).getNodeId()))
+            .boxed()
+            .toList(),
         isNodeReady.getAsBoolean());
   }
 
