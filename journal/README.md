@@ -25,9 +25,11 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Times and users of commits](commit-history.md)
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)
+- [Snapshots in a large cluster](snapshots.md)
 
 ## Cluster
 
+- [Read copies](read-copies.md)
 - [Membership](membership.md)
 - [Recovery without a majority](forced-recovery.md)
 - [Balancing](balancing.md)

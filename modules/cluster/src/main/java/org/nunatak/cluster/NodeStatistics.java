@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.Key;
 
 /** The size and load of one node's filled replicas, reported about once a second. */
-public record NodeStatistics(long nodeId, long usableDiskBytes, List<RangeStatistics> ranges) {
+public record NodeStatistics(
+    long nodeId, long usableDiskBytes, double stolenCpuFraction, List<RangeStatistics> ranges) {
   /**
    * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
    *

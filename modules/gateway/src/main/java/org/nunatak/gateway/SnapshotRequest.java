@@ -4,12 +4,10 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.TermProbe;
 import org.nunatak.rpc.Peer;
@@ -17,9 +15,9 @@ import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Empty;
 
 /**
- * Obtains one current snapshot in one round trip, by probing the leader and other voters at the
- * same time. It starts with the voters that answered first last time, and asks all of them if that
- * is slow.
+ * Obtains one current snapshot in one round trip, by probing the leader or its delegate and other
+ * voters at the same time. It starts with the voters that answered first last time, and asks all of
+ * them if that is slow.
  */
 final class SnapshotRequest {
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(5);
@@ -28,10 +26,10 @@ final class SnapshotRequest {
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /**
-   * A current snapshot, the leader's voters and the majority of them that confirmed it, and the
-   * time that took.
+   * A current snapshot, all voters and those to probe first next time, and the time that the
+   * request took.
    */
-  record Result(long snapshot, List<Peer> voters, List<Peer> quorum, Duration latency) {
+  record Result(long snapshot, List<Peer> voters, List<Peer> nextTargets, Duration latency) {
     static final Result NONE = new Result(0, List.of(), List.of(), Duration.ZERO);
   }
 
@@ -41,12 +39,9 @@ final class SnapshotRequest {
   private volatile @Nullable Cancellable timer;
 
   // Guarded by this. Any answer counts, because every probe was sent after the request began.
-  private final Map<Peer, Long> termsByPeer = new LinkedHashMap<>();
+  private final ProbeAnswers answers = new ProbeAnswers();
   private final Set<Peer> awaitedPeers = new HashSet<>();
   private List<Peer> voters;
-  private TermProbe.@Nullable Leadership leadership;
-  private long leaderTerm;
-  private long leaderId;
 
   private SnapshotRequest(GatewayContext context, List<Peer> voters) {
     this.context = context;
@@ -61,11 +56,11 @@ final class SnapshotRequest {
         Comparators.min(
             FIRST_RETRY_DELAY.plus(previous.latency().multipliedBy(2)),
             LAST_RETRY_DELAY.dividedBy(2));
-    request.probe(previous.quorum(), retryDelay);
+    request.probe(previous.nextTargets(), previous.nextTargets().isEmpty(), retryDelay);
     return request.future;
   }
 
-  private void probe(List<Peer> peers, Duration retryDelay) {
+  private void probe(List<Peer> peers, boolean addsLeader, Duration retryDelay) {
     Peer leader = context.leaderTracker().getLeader();
     if (context.leaderTracker().isCutOff()
         || context.loop().getNanoTime() - startNanos > TIMEOUT.toNanos()) {
@@ -74,7 +69,7 @@ final class SnapshotRequest {
     }
     List<Peer> targets = new ArrayList<>();
     synchronized (this) {
-      if (leader != null && awaitedPeers.add(leader)) {
+      if (addsLeader && leader != null && awaitedPeers.add(leader)) {
         targets.add(leader);
       }
       peers.stream().filter(awaitedPeers::add).forEach(targets::add);
@@ -101,7 +96,7 @@ final class SnapshotRequest {
       }
     }
     if (!future.isDone()) {
-      probe(allVoters, retryDelay);
+      probe(allVoters, true, retryDelay);
     }
   }
 
@@ -121,33 +116,18 @@ final class SnapshotRequest {
     if (answer == null) {
       return null;
     }
-    termsByPeer.merge(peer, answer.term(), Math::min);
-    TermProbe.Leadership answerLeadership = answer.leadership();
-    if (answerLeadership != null && answer.term() > leaderTerm) {
-      leadership = answerLeadership;
-      leaderTerm = answer.term();
-      leaderId = peer.nodeId();
-      voters = answerLeadership.voters();
+    TermProbe.Offer offer = answer.offer();
+    if (offer != null && !voters.containsAll(offer.voters())) {
+      voters = Stream.concat(voters.stream(), offer.voters().stream()).distinct().toList();
     }
-    if (leadership == null) {
-      return null;
-    }
-    int majority = voters.size() / 2 + 1;
-    Set<Long> uncountedIds =
-        voters.stream().map(Peer::nodeId).collect(Collectors.toCollection(HashSet::new));
-    List<Peer> quorum = new ArrayList<>();
-    for (Map.Entry<Peer, Long> entry : termsByPeer.entrySet()) {
-      if (entry.getValue() <= leaderTerm && uncountedIds.remove(entry.getKey().nodeId())) {
-        // The leader is always probed, so it goes first and survives the cut to a majority.
-        quorum.add(entry.getKey().nodeId() == leaderId ? 0 : quorum.size(), entry.getKey());
-      }
-    }
-    return quorum.size() < majority
+    ProbeAnswers.Confirmation confirmation =
+        answers.addAnswer(peer.nodeId(), answer, context.leaderTracker()::isSuspected);
+    return confirmation == null
         ? null
         : new Result(
-            leadership.snapshot(),
-            voters,
-            quorum.subList(0, majority),
+            confirmation.offer().snapshot(),
+            confirmation.offer().voters(),
+            confirmation.nextTargets(),
             Duration.ofNanos(context.loop().getNanoTime() - startNanos));
   }
 }

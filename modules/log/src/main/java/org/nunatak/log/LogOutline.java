@@ -12,6 +12,7 @@ final class LogOutline {
   private long basePosition;
   private EntryId lastId = EntryId.NONE;
   private long lastHash;
+  private volatile long voterChangeBound;
   private volatile Voters latestVoters = Voters.NONE;
 
   /** Forgets all entries, so that the log ends at {@code base}. */
@@ -20,6 +21,7 @@ final class LogOutline {
     votersByPosition.clear();
     lastId = base.lastId();
     lastHash = base.lastHash();
+    voterChangeBound = lastId.position();
     advanceBase(base);
   }
 
@@ -45,6 +47,7 @@ final class LogOutline {
     }
     if (entry.voters() != null) {
       votersByPosition.put(position, entry.voters());
+      voterChangeBound = position;
     }
     latestVoters = votersByPosition.lastEntry().getValue();
     lastId = new EntryId(entry.term(), position);
@@ -98,6 +101,11 @@ final class LogOutline {
    */
   Voters getVoters() {
     return latestVoters;
+  }
+
+  /** See {@link ReplicatedLog#getVoterChangeBound}. */
+  long getVoterChangeBound() {
+    return voterChangeBound;
   }
 
   long getVotersPosition() {

@@ -121,6 +121,19 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getVoterChangeBound() {
+    return store.getOutline().getVoterChangeBound();
+  }
+
+  @Override
+  public void repeatVoters() {
+    Leader leader = member.getLeaderRole();
+    if (leader != null) {
+      leader.appendEntry(Entry.NO_PAYLOAD, store.getOutline().getVoters());
+    }
+  }
+
+  @Override
   public long getFirstPosition() {
     return store.getState().base().lastId().position() + 1;
   }

@@ -63,6 +63,15 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   List<Peer> getLatestVoters();
 
+  /** Returns a position after which this log has no entry that names voters. Thread-safe. */
+  long getVoterChangeBound();
+
+  /**
+   * On the leader, appends an entry that names the current voters again. No change of voters may be
+   * uncommitted.
+   */
+  void repeatVoters();
+
   /** Returns the first retained position. Thread-safe. */
   long getFirstPosition();
 

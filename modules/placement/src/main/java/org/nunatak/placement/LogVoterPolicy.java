@@ -17,7 +17,8 @@ final class LogVoterPolicy {
 
   private LogVoterPolicy() {}
 
-  static List<Long> chooseVoters(ClusterObservation observation, ClusterSettings settings) {
+  static List<Long> chooseVoters(
+      ClusterObservation observation, ClusterSettings settings, Set<Long> avoidedIds) {
     Set<Long> currentVoters = Set.copyOf(observation.getState().getLogVoters());
     List<NodeInfo> candidates = new ArrayList<>();
     List<Long> leavingVoters = new ArrayList<>();
@@ -34,6 +35,7 @@ final class LogVoterPolicy {
     Map<String, Integer> countsByZone = new HashMap<>();
     Comparator<NodeInfo> preference =
         Comparator.comparingInt((NodeInfo node) -> countsByZone.getOrDefault(node.zone(), 0))
+            .thenComparing(node -> avoidedIds.contains(node.getNodeId()))
             .thenComparing(node -> node.getNodeId() != observation.getLeaderId())
             .thenComparing(node -> !currentVoters.contains(node.getNodeId()))
             .thenComparing(node -> !observation.isReachable(node.getNodeId()));

@@ -1,6 +1,7 @@
 package org.nunatak.placement;
 
 import java.util.List;
+import java.util.Set;
 import org.nunatak.cluster.KeySample;
 
 /**
@@ -16,7 +17,7 @@ public interface Placement {
   List<PlacementAction> planActions(ClusterObservation observation);
 
   /** Returns the nodes that should be log voters. */
-  List<Long> chooseLogVoters(ClusterObservation observation);
+  List<Long> chooseLogVoters(ClusterObservation observation, Set<Long> avoidedIds);
 
   /** Announces the data of a load, for which later actions pre-split and scatter ranges. */
   void addLoadSamples(long loadId, List<KeySample> samples);

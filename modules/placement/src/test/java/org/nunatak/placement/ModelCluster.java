@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -121,7 +122,7 @@ final class ModelCluster implements ClusterObservation {
       List<PlacementAction> actions = balancer.planActions(this);
       actionCount += actions.size();
       actions.forEach(this::applyAction);
-      applyRecord(new LogRecord.SetLogVoters(balancer.chooseLogVoters(this)));
+      applyRecord(new LogRecord.SetLogVoters(balancer.chooseLogVoters(this, Set.of())));
     }
   }
 
@@ -280,7 +281,10 @@ final class ModelCluster implements ClusterObservation {
       statisticsByNode.put(
           node.getNodeId(),
           new NodeStatistics(
-              node.getNodeId(), 1L << 42, reportsByNode.getOrDefault(node.getNodeId(), List.of())));
+              node.getNodeId(),
+              1L << 42,
+              0,
+              reportsByNode.getOrDefault(node.getNodeId(), List.of())));
     }
   }
 

@@ -17,10 +17,12 @@ import org.nunatak.cluster.SpanSet;
  */
 record CopyPlan(
     List<Span> chunks,
+    SpanSet statements,
     int demandedChunkCount,
     SpanSet lexicon,
     int lexiconShareCount,
     long lexiconByteLimit,
     boolean isComplete) {
-  static final CopyPlan EMPTY = new CopyPlan(List.of(), 0, SpanSet.EMPTY, 0, 0, false);
+  static final CopyPlan EMPTY =
+      new CopyPlan(List.of(), SpanSet.EMPTY, 0, SpanSet.EMPTY, 0, 0, false);
 }

@@ -67,7 +67,7 @@ final class CopyPlanner {
     this.cell = cell;
     this.previous = previous;
     this.budgetBytes = budgetBytes;
-    copied = SpanSet.of(previous.chunks());
+    copied = previous.statements();
     chunks = selectUsedOrders(allChunks);
   }
 
@@ -123,8 +123,10 @@ final class CopyPlanner {
         remainingBytes -= chunk.byteCount();
       }
     }
+    List<Span> spans = chosen.stream().map(DemandTable.Chunk::span).toList();
     return new CopyPlan(
-        chosen.stream().map(DemandTable.Chunk::span).toList(),
+        spans,
+        SpanSet.of(spans),
         (int) chosen.stream().filter(CopyPlanner::isDemanded).count(),
         SpanSet.of(lexicon),
         shareCount,

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.RangeMap;
@@ -27,6 +28,7 @@ final class CopySelector {
   private static final double STOP_LOOKUP_COUNT = 1;
 
   private static final Duration MEASUREMENT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PLAN_INTERVAL = Duration.ofSeconds(2);
   private static final int MIN_CHUNKS_PER_BUDGET = 256;
   private static final int MAX_CHUNKS_PER_RANGE = 256;
 
@@ -39,6 +41,8 @@ final class CopySelector {
   private double lookupCount;
   private boolean isActive;
   private boolean isMeasuring;
+  private boolean isPlanning;
+  private long nextPlanNanos;
   private long nextMeasurementNanos;
   private long lastUpdateNanos;
 
@@ -48,6 +52,7 @@ final class CopySelector {
     this.rangeByteLimit = rangeByteLimit;
     lastUpdateNanos = context.loop().getNanoTime();
     nextMeasurementNanos = lastUpdateNanos;
+    nextPlanNanos = lastUpdateNanos;
   }
 
   /** Takes the new lookups of {@code sampler}, and returns whether copies are worthwhile. */
@@ -72,7 +77,7 @@ final class CopySelector {
     return isActive;
   }
 
-  /** Returns a plan within {@code budgetBytes}, which is the previous one until sizes are known. */
+  /** Returns the newest plan, and starts to compute one within {@code budgetBytes}. */
   CopyPlan updatePlan(Cell cell, long budgetBytes) {
     List<DemandTable.Chunk> chunks = demand.listChunks();
     boolean isMeasured =
@@ -80,13 +85,31 @@ final class CopySelector {
     if (!isMeasuring && (!isMeasured || context.loop().getNanoTime() - nextMeasurementNanos >= 0)) {
       measureChunks(chunks, budgetBytes);
     }
-    if (isMeasured) {
-      RangeMap rangeMap = context.getState().getRangeMap();
-      plan =
-          new CopyPlanner(chunks, listLexiconGroups(rangeMap), rangeMap, cell, plan, budgetBytes)
-              .createPlan(context.environment().getRandom());
+    if (isMeasured && !isPlanning && context.loop().getNanoTime() - nextPlanNanos >= 0) {
+      startPlanning(chunks, cell, budgetBytes);
     }
     return plan;
+  }
+
+  /** Queries wait for the copy loop, so the plan is computed elsewhere. */
+  private void startPlanning(List<DemandTable.Chunk> chunks, Cell cell, long budgetBytes) {
+    isPlanning = true;
+    RangeMap rangeMap = context.getState().getRangeMap();
+    List<CopyPlanner.LexiconGroup> groups = listLexiconGroups(rangeMap);
+    CopyPlan previous = plan;
+    Futures.onCompletion(
+        CompletableFuture.supplyAsync(
+            () ->
+                new CopyPlanner(chunks, groups, rangeMap, cell, previous, budgetBytes)
+                    .createPlan(context.environment().getRandom()),
+            context.environment().getBackgroundExecutor()),
+        context.loop(),
+        created -> {
+          isPlanning = false;
+          plan = isActive ? created : CopyPlan.EMPTY;
+          nextPlanNanos = context.loop().getNanoTime() + PLAN_INTERVAL.toNanos();
+        },
+        _ -> isPlanning = false);
   }
 
   private List<CopyPlanner.LexiconGroup> listLexiconGroups(RangeMap rangeMap) {

@@ -59,7 +59,7 @@ final class VersionFetcher {
   }
 
   void setPlan(CopyPlan plan) {
-    copies.dropSpans(copies.getCoverage().stored().subtract(SpanSet.of(plan.chunks())).getSpans());
+    copies.dropSpans(copies.getCoverage().stored().subtract(plan.statements()).getSpans());
     SpanSet stored = copies.getCoverage().stored();
     missingChunks.clear();
     undemandedChunkCount = 0;

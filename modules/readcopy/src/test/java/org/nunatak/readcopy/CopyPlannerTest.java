@@ -127,8 +127,10 @@ class CopyPlannerTest {
   }
 
   @Test
-  void dividesTheLookupsOfAChunkAmongItsPieces() {
+  void dividesOnlyTheLookupsOfAMeasuredChunkAmongItsPieces() {
     DemandTable table = new DemandTable();
+    table.addLookups(Keyspace.SPO, getKey(3), 100);
+    table.setSizes(List.of(new CopySources.SpanSize(Span.ofAll(Keyspace.SPO), 30)));
     table.addLookups(Keyspace.SPO, getKey(3), 8);
     Span first = Span.of(Keyspace.SPO, Key.MIN, getKey(5));
     Span second = Span.of(Keyspace.SPO, getKey(5), Key.MAX);

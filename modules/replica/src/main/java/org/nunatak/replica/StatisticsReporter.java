@@ -86,7 +86,11 @@ final class StatisticsReporter {
         .send(
             leader,
             LeaderMethods.REPORT_STATISTICS,
-            new NodeStatistics(context.self().nodeId(), usableBytes, ranges));
+            new NodeStatistics(
+                context.self().nodeId(),
+                usableBytes,
+                context.environment().readStolenCpuFraction(),
+                ranges));
   }
 
   private NodeStatistics.RangeStatistics measureRange(

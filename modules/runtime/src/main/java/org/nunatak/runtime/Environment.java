@@ -26,6 +26,14 @@ public interface Environment {
   /** Returns a thread-safe source of randomness. */
   RandomGenerator getRandom();
 
+  /**
+   * Returns the fraction of its recent demand for CPU time that this machine was denied by its
+   * host. Blocking.
+   */
+  default double readStolenCpuFraction() {
+    return 0;
+  }
+
   default CommitTimer getCommitTimer() {
     return CommitTimer.NONE;
   }

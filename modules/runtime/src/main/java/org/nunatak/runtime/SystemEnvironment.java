@@ -32,6 +32,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final int HALT_EXIT_STATUS = 70;
 
   private final Disk disk;
+  private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
   private final Consumer<Throwable> haltHandler;
   private final List<ThreadEventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isStopped = new AtomicBoolean();
@@ -78,6 +79,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public Executor getBackgroundExecutor() {
     return backgroundExecutor;
+  }
+
+  @Override
+  public double readStolenCpuFraction() {
+    return stolenCpuMeter.readFraction();
   }
 
   @Override

@@ -13,7 +13,7 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * Acknowledges a record once it is committed and a majority of each touched range has fsynced it.
- * The highest acknowledged position is the snapshot that new queries read.
+ * Every later snapshot includes it.
  */
 final class AcknowledgementTracker {
   private static final int PENDING_LIMIT = 20_000;
@@ -49,18 +49,18 @@ final class AcknowledgementTracker {
   /** What {@link NodeTracker#findDurablePosition} has returned during the current pass. */
   private final IdentityHashMap<Range, Long> durablePositions = new IdentityHashMap<>();
 
-  private volatile long snapshot;
+  private final SnapshotIssuer issuer;
 
-  AcknowledgementTracker(CommittedLog committedLog, NodeTracker nodes, CommitTimer timer) {
+  AcknowledgementTracker(
+      CommittedLog committedLog, NodeTracker nodes, SnapshotIssuer issuer, CommitTimer timer) {
     this.committedLog = committedLog;
     this.nodes = nodes;
     this.timer = timer;
-    // An earlier leader may have acknowledged or issued anything up to here.
-    snapshot = committedLog.getHead().position();
+    this.issuer = issuer;
   }
 
   long getSnapshot() {
-    return snapshot;
+    return issuer.getSnapshot();
   }
 
   boolean isOverloaded() {
@@ -91,7 +91,7 @@ final class AcknowledgementTracker {
 
   /** Lets the snapshot pass records that change no statement, so that retention can follow. */
   void advanceSnapshot(long committedPosition) {
-    snapshot = Math.max(snapshot, committedPosition);
+    issuer.tryAdvance(committedPosition);
   }
 
   void expirePending() {
@@ -135,7 +135,9 @@ final class AcknowledgementTracker {
         return false;
       }
     }
-    advanceSnapshot(entry.position);
+    if (!issuer.tryAdvance(entry.position)) {
+      return false;
+    }
     timer.recordPhase(CommitTimer.Phase.REPLICATION, entry.commitNanos - entry.startNanos);
     timer.recordPhase(CommitTimer.Phase.DELIVERY, nodes.getNanoTime() - entry.commitNanos);
     entry.future.complete(entry.result);

@@ -59,7 +59,8 @@ final class HeartbeatSender {
 
   void sendHeartbeats(long snapshot) {
     List<Long> suspectedIds = context.nodes().getSuspectedNodeIds();
-    updateGroups(Set.copyOf(suspectedIds));
+    updateGroups(
+        Sets.union(Set.copyOf(suspectedIds), context.nodes().getContention().getContendedIds()));
     long nowNanos = context.loop().getNanoTime();
     relayedReportNanosByNode
         .values()

@@ -2,6 +2,7 @@ package org.nunatak.sequencer;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
@@ -47,7 +48,7 @@ final class Leadership {
   private final RetentionCoordinator retention;
   private final PlacementRunner placement;
   private final StatusCollector statusCollector;
-  private final long term;
+  private final SnapshotCoordinator snapshots;
   private long incompleteSinceNanos;
   private volatile Phase phase = Phase.POLLING;
   private boolean isAcknowledgementScheduled;
@@ -63,9 +64,10 @@ final class Leadership {
     slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes);
     this.context = context;
+    snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);
     acknowledgements =
-        new AcknowledgementTracker(context.committedLog(), context.nodes(), context.timer());
-    term = context.log().getTerm();
+        new AcknowledgementTracker(
+            context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
     admission = new WriteAdmission(context, acknowledgements);
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
@@ -129,19 +131,13 @@ final class Leadership {
             "handing over the leadership, because this node is slower than the other voters");
         context.log().transferLeadership();
       }
+      snapshots.tick();
     }
   }
 
-  /** Answers a probe. Thread-safe, so that a query does not queue behind the work on commits. */
-  TermProbe createProbe() {
-    TermProbe.Leadership state =
-        isActive()
-            ? new TermProbe.Leadership(
-                acknowledgements.getSnapshot(), context.log().getLatestVoters())
-            : null;
-    // Read last, so that an unchanged term shows that the voters are those of this leadership.
-    long currentTerm = context.log().getTerm();
-    return new TermProbe(currentTerm, currentTerm == term ? state : null);
+  /** See {@link SnapshotCoordinator#createOffer}. */
+  CompletableFuture<TermProbe.Offer> createOffer() {
+    return snapshots.createOffer();
   }
 
   StatusCollector getStatusCollector() {
@@ -167,7 +163,11 @@ final class Leadership {
       phase = Phase.ACTIVE;
       sendHeartbeats();
     }
-    // In a later task, so that all reports that have already arrived share one pass.
+    scheduleAcknowledgements();
+  }
+
+  /** Acknowledges in a later task, so that all reports that have already arrived share one pass. */
+  private void scheduleAcknowledgements() {
     if (!isAcknowledgementScheduled) {
       isAcknowledgementScheduled = true;
       context
@@ -192,6 +192,7 @@ final class Leadership {
 
   void onCommitted(long position) {
     context.appender().onCommitted(position);
+    snapshots.getIssuer().onCommitted();
     acknowledgements.acknowledgeDurable();
   }
 
@@ -200,6 +201,7 @@ final class Leadership {
     slowNodes.stopWatching();
     StoreException failure =
         new StoreException(StoreException.Code.TIMEOUT, "the leader changed during the request");
+    snapshots.getIssuer().close(failure);
     admission.close(failure);
     context.appender().close(failure);
     acknowledgements.close(failure);

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,6 +37,7 @@ final class NodeTracker implements ClusterObservation {
   private Set<Long> silentNodeIds = Set.of();
 
   private boolean hearsFromMajority = true;
+  private final HostContention contention = new HostContention();
 
   NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
     this.loop = loop;
@@ -63,6 +65,8 @@ final class NodeTracker implements ClusterObservation {
   void refresh() {
     Set<Long> silent = Set.copyOf(findSilentNodes(REACHABILITY_TIMEOUT));
     silentNodeIds = silent;
+    contention.setStolenFractions(
+        Maps.transformValues(statisticsByNode, NodeStatistics::stolenCpuFraction));
     hearsFromMajority = isMajority(nodeId -> !silent.contains(nodeId));
     for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
@@ -86,6 +90,10 @@ final class NodeTracker implements ClusterObservation {
 
   boolean hearsFromMajority() {
     return hearsFromMajority;
+  }
+
+  HostContention getContention() {
+    return contention;
   }
 
   boolean hasSilentNodes() {

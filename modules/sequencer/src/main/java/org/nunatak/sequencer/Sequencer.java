@@ -46,6 +46,7 @@ public final class Sequencer implements AutoCloseable {
   private final SnapshotHistory history;
   private final ReplicatedLog log;
   private final LogServer logServer;
+  private final SnapshotDelegate snapshotDelegate;
   private final TailServer tailServer;
   private final CommitTimer timer;
   private final HistoryServer historyServer;
@@ -79,6 +80,7 @@ public final class Sequencer implements AutoCloseable {
     this.self = self;
     timer = environment.getCommitTimer();
     this.settings = settings;
+    snapshotDelegate = new SnapshotDelegate(environment.getRandom());
     wallClock = environment::getEpochMillis;
     history = new SnapshotHistory(settings.retention());
 
@@ -119,17 +121,29 @@ public final class Sequencer implements AutoCloseable {
     log.close();
   }
 
-  private TermProbe createProbe() {
+  private CompletableFuture<TermProbe> answerProbe() {
     Leadership current = leadership;
-    return current == null ? new TermProbe(log.getTerm(), null) : current.createProbe();
+    return current != null && current.isActive()
+        ? current.createOffer().thenApply(this::createProbe)
+        : CompletableFuture.completedFuture(createProbe(snapshotDelegate.getOffer()));
+  }
+
+  /** An unchanged term shows that the voters in {@code offer} are those of its leadership. */
+  private TermProbe createProbe(TermProbe.@Nullable Offer offer) {
+    long term = log.getTerm();
+    return new TermProbe(
+        term, log.getVoterChangeBound(), offer != null && offer.term() == term ? offer : null);
   }
 
   private void registerHandlers() {
     transport.register(LogFetch.METHOD, Runnable::run, logServer::handleFetch);
     LogStreamServer.register(loop, transport, LogStream.TO_RELAY, tailServer::handleFetch);
     LogStreamServer.register(loop, transport, LogStream.FROM_VOTER, logServer::handleFetch);
+    transport.register(TermProbe.METHOD, Runnable::run, _ -> answerProbe());
     transport.register(
-        TermProbe.METHOD, Runnable::run, _ -> CompletableFuture.completedFuture(createProbe()));
+        SnapshotDelegate.UPDATE,
+        Runnable::run,
+        update -> CompletableFuture.completedFuture(snapshotDelegate.handleUpdate(update)));
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));

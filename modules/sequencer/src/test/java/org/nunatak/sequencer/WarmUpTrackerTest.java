@@ -94,6 +94,7 @@ final class WarmUpTrackerTest implements ClusterObservation {
     return new NodeStatistics(
         nodeId,
         0,
+        0,
         List.of(new NodeStatistics.RangeStatistics(SPAN, 0, 0, null, readWork, List.of())));
   }
 }

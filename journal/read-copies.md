@@ -1,0 +1,33 @@
+# Read copies
+
+## Problem
+
+On 48 machines with 500 million triples (cf78d3c, 2 ms round trip), a query made 3.96 sequential rounds of reads. At
+4,000 queries/s beside 2,000 commits/s its p50 was 31 ms and its p99 76 ms, while an empty request took 2.7 and 10. All figures
+here are single runs.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who decides | Each node, from its own sampled lookups | Non-voting replicas in the range map: term batches and loads waited for them, and the balancer never rested |
+| Where statements go | A second store with its own loop, without a write-ahead log | The replica's store: a slow copy would delay acknowledgements |
+| Lexicon | The replicas' files as they are, and a cache of the log's recent terms | Interning the terms again, which repairs do at 21 MiB/s |
+| Restart | Delete the copies | Keeping them needs proof that they belong to the current history, which `recover` and a restore can replace. Not built |
+| Loads | Fetch sealed rows before the publication, which waits at most a sixth of the load's duration | Publishing at once: every query then returns to the replicas until the rows have arrived. So a load does wait for copies, but for a bounded time |
+
+With complete copies and no commits (9038760), a query made no read round: p50 6.2 ms, p99 18. With the statements but not
+the lexicon copied, it was 11.3 and 38.
+
+## What went wrong
+
+- **Copies stopped serving when commits paused.** Their watermark followed the log position, and records that change no
+  statement leave the snapshot behind that. A closed loop on 24 machines got 17,000 queries/s, and 45,000 after the fix.
+- **Lexicon files were fetched at the fill rate for ever.** A merge on a replica makes a large file with a few new terms. During a
+  load of 300,000 triples/s each node received 35 to 100 MB/s. Files of shards that are already copied now have a slower pacer.
+- **Filling encoded every row again**, at 30 MB/s on the same thread that served lexicon files, and chunks that arrived in random
+  order shared partitions and were compacted. 2.6 GB took 110 s. Transfers now carry stored blocks, and a chunk gets its own
+  partition: 8.5 GB took 150 s. Moves and repairs use the same transfer.
+- **The first lookups made a whole order look demanded**, because they were shared among all chunks of its first measurement.
+- **Planning ran on the loop that queries wait for**, over 20 ms every second with 1,000 chunks.
+- **Log voters served fills and parsed loads.** The leader sent up to 53 MB/s, and snapshots took twice as long.
