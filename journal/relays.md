@@ -104,10 +104,28 @@ cost nothing, and no node has read copies, so these runs compare designs and do 
 | 4,000/s direct, 10,000/s relayed | 137; 214 | 66; 108 |
 | Rounds of 7.5 ms (chosen): 2,000/s direct, 10,000/s relayed | 53; 81 | 49; 82 |
 
-The relay adds two hops and a wait, so the leader asks for it only above about 3,000 commits/s. A slow leader would gain
-from it earlier. The relay forwards each commit as a call of its own, in the packet of its reports: one call for the whole
+The relay adds two hops and a wait, so the leader asks for it only above 32 entries per round. The first rule was 6,000 entries per second,
+which never relieved a leader that was slow at 2,000 commits/s. The relay forwards each commit as a call of its own, in the packet of its reports: one call for the whole
 batch would make every commit wait for the slowest range of the others. Batching at the gateways instead was not
 built; for 3,000 packets/s it would hold a commit for up to 11 ms on 48 nodes, and 47 ms on 200.
+
+## One round in flight
+
+On 48 machines the leader's machine saturated at 20,000 to 24,000 packets/s. Raft then took longer than the interval,
+so rounds overlapped, each needed a separate commit notice, and a slower leader sent no fewer packets. A round now waits for
+the commit of the previous one, for up to four intervals.
+
+| 48 simulated nodes, 2,000 direct commits/s: p50; p99; packets/s at the leader | 50 us per packet | 100 us |
+|---|---|---|
+| Before | 17.9; 21.0; 12,600 | 33.2; 41.8; 9,800 |
+| One round in flight | 19.0; 22.6; 10,000 | 23.9; 31.6; 8,700 |
+| A voter's report waits for the packet of its Raft acknowledgement | 17.7; 20.6; 11,300 | 31.1; 41.1; 9,800 |
+| 3 relays in place of 6 | 17.8; 21.0; 12,200 | 31.6; 38.3; 9,900 |
+| The first two (chosen) | 19.0; 22.5; 9,300 | 22.9; 29.3; 8,300 |
+| All three | 19.2; 22.7; 8,100 | 22.5; 28.3; 7,900 |
+
+A fast leader pays 1 ms. Three relays were not kept: each would send the whole log to 14 nodes with read copies,
+which these runs do not have.
 
 ## Snapshots
 

@@ -20,7 +20,7 @@ import java.time.Duration;
  * @param copyBytesPerSecond the rate at which a node receives, and sends, copies of ranges that are
  *     not urgent; 0 is no limit. Each node applies its own value
  * @param relayThreshold the node count above which the cluster uses relays
- * @param directEntryRate the log entries per second above which commits travel through the relays
+ * @param directRoundSize the log entries per round above which commits travel through the relays
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -34,13 +34,13 @@ public record ClusterSettings(
     long localCopyByteLimit,
     long copyBytesPerSecond,
     int relayThreshold,
-    int directEntryRate) {
+    int directRoundSize) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
   private static final int DEFAULT_RELAY_THRESHOLD = 16;
 
   /** A commit with new terms takes two entries. */
-  private static final int DEFAULT_DIRECT_ENTRY_RATE = 6_000;
+  private static final int DEFAULT_DIRECT_ROUND_SIZE = 32;
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -75,6 +75,6 @@ public record ClusterSettings(
         DEFAULT_LOCAL_COPY_BYTE_LIMIT,
         DEFAULT_COPY_BYTES_PER_SECOND,
         DEFAULT_RELAY_THRESHOLD,
-        DEFAULT_DIRECT_ENTRY_RATE);
+        DEFAULT_DIRECT_ROUND_SIZE);
   }
 }

@@ -14,6 +14,12 @@ final class RoundPacer {
   /** After this time a round starts although the previous one is not committed. */
   private static final long MAX_INTERVAL_NANOS = 2_000_000;
 
+  /**
+   * Where rounds are spaced to save messages, one waits this many intervals for the commit of the
+   * previous one. It then announces that commit, and a slow leader sends fewer (journal/relays.md).
+   */
+  private static final int COMMIT_WAIT_FACTOR = 4;
+
   /** Writers count as concurrent for this many rounds after one had to wait for another. */
   private static final int PACED_ROUND_COUNT = 4;
 
@@ -52,8 +58,8 @@ final class RoundPacer {
     if (isIdle && pacedRoundsLeft == 0) {
       return 0;
     }
-    return roundStartNanos
-        + (isIdle || hasNewCommit ? intervalNanos : Math.max(intervalNanos, MAX_INTERVAL_NANOS))
-        - nowNanos;
+    long overlapNanos =
+        defersCommitNotices() ? COMMIT_WAIT_FACTOR * intervalNanos : MAX_INTERVAL_NANOS;
+    return roundStartNanos + (isIdle || hasNewCommit ? intervalNanos : overlapNanos) - nowNanos;
   }
 }

@@ -65,7 +65,7 @@ final class EngineCluster implements AutoCloseable {
         0,
         ClusterSettings.DEFAULTS.copyBytesPerSecond(),
         defaults.relayThreshold(),
-        ClusterSettings.DEFAULTS.directEntryRate());
+        ClusterSettings.DEFAULTS.directRoundSize());
   }
 
   static Query parseQuery(String text) {

@@ -13,6 +13,7 @@ import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.LogStream;
 import org.nunatak.cluster.LogSubscription;
+import org.nunatak.cluster.Pacing;
 import org.nunatak.cluster.ProgressReport;
 import org.nunatak.cluster.RelayMethods;
 import org.nunatak.cluster.SpanSet;
@@ -85,7 +86,7 @@ public final class Replica {
             LogStream.TO_REPLICA,
             follower);
     bootId = environment.getRandom().nextLong();
-    writer.setProgressListener(this::reportNewProgress);
+    writer.setProgressListener(this::handleProgress);
     new CopyServer(context, copyLimits, this::isUnderPressure).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
@@ -216,6 +217,18 @@ public final class Replica {
     context.writer().tick();
     subscription.tick();
     filler.tick();
+  }
+
+  /**
+   * A voter is two hops ahead of a relay's members, so its report can wait for Raft's next packet.
+   */
+  private void handleProgress() {
+    int relayCount = context.leaderTracker().getRelayCount();
+    if (relayCount > 0 && getClusterState().getLogVoters().contains(context.self().nodeId())) {
+      context.loop().schedule(Pacing.getInterval(relayCount), this::reportNewProgress);
+    } else {
+      reportNewProgress();
+    }
   }
 
   /** The last report may have gone to a relay that has failed. */

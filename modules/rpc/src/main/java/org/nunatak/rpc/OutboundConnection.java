@@ -63,9 +63,7 @@ final class OutboundConnection extends Connection {
     }
     isAwaitingAnswer = true;
     RequestWindow currentWindow = window;
-    if (frame.kind() != Frame.Kind.CALL) {
-      writer.addFrame(frame);
-    } else if (currentWindow == null) {
+    if (currentWindow == null || frame.kind() != Frame.Kind.CALL) {
       writer.addCoalescedFrame(frame);
     } else {
       writer.queueFrame(frame);

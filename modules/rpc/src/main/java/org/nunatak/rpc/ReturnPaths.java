@@ -41,7 +41,7 @@ final class ReturnPaths {
         || !path.writer().hasCapacity()) {
       return false;
     }
-    path.writer().addFrame(frame);
+    path.writer().addCoalescedFrame(frame);
     return true;
   }
 }

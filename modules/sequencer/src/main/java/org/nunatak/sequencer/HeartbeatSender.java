@@ -42,6 +42,7 @@ final class HeartbeatSender {
   private ClusterState groupedState = ClusterState.EMPTY;
   private long groupingNanos;
   private long lastPosition;
+  private long roundCount;
 
   HeartbeatSender(
       Peer self, Transport transport, LeaderContext context, SlowNodeDetector slowNodes) {
@@ -51,6 +52,11 @@ final class HeartbeatSender {
     this.context = context;
     startNanos = context.loop().getNanoTime();
     lastPosition = context.committedLog().getHead().position();
+  }
+
+  /** Records that a round of the log has been committed. */
+  void recordRound() {
+    roundCount++;
   }
 
   void recordRelayedReport(long nodeId) {
@@ -66,10 +72,11 @@ final class HeartbeatSender {
         .values()
         .removeIf(nanos -> nowNanos - nanos > RELAY_SILENCE_TIMEOUT.toNanos());
     long position = context.committedLog().getHead().position();
-    long entryRate =
-        (position - lastPosition)
-            * Duration.ofSeconds(1).dividedBy(LeaderTracker.HEARTBEAT_INTERVAL);
+    // Rounds grow when commits are frequent, and when the leader is slow.
+    boolean relaysCommits =
+        position - lastPosition > roundCount * context.settings().directRoundSize();
     lastPosition = position;
+    roundCount = 0;
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -78,7 +85,7 @@ final class HeartbeatSender {
             snapshot,
             suspectedIds,
             groups.size(),
-            entryRate > context.settings().directEntryRate(),
+            relaysCommits,
             null,
             false);
     for (List<Peer> group : groups) {

@@ -191,6 +191,7 @@ final class Leadership {
   }
 
   void onCommitted(long position) {
+    heartbeats.recordRound();
     context.appender().onCommitted(position);
     snapshots.getIssuer().onCommitted();
     acknowledgements.acknowledgeDurable();

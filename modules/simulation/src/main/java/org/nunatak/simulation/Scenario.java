@@ -32,7 +32,7 @@ record Scenario(
   private static final Duration LONG_RETENTION = Duration.ofDays(1);
   private static final long LARGE_LOG_BYTES = 1L << 30;
   private static final int SMALL_RELAY_THRESHOLD = 6;
-  private static final int SMALL_DIRECT_ENTRY_RATE = 30;
+  private static final int SMALL_DIRECT_ROUND_SIZE = 1;
 
   /** Draws a cluster of up to 15 nodes with tiny limits. */
   static Scenario createSmall(long seed) {
@@ -52,7 +52,7 @@ record Scenario(
             Choices.pick(random, List.of(0L, 8L << 10, 128L << 10, 1L << 30, 1L << 30)),
             Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)),
             SMALL_RELAY_THRESHOLD,
-            SMALL_DIRECT_ENTRY_RATE);
+            SMALL_DIRECT_ROUND_SIZE);
     return new Scenario(
         seed,
         nodeCount,

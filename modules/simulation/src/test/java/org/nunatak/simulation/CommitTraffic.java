@@ -91,7 +91,7 @@ final class CommitTraffic {
             defaults.localCopyByteLimit(),
             0,
             defaults.relayThreshold(),
-            defaults.directEntryRate());
+            defaults.directRoundSize());
     context = RunContext.create(Scenario.createLarge(seed, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     random = context.getRandom();

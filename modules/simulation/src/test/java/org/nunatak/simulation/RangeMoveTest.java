@@ -127,7 +127,7 @@ final class RangeMoveTest {
             0,
             bytesPerSecond,
             defaults.relayThreshold(),
-            ClusterSettings.DEFAULTS.directEntryRate());
+            ClusterSettings.DEFAULTS.directRoundSize());
     context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
     simulation = context.simulation();
     Checkers checkers = Checkers.start(context);

@@ -240,7 +240,7 @@ class DifferentialTest {
         copyByteLimit,
         defaults.copyBytesPerSecond(),
         defaults.relayThreshold(),
-        ClusterSettings.DEFAULTS.directEntryRate());
+        ClusterSettings.DEFAULTS.directRoundSize());
   }
 
   private void assertNoDifferences() {

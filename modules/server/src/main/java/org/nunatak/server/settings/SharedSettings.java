@@ -402,7 +402,7 @@ public final class SharedSettings {
         Objects.requireNonNullElse(maximumLocalCopyBytes, budget.getHeapBytes() * 8 / 3),
         maximumCopyBytesPerSecond,
         relayThreshold,
-        ClusterSettings.DEFAULTS.directEntryRate());
+        ClusterSettings.DEFAULTS.directRoundSize());
   }
 
   /** Reads the files that {@code jsonld-contexts} lists, which are relative to it. */
