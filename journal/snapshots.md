@@ -53,3 +53,7 @@ time, by waiting for the confirmation of what it last sent, so it is the hedge f
 
 Timer lateness would need no operating system's help, but leading raises it, so the role would circulate. The withheld
 fraction of the demanded CPU time (steal) hardly depends on the role. It does not reveal a processor that is merely slower.
+
+Commit f18f711 also replaced log voters on such hosts. But steal moves: of the four worst machines, three were ordinary 25 minutes
+later, and others had taken their place. A new voter copies the whole log and a new leader runs uncompiled code, which is too much to pay that
+often. Only relays and the delegate, which change in milliseconds, follow the signal now.

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.KeySample;
@@ -93,8 +92,8 @@ public final class Balancer implements Placement {
   }
 
   @Override
-  public List<Long> chooseLogVoters(ClusterObservation observation, Set<Long> avoidedIds) {
-    return LogVoterPolicy.chooseVoters(observation, settings, avoidedIds);
+  public List<Long> chooseLogVoters(ClusterObservation observation) {
+    return LogVoterPolicy.chooseVoters(observation, settings);
   }
 
   @Override

@@ -17,8 +17,7 @@ final class LogVoterPolicy {
 
   private LogVoterPolicy() {}
 
-  static List<Long> chooseVoters(
-      ClusterObservation observation, ClusterSettings settings, Set<Long> avoidedIds) {
+  static List<Long> chooseVoters(ClusterObservation observation, ClusterSettings settings) {
     Set<Long> currentVoters = Set.copyOf(observation.getState().getLogVoters());
     List<NodeInfo> candidates = new ArrayList<>();
     List<Long> leavingVoters = new ArrayList<>();
@@ -35,7 +34,6 @@ final class LogVoterPolicy {
     Map<String, Integer> countsByZone = new HashMap<>();
     Comparator<NodeInfo> preference =
         Comparator.comparingInt((NodeInfo node) -> countsByZone.getOrDefault(node.zone(), 0))
-            .thenComparing(node -> avoidedIds.contains(node.getNodeId()))
             .thenComparing(node -> node.getNodeId() != observation.getLeaderId())
             .thenComparing(node -> !currentVoters.contains(node.getNodeId()))
             .thenComparing(node -> !observation.isReachable(node.getNodeId()));

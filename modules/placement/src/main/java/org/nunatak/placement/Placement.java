@@ -1,7 +1,6 @@
 package org.nunatak.placement;
 
 import java.util.List;
-import java.util.Set;
 import org.nunatak.cluster.KeySample;
 
 /**
@@ -17,7 +16,7 @@ public interface Placement {
   List<PlacementAction> planActions(ClusterObservation observation);
 
   /** Returns the nodes that should be log voters. */
-  List<Long> chooseLogVoters(ClusterObservation observation, Set<Long> avoidedIds);
+  List<Long> chooseLogVoters(ClusterObservation observation);
 
   /** Announces the data of a load, for which later actions pre-split and scatter ranges. */
   void addLoadSamples(long loadId, List<KeySample> samples);

@@ -122,7 +122,7 @@ final class ModelCluster implements ClusterObservation {
       List<PlacementAction> actions = balancer.planActions(this);
       actionCount += actions.size();
       actions.forEach(this::applyAction);
-      applyRecord(new LogRecord.SetLogVoters(balancer.chooseLogVoters(this, Set.of())));
+      applyRecord(new LogRecord.SetLogVoters(balancer.chooseLogVoters(this)));
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the nodes whose hosts withhold much more CPU time than most. Such a node delays the whole
- * cluster if it is a log voter or a relay.
+ * cluster if it is a relay or issues snapshots.
  */
 final class HostContention {
   /**

@@ -2,7 +2,6 @@ package org.nunatak.sequencer;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,12 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Adds, updates and decommissions members, and keeps the log voters as placement chooses. */
 final class MembershipCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipCoordinator.class);
-
-  /**
-   * A new voter copies the log from the leader, so a slow voter is replaced only while the log is
-   * short.
-   */
-  private static final long OPTIONAL_COPY_BYTE_LIMIT = 256L << 20;
 
   private final LeaderContext context;
 
@@ -116,29 +109,14 @@ final class MembershipCoordinator {
     context
         .log()
         .setTargetVoters(
-            chooseVoters().stream()
+            context.placement().chooseLogVoters(context.nodes()).stream()
                 .map(nodeId -> requireNonNull(context.getState().findNode(nodeId)).peer())
                 .toList());
   }
 
   boolean areLogVotersSettled() {
-    return Set.copyOf(chooseVoters()).equals(Set.copyOf(context.getState().getLogVoters()));
-  }
-
-  /**
-   * Only in a large cluster are the voters so busy, and so few, that their hosts are worth
-   * choosing.
-   */
-  private List<Long> chooseVoters() {
-    Set<Long> avoidedIds = new HashSet<>();
-    if (context.getState().getNodes().size() > context.settings().relayThreshold()) {
-      avoidedIds.addAll(context.nodes().getContention().getContendedIds());
-    }
-    if (context.committedLog().getRetainedBytes() > OPTIONAL_COPY_BYTE_LIMIT
-        || context.nodes().hasSilentNodes()) {
-      avoidedIds.removeAll(getVoterIds());
-    }
-    return context.placement().chooseLogVoters(context.nodes(), avoidedIds);
+    return Set.copyOf(context.placement().chooseLogVoters(context.nodes()))
+        .equals(Set.copyOf(context.getState().getLogVoters()));
   }
 
   private List<Long> getVoterIds() {

@@ -74,8 +74,9 @@ final class SnapshotCoordinator implements SnapshotIssuer.Host {
     double entryRate = (getCommittedPosition() - lastCheckPosition) * 1e9 / elapsedNanos;
     lastCheckNanos += elapsedNanos;
     lastCheckPosition = getCommittedPosition();
-    if (issuer.getDelegate() == null
-        && context.getState().getNodes().size() > context.settings().relayThreshold()
+    Peer delegate = issuer.getDelegate();
+ if (delegate != null) { if (isContended(delegate) && chooseDelegate().filter(peer -> !isContended(peer)).isPresent()) { issuer.revokeDelegation(); } }
+ else if ( context.getState().getNodes().size() > context.settings().relayThreshold()
         && entryRate > DELEGATION_RATE_FRACTION * context.settings().directEntryRate()) {
       chooseDelegate()
           .ifPresent(peer -> {
@@ -86,7 +87,9 @@ final class SnapshotCoordinator implements SnapshotIssuer.Host {
     }
   }
 
-  private Optional<Peer> chooseDelegate() {
+  private boolean isContended(Peer peer) { return context.nodes().getContention().getContendedIds().contains(peer.nodeId()); }
+
+private Optional<Peer> chooseDelegate() {
     NodeTracker nodes = context.nodes();
     List<Long> suspectedIds = nodes.getSuspectedNodeIds();
     return context.log().getLatestVoters().stream()

@@ -1,7 +1,6 @@
 package org.nunatak.simulation;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.nunatak.cluster.KeySample;
@@ -53,8 +52,8 @@ final class RandomPlacement implements Placement {
   }
 
   @Override
-  public List<Long> chooseLogVoters(ClusterObservation observation, Set<Long> avoidedIds) {
-    return placement.chooseLogVoters(observation, avoidedIds);
+  public List<Long> chooseLogVoters(ClusterObservation observation) {
+    return placement.chooseLogVoters(observation);
   }
 
   @Override
