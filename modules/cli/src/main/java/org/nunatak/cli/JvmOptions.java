@@ -80,8 +80,10 @@ final class JvmOptions {
     if (shouldPreTouch(heapBytes, localNodeCount, machineBytes)) {
       return List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
     }
-    // ZGC allocates the pages of the initial heap even without touching them.
-    return List.of("-Xms" + (Math.min(heapBytes, LARGE_HEAP_BYTES) >> 20) + "m");
+    // A heap this large competes with the page cache, so it exceeds this size only while it must.
+long softLimitMebibytes = (heapBytes < LARGE_HEAP_BYTES ? heapBytes : heapBytes * 3 / 5) >> 20;
+// ZGC allocates the pages of the initial heap even without touching them.
+return List.of("-Xms" + Math.min(softLimitMebibytes, LARGE_HEAP_BYTES >> 20) + "m", "-XX:SoftMaxHeapSize=" + softLimitMebibytes + "m");
   }
 
   private static long readMappingLimit() {
@@ -120,6 +122,6 @@ final class JvmOptions {
     return heapBytes < LARGE_HEAP_BYTES || 2 * (heapBytes >> 20) + FILE_MAPPING_COUNT > mappingLimit
         ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
         // Most kernels offer no huge pages for shared memory, which is not worth a warning.
-        : List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-Xlog:pagesize=off:stderr");
+        : List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=30", "-Xlog:pagesize=off:stderr");
   }
 }
