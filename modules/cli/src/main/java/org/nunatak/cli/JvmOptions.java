@@ -81,9 +81,11 @@ final class JvmOptions {
       return List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
     }
     // A heap this large competes with the page cache, so it exceeds this size only while it must.
-long softLimitMebibytes = (heapBytes < LARGE_HEAP_BYTES ? heapBytes : heapBytes * 3 / 5) >> 20;
-// ZGC allocates the pages of the initial heap even without touching them.
-return List.of("-Xms" + Math.min(softLimitMebibytes, LARGE_HEAP_BYTES >> 20) + "m", "-XX:SoftMaxHeapSize=" + softLimitMebibytes + "m");
+    long softLimitMebibytes = (heapBytes < LARGE_HEAP_BYTES ? heapBytes : heapBytes * 3 / 5) >> 20;
+    // ZGC allocates the pages of the initial heap even without touching them.
+    return List.of(
+        "-Xms" + Math.min(softLimitMebibytes, LARGE_HEAP_BYTES >> 20) + "m",
+        "-XX:SoftMaxHeapSize=" + softLimitMebibytes + "m");
   }
 
   private static long readMappingLimit() {

@@ -21,8 +21,8 @@ final class SnapshotCoordinator implements SnapshotIssuer.Host {
 
   private static final Duration DELEGATION_INTERVAL = Duration.ofSeconds(1);
 
-  /** The leader delegates at this fraction of the rate at which it has the relays batch commits. */
-  private static final double DELEGATION_RATE_FRACTION = 0.15;
+  /** The leader delegates once its entries would fill this many rounds per second. */
+  private static final int DELEGATION_ROUND_RATE = 10;
 
   private final Transport transport;
   private final LeaderContext context;
@@ -75,9 +75,13 @@ final class SnapshotCoordinator implements SnapshotIssuer.Host {
     lastCheckNanos += elapsedNanos;
     lastCheckPosition = getCommittedPosition();
     Peer delegate = issuer.getDelegate();
- if (delegate != null) { if (isContended(delegate) && chooseDelegate().filter(peer -> !isContended(peer)).isPresent()) { issuer.revokeDelegation(); } }
- else if ( context.getState().getNodes().size() > context.settings().relayThreshold()
-        && entryRate > DELEGATION_RATE_FRACTION * context.settings().directEntryRate()) {
+    if (delegate != null) {
+      if (isContended(delegate)
+          && chooseDelegate().filter(peer -> !isContended(peer)).isPresent()) {
+        issuer.revokeDelegation();
+      }
+    } else if (context.getState().getNodes().size() > context.settings().relayThreshold()
+        && entryRate > DELEGATION_ROUND_RATE * context.settings().directRoundSize()) {
       chooseDelegate()
           .ifPresent(peer -> {
             LOGGER.info("delegating snapshots to {}", peer);
@@ -87,9 +91,11 @@ final class SnapshotCoordinator implements SnapshotIssuer.Host {
     }
   }
 
-  private boolean isContended(Peer peer) { return context.nodes().getContention().getContendedIds().contains(peer.nodeId()); }
+  private boolean isContended(Peer peer) {
+    return context.nodes().getContention().getContendedIds().contains(peer.nodeId());
+  }
 
-private Optional<Peer> chooseDelegate() {
+  private Optional<Peer> chooseDelegate() {
     NodeTracker nodes = context.nodes();
     List<Long> suspectedIds = nodes.getSuspectedNodeIds();
     return context.log().getLatestVoters().stream()

@@ -21,14 +21,17 @@ public record TransferChunk(List<Part> parts, Key end, long collectedTimestamp) 
   /** Verifies and writes the parts. The caller owns one reference to the file of each slice. */
   List<Slice> writeSlices(SegmentDirectory directory) {
     parts.forEach(part -> Segment.verifyReceivedBytes(part.segment()));
-    List<Slice> slices = parts.stream().map(part -> new Slice(
-                directory.writeSegment("imported", part.segment()),
-                part.firstRow(),
-                part.rowLimit(),
-                part.loadTimestamp()))
-        .toList();
-// Mapped pages spare the first queries their faults, and outlast pages that were only written.
-slices.forEach(slice -> slice.getSegment().verifyBlocks());
-return slices;
+    List<Slice> slices =
+        parts.stream()
+            .map(part ->
+                new Slice(
+                    directory.writeSegment("imported", part.segment()),
+                    part.firstRow(),
+                    part.rowLimit(),
+                    part.loadTimestamp()))
+            .toList();
+    // Mapped pages spare the first queries their faults, and outlast pages that were only written.
+    slices.forEach(slice -> slice.getSegment().verifyBlocks());
+    return slices;
   }
 }
