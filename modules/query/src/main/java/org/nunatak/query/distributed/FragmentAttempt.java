@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
@@ -41,6 +42,9 @@ final class FragmentAttempt {
   /** Passing on 2 KiB costs the coordinator a tenth of the call that would pull them. */
   private static final long INLINE_WORDS_PER_NODE_PAIR = 256;
 
+  /** A check visits every task, so one after each reply would take quadratic time. */
+  private static final long NODE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
   private final List<StagePlacement> stages;
   private final Participants participants;
   private final SessionContext context;
@@ -54,6 +58,7 @@ final class FragmentAttempt {
   private final Set<Integer> consumedStages = new TreeSet<>();
 
   private @Nullable StoreException failure;
+  private long nodeCheckNanos;
 
   /** Creates an attempt that handles replies on the serial {@code executor}. */
   FragmentAttempt(
@@ -69,6 +74,7 @@ final class FragmentAttempt {
     this.pageWordCount = pageWordCount;
     this.executor = executor;
     this.nanoClock = nanoClock;
+    this.nodeCheckNanos = nanoClock.getAsLong();
     this.pageCallCounts = new long[stages.size()];
   }
 
@@ -92,6 +98,13 @@ final class FragmentAttempt {
         startBackups(index);
       }
     }
+    if (nanoClock.getAsLong() - nodeCheckNanos >= NODE_CHECK_INTERVAL_NANOS) {
+      nodeCheckNanos = nanoClock.getAsLong();
+      checkNodes();
+    }
+  }
+
+  private void checkNodes() {
     BitSet requiredNodes = findSourceNodes();
     tasksByStage.values().stream()
         .flatMap(StageTasks::streamAwaitedTasks)
@@ -214,12 +227,15 @@ final class FragmentAttempt {
           StoreException.Code.UNAVAILABLE,
           "no node is left to repeat a failed task of stage %d".formatted(stageIndex));
     }
-    int[] awaitedNodes = tasks.streamAwaitedTasks().mapToInt(Task::node).toArray();
+
     List<Task> backups = tasks.createBackups(nanoClock.getAsLong());
     backups.forEach(task -> startTask(stageIndex, task));
     if (!backups.isEmpty()) {
       // Later stages and queries omit a late node that does not answer.
-      Arrays.stream(awaitedNodes).forEach(participants::probeNode);
+      tasks
+          .streamAwaitedTasks()
+          .filter(tasks::isOriginal)
+          .forEach(task -> participants.probeNode(task.node()));
     }
   }
 

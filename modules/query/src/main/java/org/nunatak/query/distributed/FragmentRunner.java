@@ -22,6 +22,7 @@ import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.NodeInfo;
+import org.nunatak.cluster.PeerHealth;
 import org.nunatak.cluster.RangeMap;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
@@ -46,6 +47,7 @@ final class FragmentRunner {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FragmentRunner.class);
   private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final long FIRST_POLL_TIMEOUT_MILLIS = 100;
 
   /** In a larger cluster the log leader neither runs nor coordinates tasks. */
   private static final int MAX_NODE_COUNT_WITH_LEADER = 8;
@@ -59,7 +61,7 @@ final class FragmentRunner {
   private final Gateway gateway;
   private final ExchangePacer pacer;
   private final ScanSamples samples;
-  private final NodeHealth health;
+
   private final NodeDirectory directory;
   private final StageHistory history = new StageHistory();
   private final LongAdder failedAttemptCount = new LongAdder();
@@ -69,7 +71,7 @@ final class FragmentRunner {
     this.gateway = gateway;
     this.pacer = pacer;
     this.samples = samples;
-    this.health = new NodeHealth(gateway.getTransport(), System::nanoTime);
+
     this.directory = new NodeDirectory(gateway.getTransport(), System::nanoTime);
   }
 
@@ -89,7 +91,7 @@ final class FragmentRunner {
   NodeDirectory refreshDirectory() {
     directory
         .pollNodes(listUsableNodes(Set.of()))
-        .completeOnTimeout(null, NodeHealth.MIN_SILENCE_NANOS, TimeUnit.NANOSECONDS)
+        .completeOnTimeout(null, FIRST_POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .join();
     return directory;
   }
@@ -124,7 +126,7 @@ final class FragmentRunner {
       try (Participants participants =
           new Participants(
               gateway.getTransport(),
-              health,
+              gateway.getPeerMonitor(),
               System::nanoTime,
               nodes,
               session.sessionId(),
@@ -210,10 +212,13 @@ final class FragmentRunner {
 
   /** Returns this node, if it is a member, and then the other nodes that answer. */
   private List<Peer> listUsableNodes(Set<Peer> excludedNodes) {
+    PeerHealth health = gateway.getPeerMonitor().getHealth();
     return gateway.getClusterState().getNodes().stream()
         .filter(node -> node.state() != NodeInfo.State.LOST)
         .map(NodeInfo::peer)
-        .filter(peer -> isSelf(peer) || (!excludedNodes.contains(peer) && !health.isSilent(peer)))
+        .filter(peer ->
+            isSelf(peer)
+                || (!excludedNodes.contains(peer) && !health.isUnresponsive(peer.nodeId())))
         .sorted(Comparator.comparing(peer -> !isSelf(peer)))
         .toList();
   }

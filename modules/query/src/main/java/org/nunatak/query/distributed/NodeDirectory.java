@@ -21,7 +21,7 @@ final class NodeDirectory {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   /** This many holders outrun the owners of a few predicates in a cluster of any size. */
-  private static final int SUFFICIENT_HOLDER_COUNT = 32;
+  private static final int SUFFICIENT_HOLDER_COUNT = 24;
 
   private final Transport transport;
   private final LongSupplier nanoClock;
@@ -79,6 +79,6 @@ final class NodeDirectory {
 
   /** Returns whether stages should run on the holders and not on the owners. */
   boolean hasEnoughHolders() {
-    return holderIds.size() >= Math.clamp(nodeCount / 2, 2, SUFFICIENT_HOLDER_COUNT);
+    return holderIds.size() >= Math.clamp(nodeCount * 3 / 4, 2, SUFFICIENT_HOLDER_COUNT);
   }
 }

@@ -11,10 +11,13 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.PeerMonitor;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -23,6 +26,8 @@ import org.nunatak.runtime.StoreException;
  */
 final class Participants implements AutoCloseable {
   private static final int PROBES_PER_LIMIT = 3;
+  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int NODES_PER_MIN_SILENCE = 16;
   private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -32,7 +37,7 @@ final class Participants implements AutoCloseable {
   private static final int NO_NODE = -1;
 
   private final Transport transport;
-  private final NodeHealth health;
+  private final PeerMonitor monitor;
   private final LongSupplier nanoClock;
   private final List<Peer> nodes;
   private final long sessionId;
@@ -46,6 +51,7 @@ final class Participants implements AutoCloseable {
   private final BitSet persistentNodes = new BitSet();
 
   private final BitSet refusingNodes = new BitSet();
+  private long renewalNanos;
   private int peakSessionCount;
   private int suspectedNode = NO_NODE;
   private long suspicionNanos;
@@ -53,19 +59,20 @@ final class Participants implements AutoCloseable {
 
   Participants(
       Transport transport,
-      NodeHealth health,
+      PeerMonitor monitor,
       LongSupplier nanoClock,
       List<Peer> nodes,
       long sessionId,
       Duration timeout,
       long queryStartNanos) {
     this.transport = transport;
-    this.health = health;
+    this.monitor = monitor;
     this.nanoClock = nanoClock;
     this.nodes = nodes;
     this.sessionId = sessionId;
     this.endNanos = nanoClock.getAsLong() + timeout.toNanos();
     this.queryStartNanos = queryStartNanos;
+    this.renewalNanos = nanoClock.getAsLong();
   }
 
   int getNodeCount() {
@@ -105,12 +112,16 @@ final class Participants implements AutoCloseable {
 
   /** Returns whether {@code node} has failed no task and has answered its last probe. */
   boolean isResponsive(int node) {
-    return !refusingNodes.get(node) && health.getSilentNanos(nodes.get(node)) == 0;
+    return !refusingNodes.get(node) && getSilenceNanos(node) == 0;
   }
 
   void probeNode(int node) {
     contactNanosByNode.replace(node, nanoClock.getAsLong());
-    health.probeNode(nodes.get(node), sessionId);
+    monitor.probePeer(nodes.get(node));
+  }
+
+  private long getSilenceNanos(int node) {
+    return monitor.getHealth().getPeer(nodes.get(node).nodeId()).getSilenceNanos();
   }
 
   /**
@@ -123,7 +134,7 @@ final class Participants implements AutoCloseable {
     long limitNanos = getSilenceLimitNanos(now);
     int silent =
         requiredNodes.stream()
-            .filter(node -> health.getSilentNanos(nodes.get(node)) > limitNanos)
+            .filter(node -> getSilenceNanos(node) > limitNanos)
             .findFirst()
             .orElse(NO_NODE);
     if (silent == NO_NODE || silent != suspectedNode) {
@@ -137,11 +148,14 @@ final class Participants implements AutoCloseable {
           "node %s:%d does not answer".formatted(peer.host(), peer.port()));
     }
     contactNanosByNode.forEach((node, contactNanos) -> {
-      if (now - contactNanos
-          > (requiredNodes.get(node) ? limitNanos / PROBES_PER_LIMIT : RENEWAL_INTERVAL_NANOS)) {
+      if (requiredNodes.get(node) && now - contactNanos > limitNanos / PROBES_PER_LIMIT) {
         probeNode(node);
       }
     });
+    if (now - renewalNanos > RENEWAL_INTERVAL_NANOS) {
+      renewalNanos = now;
+      sendToSessions(StageMessages.RENEW_SESSION);
+    }
   }
 
   /**
@@ -150,9 +164,8 @@ final class Participants implements AutoCloseable {
    */
   private long getSilenceLimitNanos(long now) {
     long minimumNanos =
-        NodeHealth.MIN_SILENCE_NANOS * Math.ceilDiv(peakSessionCount + 1, NODES_PER_MIN_SILENCE);
-    return Math.min(
-        NodeHealth.PROBE_TIMEOUT.toNanos(), Math.max(minimumNanos, (now - queryStartNanos) / 2));
+        MIN_SILENCE_NANOS * Math.ceilDiv(peakSessionCount + 1, NODES_PER_MIN_SILENCE);
+    return Math.min(PROBE_TIMEOUT.toNanos(), Math.max(minimumNanos, (now - queryStartNanos) / 2));
   }
 
   boolean hasSilentNode() {
@@ -167,7 +180,7 @@ final class Participants implements AutoCloseable {
     }
     // A task also fails if it cannot pull its rows, which is the fault of their source.
     List<Peer> probed = contactNanosByNode.keySet().stream().map(nodes::get).toList();
-    return Futures.collect(probed.stream().map(peer -> health.probeNode(peer, sessionId)).toList())
+    return Futures.collect(probed.stream().map(this::checkReachable).toList())
         .thenApply(answers ->
             answers.contains(false)
                 ? IntStream.range(0, probed.size())
@@ -177,11 +190,19 @@ final class Participants implements AutoCloseable {
                 : refusing);
   }
 
+  private CompletableFuture<Boolean> checkReachable(Peer peer) {
+    return monitor
+        .callUnlessSuspected(peer, StageMessages.RENEW_SESSION, sessionId, PROBE_TIMEOUT)
+        .handle((_, failure) -> failure == null);
+  }
+
+  private void sendToSessions(RpcMethod<Long, Empty> method) {
+    contactNanosByNode.keySet().forEach(node -> transport.send(nodes.get(node), method, sessionId));
+  }
+
   /** Cancels the tasks that are still running and releases the sessions. */
   @Override
   public void close() {
-    contactNanosByNode
-        .keySet()
-        .forEach(node -> transport.send(nodes.get(node), StageMessages.CLOSE_SESSION, sessionId));
+    sendToSessions(StageMessages.CLOSE_SESSION);
   }
 }

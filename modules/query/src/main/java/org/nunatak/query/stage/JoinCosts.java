@@ -42,6 +42,10 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   private static final double OUTPUT_COST = 20;
 
   private static final double SEEK_COST = 200;
+
+  /** Each key of a batch is in another block. See journal/stage-placement.md. */
+  private static final double SCATTERED_SEEK_COST = 500;
+
   private static final double REMOTE_SEEK_COST = 700;
   private static final double REMOTE_OUTPUT_COST = 120;
 
@@ -162,6 +166,12 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
 
   static double estimateLocalLookup(Sizes sizes, double nodeCount) {
     return (sizes.inputRowCount * SEEK_COST + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+  }
+
+  /** A local lookup whose input is not divided by intervals of its key. */
+  static double estimateScatteredLookup(Sizes sizes, double nodeCount) {
+    return estimateLocalLookup(sizes, nodeCount)
+        + sizes.inputRowCount * (SCATTERED_SEEK_COST - SEEK_COST) / nodeCount;
   }
 
   /** Each node sends its keys to their replicas and receives the matches. */

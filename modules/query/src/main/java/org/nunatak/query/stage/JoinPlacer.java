@@ -341,6 +341,10 @@ final class JoinPlacer {
         .filter(slot -> builder.isUndivided() && builder.canProbeBy(slot))
         .limit(1)
         .forEach(slot -> inputExchanges.add(new Exchange.ByHash(slot)));
+    Arrays.stream(join.getSharedSlots().toArray())
+        .mapToObj(Exchange.ByInterval::new)
+        .filter(byKey -> site.seesSlot(byKey.slot()) && prefersScan(builder, byKey))
+        .forEach(inputExchanges::add);
     for (Exchange exchange : inputExchanges) {
       double moveCost = exchange == null ? 0 : estimateMove(builder, exchange);
       double nodeCount = exchange == null ? costs.countNodes(builder) : costs.hashNodeCount();
@@ -351,7 +355,12 @@ final class JoinPlacer {
       if (site.step() instanceof LookupStep lookup) {
         // A switch that is expected for the whole input comes too early for one node's part.
         boolean expectsSwitch = !lookup.getChildren().isEmpty();
-        double cost = JoinCosts.estimateLocalLookup(sizes, nodeCount);
+        Exchange partitioning = exchange == null ? builder.findPartitioning() : exchange;
+        double cost =
+            (partitioning instanceof Exchange.ByInterval(int slot)
+                    && join.getSharedSlots().contains(slot))
+                ? JoinCosts.estimateLocalLookup(sizes, nodeCount)
+                : JoinCosts.estimateScatteredLookup(sizes, nodeCount);
         methods.add(new Method(moveCost + cost, exchange, null, expectsSwitch));
       }
     }

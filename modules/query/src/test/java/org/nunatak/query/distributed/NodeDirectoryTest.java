@@ -19,13 +19,13 @@ class NodeDirectoryTest {
   private final List<Peer> peers = new ArrayList<>();
 
   @Test
-  void stagesUseCopiesWhileHalfOfTheNodesReportThem() {
-    IntStream.range(0, 8).forEach(index -> addNode(index >= 4));
+  void stagesUseCopiesWhileThreeQuartersOfTheNodesReportThem() {
+    IntStream.range(0, 8).forEach(index -> addNode(index >= 2));
     NodeDirectory directory =
         new NodeDirectory(nodes.getFirst().getTransport(), simulation::getNanoTime);
     simulation.await(directory.pollNodes(peers));
-    assertThat(peers).filteredOn(directory::isHolder).isEqualTo(peers.subList(4, 8));
-    assertThat(peers).filteredOn(directory::isReserved).isEqualTo(peers.subList(0, 4));
+    assertThat(peers).filteredOn(directory::isHolder).isEqualTo(peers.subList(2, 8));
+    assertThat(peers).filteredOn(directory::isReserved).isEqualTo(peers.subList(0, 2));
     assertThat(directory.hasEnoughHolders()).isTrue();
 
     nodes.getLast().kill();

@@ -17,7 +17,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.PeerMonitor;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
@@ -44,6 +47,7 @@ class StageSimulationTest {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final SessionTable[] tables = new SessionTable[NODE_COUNT];
+  private final PeerMonitor[] monitors = new PeerMonitor[NODE_COUNT];
   private final int[] slowdowns = new int[NODE_COUNT];
   private Simulation simulation;
   private double inlineProbability = 1;
@@ -166,6 +170,13 @@ class StageSimulationTest {
     Transport transport = nodes.get(index).getTransport();
     transport.setIdentity(1, index + 1);
     EventLoop loop = nodes.get(index).getEnvironment().createEventLoop("stages");
+    monitors[index] =
+        new PeerMonitor(
+            loop,
+            transport,
+            new LeaderTracker(loop, transport),
+            index + 1,
+            () -> ClusterState.EMPTY);
     tables[index] =
         new SessionTable(
             transport,
@@ -231,14 +242,7 @@ class StageSimulationTest {
     Coordinator(List<StagePlacement> stages) {
       LongSupplier clock = loop::getNanoTime;
       Participants participants =
-          new Participants(
-              transport,
-              new NodeHealth(transport, clock),
-              clock,
-              peers,
-              1,
-              TIMEOUT,
-              clock.getAsLong());
+          new Participants(transport, monitors[0], clock, peers, 1, TIMEOUT, clock.getAsLong());
       SessionContext context =
           new SessionContext(
               1,

@@ -1,0 +1,78 @@
+# Where the stages of a query run
+
+## Problem
+
+On 48 machines with 4 cores and 500 million triples, one analytic client had a geometric mean of 527 ms, and four
+clients in the working day 1,965 ms. They raised interactive p99 from 18 ms to between 50 and 160 ms.
+
+- A predicate's POS range is on 3 to 6 nodes at any cluster size, and one kind of subject on a fraction of them.
+  Stages ran only there, although every node had a read copy of the whole graph.
+- Tasks ran on the leader, the other log voters and the relays, for which every commit and snapshot waits. The leader also
+  coordinated, and sent 59,000 TCP segments/s.
+- Four clients caused 2,700 calls/s for string filters, 1,600 for pages and 650 for leases. A call costs 0.65 ms of CPU
+  there, and a byte 7 ns at each end.
+
+## Designs
+
+| Option | Outcome |
+|---|---|
+| Size each stage by its last run, omit slow nodes, pass small outputs through the coordinator | Kept for the owners. It saves calls, but adds no nodes |
+| Slice only the first scan, and run the plan of one node on each slice | Not built. Each node would build every hash table, or seek at ten times the cost of a probe; by the cost model, 47 nodes gain a factor of about 5 |
+| Slice all patterns that share a variable by intervals of its IDs (chosen) | A star's tables are divided with no exchange. Each further join takes the cheapest of local lookups, a private table and an exchange |
+| Hand out small slices on demand | Not built. Four slices per node are 188 calls, 60 ms of the coordinator's CPU, and a slow node would still build its private tables slowly |
+| One task per node, and backups that divide a late task (chosen) | No further call unless a task is late |
+
+In the simulation, with 2 of 12 nodes five times slower, a stage of 100 ms takes about 180 ms with backups and 500 ms
+without (`StageSimulationTest`). Nodes take their slices in a fixed order, so that each scans the same part of its copy in
+every run; the effect on the page cache was not measured.
+
+## Measurements
+
+12 local nodes, 24 million triples, one build with read copies (slices) and with `--max-local-copy-size 0` (owners). Means of
+five runs of each shape, summed over all nodes. Other jobs kept the machine busy, so times are omitted and CPU times are
+rough. Calls exclude probes and leases. The two smallest shapes run on one node if that has copies.
+
+| Shape | Calls: owners; slices | CPU of query threads, ms | CPU of network and filter threads, ms |
+|---|---|---|---|
+| class-sizes | 5; 14 | 31; 58 | 11; 22 |
+| busiest-journals | 7; 13 | 384; 390 | 18; 35 |
+| most-cited-papers | 77; 161 | 517; 682 | 71; 129 |
+| potency-by-organism | 153; 21 | 802; 1136 | 161; 56 |
+| papers-by-country | 69; 20 | 577; 1720 | 69; 65 |
+| title-word-trend | 594; 37 | 667; 1179 | 981; 67 |
+| enrollment-by-country | 15; 0 | 150; 61 | 25; 6 |
+| triangle-count | 203; 13 | 931; 1494 | 178; 51 |
+| ontology-branch-members | 99; 91 | 400; 641 | 102; 80 |
+| drugs-without-trials | 43; 0 | 69; 43 | 54; 3 |
+| curation-coverage | 135; 21 | 644; 1049 | 114; 49 |
+| promiscuity-histogram | 130; 136 | 1116; 1163 | 137; 126 |
+| journal-self-citations | 41; 21 | 713; 1345 | 58; 57 |
+
+## Failures and wrong guesses
+
+- **A local lookup is not cheap.** The first cost model charged 200 ns for every seek, and the table shows it: the three
+  shapes that replaced an exchange by lookups of scattered keys took 1.6 to 3 times the CPU. Such a seek now counts 500 ns.
+- **String filters ignored the copies of the lexicon**, and sent the IDs of each batch to its replicas.
+- **A table divided its scan for its own joins**, and then had to be built on every node: 4.2 million scanned rows instead
+  of 0.46 million for one shape. A table is now also planned with its scan divided by the outer join's key.
+- **A timed comparison favoured the owners**: 192, 194 and 197 ms against 252, 262 and 281 ms, in alternating runs of
+  `COPY_SECONDS=20 benchmarks/analytic-scaling.sh 24000000 12 DIR --warmup 3 --duration 7` at ca2bd8f and a8f06ae. It had the
+  first cost model, and in all runs the copies were still filling on each node's one core. Slices then started with half of the
+  nodes, and now wait for three quarters.
+- **Discarding the stages of a private table** also discarded the exchange of the join's input, and the query waited for its
+  deadline. The differential test found it.
+- **A node that had refused its task still counted as required**, so its silence failed an attempt that backups had
+  already repaired. The simulation found it.
+
+## Protecting short queries
+
+The leader of more than 8 nodes, and the voters and relays of a busy cluster of 24 or more, get no task and hand their own
+fragments to another node in one call. That takes 11 of 48 nodes from analytic queries, so an idle cluster spares only the
+leader. A task no longer asks the leader to confirm its snapshot. Beside short queries, exchanges are paced to 40 MB/s and each
+call counts as 16 kB, which is about 0.3 cores at each end; these figures come from the costs above, not from a search.
+
+## Not built
+
+Slices on copies that hold only some predicates; reading a slice of subjects from POS where a predicate has few objects; a cost for
+the exchange that a later grouping needs when a join moves its rows; the retry loop, the pulling of pages and the operators in
+the simulation.
