@@ -48,6 +48,12 @@ rough. Calls exclude probes and leases. The two smallest shapes run on one node 
 | promiscuity-histogram | 130; 136 | 1116; 1163 | 137; 126 |
 | journal-self-citations | 41; 21 | 713; 1345 | 58; 57 |
 
+On 48 machines with 500 million triples, the first version gave four clients a geometric mean of 680 ms alone and 2,700 ms in the
+working day, with 1,500 calls for pages per query (one run each). That is no gain. The copies were partly outside the page
+cache, and slices moved between runs with the nodes' weights and a random first node. Shares are now rounded and a large
+fragment keeps its nodes; this was not measured by itself. Interactive p99 was set by 2 to 4 machines on contended hosts, which
+now take no task while they serve short queries.
+
 ## Failures and wrong guesses
 
 - **A local lookup is not cheap.** The first cost model charged 200 ns for every seek, and the table shows it: the three

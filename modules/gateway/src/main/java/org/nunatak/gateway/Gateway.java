@@ -66,6 +66,9 @@ public interface Gateway {
 
   LeaderTracker getLeaderTracker();
 
+  /** Returns the fraction of this machine's recent CPU demand that its host denied. Blocking. */
+  double readStolenCpuFraction();
+
   /** Returns the random, non-zero ID that the cluster received when it was founded. */
   long getClusterId();
 

@@ -81,6 +81,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public double readStolenCpuFraction() {
+    return context.environment().readStolenCpuFraction();
+  }
+
+  @Override
   public CompletableFuture<Snapshot> openSnapshot(Duration timeout) {
     return snapshots.openSnapshot(timeout);
   }

@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -50,10 +51,13 @@ final class FragmentRunner {
   private static final long FIRST_POLL_TIMEOUT_MILLIS = 100;
 
   /** In a larger cluster the log leader neither runs nor coordinates tasks. */
-  private static final int MAX_NODE_COUNT_WITH_LEADER = 8;
+  static final int MAX_NODE_COUNT_WITH_LEADER = 8;
 
   /** Delegated fragments go to few nodes, because each learns sizes and speeds for itself. */
   private static final int DELEGATE_COUNT = 4;
+
+  /** A fragment for fewer nodes gets random ones, so that concurrent runs of it spread out. */
+  private static final int MIN_FIXED_NODE_COUNT = 12;
 
   /** The rows of a fragment, and a report for each exchange that this node coordinated. */
   record Result(BlockBuffer rows, Map<Step, StageReport> reports) {}
@@ -271,7 +275,7 @@ final class FragmentRunner {
       Execution execution) {
     // All stages start at one node, so that a small query opens few sessions.
     List<Peer> rotated = new ArrayList<>(workers);
-    Collections.rotate(rotated, ThreadLocalRandom.current().nextInt(workers.size()));
+    Collections.rotate(rotated, chooseRotation(shape, fragment));
     int firstNode = nodes.indexOf(rotated.getFirst());
     Set<Peer> selected =
         rotated.stream()
@@ -285,12 +289,22 @@ final class FragmentRunner {
       int[] buckets = selector.selectHashBuckets(fragment.hashNodeCount(), firstNode);
       placers.add(
           shape.isFullyReplicated()
-              ? new SlicePlacer(stage, nodes.size(), buckets, execution, samples)
+              ? new SlicePlacer(
+                  stage, nodes.size(), SlicePlacer.roundShares(buckets), execution, samples)
               : new OwnerPlacer(
                   stage, rangeMap, nodes, selector, buckets, execution, samples, shape.isForced()));
     }
     return StagePlacement.placeStages(
         fragment, placers, nodes.indexOf(workers.getFirst()), shape.isFullyReplicated());
+  }
+
+  /** A large fragment gets the same nodes in each run, whose page caches then hold its slices. */
+  private static int chooseRotation(ClusterShape shape, Fragment fragment) {
+    if (!shape.isFullyReplicated() || fragment.hashNodeCount() < MIN_FIXED_NODE_COUNT) {
+      return ThreadLocalRandom.current().nextInt();
+    }
+    List<Step> steps = fragment.stages().getLast().listSteps();
+    return Lists.transform(steps, step -> step.describeStep(Integer::toString)).hashCode();
   }
 
   private Map<Step, StageReport> recordStages(

@@ -69,8 +69,9 @@ final class NodeDirectory {
     }
   }
 
+  /** Reservations lapse if most nodes make one, since some nodes must run the tasks. */
   boolean isReserved(Peer node) {
-    return reservedIds.contains(node.nodeId());
+    return 2 * reservedIds.size() <= nodeCount && reservedIds.contains(node.nodeId());
   }
 
   boolean isHolder(Peer node) {

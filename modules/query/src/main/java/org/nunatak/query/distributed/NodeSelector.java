@@ -18,7 +18,7 @@ final class NodeSelector {
   private static final double MIN_ROW_COUNT_FOR_SLOW_NODE = 10_000_000;
 
   private static final double MAX_SLOW_WEIGHT = 0.55;
-  private static final int BUCKETS_PER_NODE = 10;
+  static final int BUCKETS_PER_NODE = 10;
 
   private final double[] weights;
   private final long @Nullable [] lastRowCounts;

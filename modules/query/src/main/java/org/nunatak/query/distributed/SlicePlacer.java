@@ -34,6 +34,7 @@ final class SlicePlacer implements TaskPlacer {
   /** Several distant slices even out the work per key, and let backups divide a late task. */
   private static final int SLICES_PER_NODE = 4;
 
+  private static final double MIN_FULL_SHARE_BUCKET_COUNT = 0.75 * NodeSelector.BUCKETS_PER_NODE;
   private static final AccessPath SUBJECT_PATH = new AccessPath(IndexOrder.SPO, 0);
 
   /** The values from {@code start} up to {@code end}, which may be none. */
@@ -54,6 +55,17 @@ final class SlicePlacer implements TaskPlacer {
     this.hashBuckets = hashBuckets;
     this.execution = execution;
     this.samples = samples;
+  }
+
+  /**
+   * Gives each node a full share or two thirds of one, so that noise in its weight moves no slice.
+   */
+  static int[] roundShares(int[] buckets) {
+    return TreeMultiset.create(Ints.asList(buckets)).entrySet().stream()
+        .flatMapToInt(node ->
+            IntStream.generate(node::getElement)
+                .limit(node.getCount() < MIN_FULL_SHARE_BUCKET_COUNT ? 2 : 3))
+        .toArray();
   }
 
   /**

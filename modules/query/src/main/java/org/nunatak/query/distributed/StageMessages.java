@@ -32,7 +32,7 @@ final class StageMessages {
   /**
    * What a node can do for stages.
    *
-   * @param isReserved whether it should get no task, because other nodes' requests wait for it
+   * @param isReserved whether it should get no task, because that would delay short requests
    */
   record NodeStatus(boolean hasAllStatements, boolean isReserved) {}
 

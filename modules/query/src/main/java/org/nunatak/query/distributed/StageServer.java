@@ -29,6 +29,7 @@ public final class StageServer implements AutoCloseable {
   /** From this size on, log voters and relays are less than half of the nodes. */
   private static final int MIN_NODE_COUNT_FOR_RESERVATION = 24;
 
+  private static final double MAX_STOLEN_CPU_FRACTION = 0.08;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int PLAN_CACHE_BYTES = 2 << 20;
@@ -85,10 +86,17 @@ public final class StageServer implements AutoCloseable {
     }
   }
 
-  /**
-   * All snapshots and commits pass through log voters and relays, so a busy cluster spares them.
-   */
+  /** On a contended host, tasks would delay this node's own short queries. */
   private boolean isReserved() {
+    return isBusyVoterOrRelay()
+        || (services.gateway().getClusterState().getNodes().size()
+                > FragmentRunner.MAX_NODE_COUNT_WITH_LEADER
+            && services.scheduler().isServingShortQueries()
+            && services.gateway().readStolenCpuFraction() > MAX_STOLEN_CPU_FRACTION);
+  }
+
+  /** All snapshots and commits pass through log voters and relays. */
+  private boolean isBusyVoterOrRelay() {
     long nodeId = services.gateway().getNodeId();
     ClusterState state = services.gateway().getClusterState();
     LeaderTracker tracker = services.gateway().getLeaderTracker();

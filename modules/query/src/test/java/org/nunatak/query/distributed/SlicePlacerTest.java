@@ -24,6 +24,12 @@ class SlicePlacerTest {
   }
 
   @Test
+  void onlyAClearlySlowerNodeGetsASmallerShare() {
+    int[] buckets = new NodeSelector(new double[] {1.4, 0.6, 0.8}, null).selectHashBuckets(3, 1);
+    assertThat(SlicePlacer.roundShares(buckets)).containsExactly(0, 0, 0, 1, 1, 2, 2, 2);
+  }
+
+  @Test
   void sharesFollowTheBucketCountsButNotTheirOrder() {
     List<Long> samples = LongStream.range(0, 1600).boxed().toList();
     List<SlicePlacer.Cut<Long>> cuts = SlicePlacer.cutSamples(samples, 0L, 1600L, BUCKETS);
