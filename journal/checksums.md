@@ -61,3 +61,6 @@ checksummed lines; the text index grows by a seventh. Query spills are hash tabl
 
 The files are sparse, so a zeroed page looked like an unused one, and a failed writeback produces just that. One flag on the
 heap per 1,024 words records which groups were written. An earlier intact version of a page remains undetected.
+
+A search for one word among 500,000 literals of six random words took 176, 150 and 171 us of CPU time before, and 230, 208
+and 212 us after, in alternating runs on a busy machine. The cost for queries that spill was not timed.

@@ -146,7 +146,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void deleteUnusedFiles() {
-    unusedNames.forEach(directory.getDisk()::delete);
+    unusedNames.forEach(name -> directory.getDisk().delete(name));
     unusedNames.clear();
   }
 
