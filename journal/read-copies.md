@@ -31,3 +31,8 @@ the lexicon copied, it was 11.3 and 38.
 - **The first lookups made a whole order look demanded**, because they were shared among all chunks of its first measurement.
 - **Planning ran on the loop that queries wait for**, over 20 ms every second with 1,000 chunks.
 - **Log voters served fills and parsed loads.** The leader sent up to 53 MB/s, and snapshots took twice as long.
+- **A load lies on few replicas**, and 47 nodes asked them for it at once, so two thirds of its chunks arrived after the publication.
+  One member of each cell now fetches a chunk and passes it on.
+- **The copies did not fit the page cache.** 11 GB of files had 9 GB beside a heap that had grown to its 6.2 GB maximum: 1,000 major
+  faults a second, and prefetch calls took a quarter of each query. A large heap now has a soft limit of 60% and returns what it does not use.
+  It stayed at 3.7 GB through the working day.

@@ -40,6 +40,11 @@ record CopyContext(
         newEnvironment, newLoop, transport, self, leaderTracker, replica, chunkBytes);
   }
 
+  boolean isLeader(long nodeId) {
+    Peer leader = leaderTracker.getLeader();
+    return leader != null && leader.nodeId() == nodeId;
+  }
+
   /** Returns the zone of this node, or an empty name while it is joining. */
   String getZone() {
     NodeInfo node = getState().findNode(self.nodeId());
@@ -58,7 +63,8 @@ record CopyContext(
         .map(state::findNode)
         .filter(Objects::nonNull)
         .min(
-            Comparator.comparing((NodeInfo node) -> state.getLogVoters().contains(node.getNodeId()))
+            Comparator.comparing((NodeInfo node) -> isLeader(node.getNodeId()))
+                .thenComparing(node -> state.getLogVoters().contains(node.getNodeId()))
                 .thenComparing(node -> !node.zone().equals(zone))
                 .thenComparingLong(
                     node -> HashCommon.murmurHash3(node.getNodeId() ^ self.nodeId())))

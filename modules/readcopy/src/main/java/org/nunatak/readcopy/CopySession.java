@@ -27,7 +27,10 @@ final class CopySession implements AutoCloseable {
   /** The log that may wait for the copy loop. Beyond it the copies skip and fetch the changes. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
-  /** Queries are slow until the copies are filled, so that is worth more than a move. */
+  /**
+   * Queries are slow until the copies are filled, so that is worth more than a move. Only the
+   * leader slows down for it, because all commits pass through it.
+   */
   private static final int FILL_RATE_FACTOR = 4;
 
   /** The memtables, the recent terms and the row cache get equal shares of the memory. */
@@ -71,7 +74,9 @@ final class CopySession implements AutoCloseable {
     statements.getStore().setPressureSignal(context.replica()::isUnderPressure);
     TransferPacer pacer =
         new TransferPacer(
-            context.loop()::getNanoTime, FILL_RATE_FACTOR * copyBytesPerSecond, () -> false);
+            context.loop()::getNanoTime,
+            FILL_RATE_FACTOR * copyBytesPerSecond,
+            () -> context.isLeader(context.self().nodeId()) && context.replica().isUnderPressure());
     versionFetcher = new VersionFetcher(context, sources, statements, pacer);
     termFileFetcher =
         new TermFileFetcher(
@@ -86,6 +91,7 @@ final class CopySession implements AutoCloseable {
         new LoadPrefetcher(
             context,
             statements,
+            sources.loadRows,
             new TransferPacer(context.loop()::getNanoTime, copyBytesPerSecond, () -> false));
     statements.setDropListener(versionFetcher::cancelFetches);
   }

@@ -53,6 +53,8 @@ final class CopySources {
   /** Measures spans, and cuts those of statements into pieces of about the requested size. */
   final RangeReader.Operation<Long, Sizes> sizes;
 
+  final LoadRowSource loadRows;
+
   private final CopyContext context;
   private final long bootId;
 
@@ -61,6 +63,7 @@ final class CopySources {
 
   CopySources(CopyContext context, RangeReader reader) {
     this.context = context;
+    loadRows = new LoadRowSource(context);
     bootId = context.environment().getRandom().nextLong();
     Executor executor =
         MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.ClusterState;
@@ -34,14 +36,22 @@ final class LoadPrefetcher implements AutoCloseable {
     final List<Piece> pieces = new ArrayList<>();
     final CompletableFuture<Empty> completion = new CompletableFuture<>();
     int fetchCount;
+
+    /**
+     * The nodes with which this one shares its transfers, or none if it copies only parts of spans.
+     */
+    List<Peer> members = List.of();
   }
 
   private final CopyContext context;
   private final StatementCopies copies;
   private final TransferPacer pacer;
+  private final LoadRowSource rowSource;
   private final Map<Long, Load> loadsById = new TreeMap<>();
 
-  LoadPrefetcher(CopyContext context, StatementCopies copies, TransferPacer pacer) {
+  LoadPrefetcher(
+      CopyContext context, StatementCopies copies, LoadRowSource rowSource, TransferPacer pacer) {
+    this.rowSource = rowSource;
     this.context = context;
     this.copies = copies;
     this.pacer = pacer;
@@ -60,7 +70,10 @@ final class LoadPrefetcher implements AutoCloseable {
             .intersect(staged.span())
             .forEach(span -> spans.add(new LogRecord.StagedSpan(span, staged.nodeIds())));
       }
-      Collections.shuffle(spans, context.environment().getRandom());
+      List<Peer> members = rowSource.listMembers();
+      load.members = Set.copyOf(publish.spans()).containsAll(spans) ? members : List.of();
+      // Each cell has its own order, so that the cells read from different replicas.
+      Collections.shuffle(spans, new Random(members.getFirst().nodeId()));
       load.missingSpans.addAll(spans);
       loadsById.put(publish.loadId(), load);
     }
@@ -127,27 +140,23 @@ final class LoadPrefetcher implements AutoCloseable {
 
   /** A span that fails is left to the gap that the publication opens. */
   private void startFetch(long loadId, Load load, LogRecord.StagedSpan staged) {
-    Peer source = context.chooseSource(staged.nodeIds());
-    if (source == null) {
-      return;
-    }
     load.fetchCount++;
-    CopySources.LoadRowRequest request =
-        new CopySources.LoadRowRequest(loadId, staged.span(), context.chunkBytes());
+    LoadRowSource.Request request = new LoadRowSource.Request(loadId, staged);
     Futures.onCompletion(
-        context
-            .transport()
-            .call(source, CopySources.READ_LOAD_ROWS, request, CopyContext.CALL_TIMEOUT),
+        load.members.isEmpty()
+            ? rowSource.fetchRows(request)
+            : rowSource.fetchSharedRows(request, load.members),
         context.loop(),
-        chunk -> storeRows(load, staged, source, chunk),
+        rows -> storeRows(load, staged, rows.sourceId(), rows.chunk()),
         _ -> endFetch(load));
   }
 
-  private void storeRows(Load load, LogRecord.StagedSpan staged, Peer source, TransferChunk chunk) {
+  private void storeRows(
+      Load load, LogRecord.StagedSpan staged, long sourceId, TransferChunk chunk) {
     pacer.chargeBytes(chunk.getByteCount());
     Span span = staged.span();
     if (chunk.end().compareTo(span.getEnd()) < 0) {
-      load.missingSpans.add(
+      load.missingSpans.addFirst(
           new LogRecord.StagedSpan(
               Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds()));
     }
@@ -157,8 +166,7 @@ final class LoadPrefetcher implements AutoCloseable {
         run -> {
           if (loadsById.containsValue(load)) {
             load.pieces.add(
-                new Piece(
-                    Span.of(span.keyspace(), span.getStart(), chunk.end()), source.nodeId(), run));
+                new Piece(Span.of(span.keyspace(), span.getStart(), chunk.end()), sourceId, run));
           } else {
             run.close();
           }

@@ -203,6 +203,7 @@ public final class NodeReadCopies implements ReadCopies {
   private void update() {
     context.loop().schedule(UPDATE_INTERVAL, this::update);
     loadAnnouncer.observeLoads();
+    sources.loadRows.removeEndedLoads();
     boolean isActive = selector.updateDemand(sampler) && settings.localCopyByteLimit() > 0;
     CopySession current = session;
     if (current == null) {

@@ -207,7 +207,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public CompletableFuture<Void> importVersions(IndexOrder order, TransferChunk chunk) {
-    StateManager.Task task = states.beginTask(order);
+    StateManager.Task task = states.beginImport(order);
     return directory
         .runTask(() -> importChunk(task, chunk))
         .whenComplete((_, _) -> states.endTask(task))

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,7 +44,7 @@ final class StateManager {
   }
 
   private final Function<MemtableView, Memtable> memtableFactory;
-  private final List<Task> tasks = new ArrayList<>();
+  private final List<Task> tasks = new CopyOnWriteArrayList<>();
   private volatile StoreState state;
   private volatile boolean isClosed;
   private volatile long watermark;
@@ -184,6 +185,15 @@ final class StateManager {
     // Read first: all versions up to the watermark are then in the memtables or in the segments.
     long taskWatermark = watermark;
     return beginTask(order, state.getOrder(order).getFlushedTimestamp(), taskWatermark);
+  }
+
+  /**
+   * Takes no lock, so that the writer does not wait for a background thread that installs a chunk.
+   */
+  Task beginImport(IndexOrder order) {
+    Task task = new Task(order, retainState(), 0, 0);
+    tasks.add(task);
+    return task;
   }
 
   /** Replaces the frozen memtable by its segments, which the running checkpoint makes durable. */
