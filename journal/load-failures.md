@@ -52,3 +52,21 @@ Three nodes on a shared machine, killed in turn with SIGKILL and restarted, one 
 
 The input repeated one file of 12 million statements. A load that is shorter than a few failures does not show the difference: 12 million
 statements loaded in 37 s before and 29 s after.
+
+## Terms that fall back to the log
+
+A full-speed load of 500 million triples on 48 machines took 266 s in place of 124 s, with one machine at 35% steal. The
+log grew to 386 MB, the leader suspected all nodes every few seconds, and there were three elections. The code shows a loop:
+
+1. One replica that was suspected or refused its part failed the staging of the whole batch, on all ranges. After three
+   attempts without a pause, the whole batch went to the log.
+2. The leader ordered such batches back to back, and sent each to ten nodes on the connections of its heartbeats.
+3. It then suspected more nodes, and the ranges of a suspected node go to the log at once.
+4. A discard could overtake its batch on a slow replica, which kept the batch until it expired, and could thereby reach its limit.
+
+Now the reference names the ranges whose replicas have all confirmed, and only the others are staged again, 200 ms later.
+The leader sends at most 32 MiB/s of large entries, copies included: 3 MiB/s of terms on 48 nodes. It refuses a batch that
+would wait over half a second, and its loader starts over, by which time a false suspicion has ended. Replicas remember discards.
+
+Staging on a majority was not built. A replica that misses a batch must copy its shards, and if each of three replicas
+missed a different batch, none could serve the others.

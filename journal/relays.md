@@ -124,7 +124,8 @@ the commit of the previous one, for up to four intervals.
 | The first two (chosen) | 19.0; 22.5; 9,300 | 22.9; 29.3; 8,300 |
 | All three | 19.2; 22.7; 8,100 | 22.5; 28.3; 7,900 |
 
-A fast leader pays 1 ms. Three relays were not kept: each would send the whole log to 14 nodes with read copies,
+With relayed commits, 10,000/s now take 24; 30 ms at 50 us and 28; 37 at 100 us. On 200 nodes at 100 us, 2,000/s take 37; 58
+and 10,000/s 45; 79. A fast leader pays 1 ms. Three relays were not kept: each would send the whole log to 14 nodes with read copies,
 which these runs do not have.
 
 ## Snapshots

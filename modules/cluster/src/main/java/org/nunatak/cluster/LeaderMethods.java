@@ -47,6 +47,9 @@ public final class LeaderMethods {
   public static final RpcMethod<Submission.NewTerms, Long> INTERN_BULK =
       RpcMethod.ofBulk("leader.internBulk", Submission.NewTerms.class, Long.class);
 
+  /** The answer to {@link #INTERN_BULK} while too many large batches wait. */
+  public static final long NOT_ORDERED = -1;
+
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =
       RpcMethod.ofControl("leader.beginLoad", Empty.class, Long.class);

@@ -8,13 +8,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nunatak.cluster.Attribution;
 import org.nunatak.cluster.ClusterState;
@@ -34,14 +36,14 @@ import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.Empty;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
  * Orders batches of new terms. A small batch travels in the log. A large one is staged on all
- * replicas of its shards, and only a reference is logged; terms of which a replica does not confirm
- * travel in the log too, so no replica ever depends on a peer for them.
+ * replicas of its shards, and only a reference is logged; the terms of a range with a replica that
+ * does not confirm travel in the log too, at a rate that the leader limits, so no replica ever
+ * depends on a peer for them.
  */
 final class TermMinter {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -51,6 +53,11 @@ final class TermMinter {
   /** A voter that joins a range after the batch was staged invalidates it. */
   private static final int STAGING_ATTEMPT_LIMIT = 3;
 
+  /** Lets a replica that has refused a batch apply earlier ones. */
+  private static final Duration STAGING_RETRY_DELAY = Duration.ofMillis(200);
+
+  private static final Duration LOGGING_RETRY_DELAY = Duration.ofMillis(500);
+
   /** A replica applies a batch of this size in about a millisecond. */
   private static final int BATCH_TERM_LIMIT = 4_096;
 
@@ -59,14 +66,17 @@ final class TermMinter {
   private final GatewayContext context;
   private final FutureSequence bulkInterns = new FutureSequence();
 
+  /** Follows a refusal by the leader. Until it completes, no large batch is sent there. */
+  private volatile CompletableFuture<?> loggingPause = CompletableFuture.completedFuture(null);
+
   TermMinter(GatewayContext context) {
     this.context = context;
   }
 
   /**
-   * Returns a committed position at which {@code terms} have IDs, unless the leader could not rule
-   * out that they had been minted since their lookup. Terms of one shard that fit into one batch
-   * are minted in the given order, on which a restore relies.
+   * Returns a committed position at which {@code terms} have IDs, unless the leader had too many
+   * large batches or could not rule out that they had been minted since their lookup. Terms of one
+   * shard that fit into one batch are minted in the given order, on which a restore relies.
    */
   CompletableFuture<Long> mintTerms(NewTerms terms, SearchStarts starts) {
     // The limits apply to a replica's part, which shrinks as the cluster grows.
@@ -80,10 +90,30 @@ final class TermMinter {
   }
 
   private CompletableFuture<Long> logBatch(NewTerms terms) {
-    return isSmall(terms.terms())
-        ? context.leader().call(LeaderMethods.INTERN, terms, TIMEOUT)
-        : bulkInterns.submit(() ->
-            context.leader().call(LeaderMethods.INTERN_BULK, terms, TIMEOUT, STAGING_TIMEOUT));
+    if (isSmall(terms.terms())) {
+      return context.leader().call(LeaderMethods.INTERN, terms, TIMEOUT);
+    }
+    return bulkInterns
+        .submit(() -> logLargeBatch(terms))
+        .thenCompose(position ->
+            position == LeaderMethods.NOT_ORDERED
+                ? loggingPause.thenApply(_ -> terms.lookupPosition())
+                : CompletableFuture.completedFuture(position));
+  }
+
+  private CompletableFuture<Long> logLargeBatch(NewTerms terms) {
+    if (!loggingPause.isDone()) {
+      return CompletableFuture.completedFuture(LeaderMethods.NOT_ORDERED);
+    }
+    return context
+        .leader()
+        .call(LeaderMethods.INTERN_BULK, terms, TIMEOUT, STAGING_TIMEOUT)
+        .thenApply(position -> {
+          if (position == LeaderMethods.NOT_ORDERED) {
+            loggingPause = Futures.delay(context.loop(), LOGGING_RETRY_DELAY);
+          }
+          return position;
+        });
   }
 
   /** Returns whether {@code terms} travel in the log, among the commits. */
@@ -116,99 +146,149 @@ final class TermMinter {
     if (attemptsLeft == 0 || isSmall(terms.terms())) {
       return logTerms(terms);
     }
-    long basePosition = context.replica().getAppliedPosition();
-    ClusterState state = context.getState();
-    Map<Range, IntArrayList> indexesByRange = groupByRange(terms.terms(), state.getRangeMap());
-    IntArrayList loggedIndexes = new IntArrayList();
-    IntArrayList stagedIndexes = new IntArrayList();
-    Map<Long, IntArrayList> indexesByNode = new TreeMap<>();
-    List<LogRecord.StagedSpan> spans = new ArrayList<>();
-    Map<Long, List<Span>> spansByNode = new HashMap<>();
-    indexesByRange.forEach((range, indexes) -> {
-      if (range.getReplicas().stream().anyMatch(context.leaderTracker()::isSuspected)) {
-        loggedIndexes.addAll(indexes);
-      } else {
-        stagedIndexes.addAll(indexes);
-        spans.add(new LogRecord.StagedSpan(range.span(), range.getReplicas()));
-        for (long nodeId : range.getReplicas()) {
-          indexesByNode.computeIfAbsent(nodeId, _ -> new IntArrayList()).addAll(indexes);
-          spansByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range.span());
+    return new Staging(terms, starts, attemptsLeft).start();
+  }
+
+  /**
+   * One attempt to stage a batch. A replica that fails affects only the terms of its own ranges.
+   */
+  private final class Staging {
+    private final TransactionId id = context.createTransactionId(null);
+    private final long basePosition = context.replica().getAppliedPosition();
+    private final ClusterState state = context.getState();
+    private final NewTerms terms;
+    private final SearchStarts starts;
+    private final int attemptsLeft;
+    private final Map<Range, IntArrayList> indexesByRange;
+    private final Map<Long, List<Range>> rangesByNode = new TreeMap<>();
+    private final Set<Long> confirmedNodeIds = ConcurrentHashMap.newKeySet();
+
+    Staging(NewTerms terms, SearchStarts starts, int attemptsLeft) {
+      this.terms = terms;
+      this.starts = starts;
+      this.attemptsLeft = attemptsLeft;
+      indexesByRange = groupByRange(terms.terms(), state.getRangeMap());
+    }
+
+    CompletableFuture<Long> start() {
+      List<Range> stagedRanges = new ArrayList<>();
+      List<Range> loggedRanges = new ArrayList<>();
+      for (Range range : indexesByRange.keySet()) {
+        if (range.getReplicas().stream().anyMatch(context.leaderTracker()::isSuspected)) {
+          loggedRanges.add(range);
+        } else {
+          stagedRanges.add(range);
+          range
+              .getReplicas()
+              .forEach(nodeId ->
+                  rangesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range));
         }
       }
-    });
-    if (spans.isEmpty()) {
-      return logTerms(terms);
+
+      CompletableFuture<Long> stagedPosition =
+          Futures.collect(rangesByNode.keySet().stream().map(this::sendPart).toList())
+              .thenComposeAsync(
+                  _ -> orderConfirmedRanges(stagedRanges), context.environment().getIoExecutor());
+      return loggedRanges.isEmpty()
+          ? stagedPosition
+          : findLastPosition(
+              List.of(
+                  stagedPosition, logTerms(terms.select(listIndexes(loggedRanges).toIntArray()))));
     }
-    TransactionId id = context.createTransactionId(null);
-    List<Peer> peers = new ArrayList<>();
-    List<CompletableFuture<Empty>> receipts = new ArrayList<>();
-    indexesByNode.forEach((nodeId, indexes) -> {
-      ReplicaMethods.StagedTerms staged =
+
+    /** Completes with whether the node has confirmed its part. */
+    private CompletableFuture<Boolean> sendPart(long nodeId) {
+      List<Range> ranges = requireNonNull(rangesByNode.get(nodeId));
+      ReplicaMethods.StagedTerms part =
           new ReplicaMethods.StagedTerms(
               id,
               basePosition,
-              requireNonNull(spansByNode.get(nodeId)),
-              select(terms.terms(), indexes));
-      peers.add(requireNonNull(state.findNode(nodeId)).peer());
-      receipts.add(
-          context
-              .peers()
-              .callUnlessSuspected(
-                  peers.getLast(),
-                  ReplicaMethods.STAGE_TERMS,
-                  new ReplicaMethods.TermStaging(staged, starts),
-                  STAGING_TIMEOUT));
-    });
-    Submission.StagedOn condition = describeStagedTerms(terms, stagedIndexes, spans);
-    Runnable discard =
-        () ->
-            peers.forEach(peer -> context.transport().send(peer, ReplicaMethods.DISCARD_TERMS, id));
-    Function<Long, CompletableFuture<Long>> retry =
-        position -> {
-          discard.run();
-          return context
-              .waitBrieflyForApplied(position)
-              .thenComposeAsync(
-                  _ -> stageBatch(terms, starts, attemptsLeft - 1),
-                  context.environment().getIoExecutor());
-        };
-    CompletableFuture<Long> stagedPosition =
-        Futures.collect(receipts)
-            .handle((_, failure) ->
-                failure == null
-                    ? submitReference(id, condition, basePosition, retry, discard)
-                    : retry.apply(0L))
-            .thenCompose(position -> position);
-    return loggedIndexes.isEmpty()
-        ? stagedPosition
-        : findLastPosition(
-            List.of(stagedPosition, logTerms(terms.select(loggedIndexes.toIntArray()))));
-  }
+              ranges.stream().map(Range::span).toList(),
+              select(terms.terms(), listIndexes(ranges)));
+      return context
+          .peers()
+          .callUnlessSuspected(
+              getPeer(nodeId),
+              ReplicaMethods.STAGE_TERMS,
+              new ReplicaMethods.TermStaging(part, starts),
+              STAGING_TIMEOUT)
+          .handle((_, failure) -> failure == null && confirmedNodeIds.add(nodeId));
+    }
 
-  /** Calls {@code retry} or {@code discard} only if the reference was certainly not ordered. */
-  private CompletableFuture<Long> submitReference(
-      TransactionId id,
-      Submission.StagedOn condition,
-      long basePosition,
-      Function<Long, CompletableFuture<Long>> retry,
-      Runnable discard) {
-    LogRecord.InternStaged reference =
-        new LogRecord.InternStaged(
-            id,
-            SpanSet.of(Lists.transform(condition.spans(), LogRecord.StagedSpan::span)).getSpans());
-    return context
-        .leader()
-        .submit(reference, null, Attribution.NO_USER, basePosition, condition, TIMEOUT)
-        .thenCompose(result ->
-            switch (result) {
-              case Submission.ValidationRequired(long position) -> retry.apply(position);
-              case Submission.LookupRequired(long position) -> {
-                discard.run();
-                yield CompletableFuture.completedFuture(position);
-              }
-              default ->
-                  CompletableFuture.completedFuture(((Submission.Committed) result).timestamp());
-            });
+    private CompletableFuture<Long> orderConfirmedRanges(List<Range> ranges) {
+      List<Range> confirmedRanges = ranges.stream().filter(this::isConfirmed).toList();
+      List<Range> failedRanges = ranges.stream().filter(range -> !isConfirmed(range)).toList();
+      discardParts(part -> part.stream().noneMatch(this::isConfirmed));
+
+      List<CompletableFuture<Long>> positions = new ArrayList<>();
+      positions.add(
+          confirmedRanges.isEmpty()
+              ? CompletableFuture.completedFuture(0L)
+              : submitReference(confirmedRanges));
+      if (!failedRanges.isEmpty()) {
+        positions.add(
+            repeatAfter(Futures.delay(context.loop(), STAGING_RETRY_DELAY), failedRanges));
+      }
+      return findLastPosition(positions);
+    }
+
+    /** Discards the staged parts only if the reference was certainly not ordered. */
+    private CompletableFuture<Long> submitReference(List<Range> ranges) {
+      LogRecord.InternStaged reference =
+          new LogRecord.InternStaged(
+              id, SpanSet.of(Lists.transform(ranges, Range::span)).getSpans());
+      Submission.StagedOn condition =
+          describeStagedTerms(
+              terms,
+              listIndexes(ranges),
+              ranges.stream()
+                  .map(range -> new LogRecord.StagedSpan(range.span(), range.getReplicas()))
+                  .toList());
+      return context
+          .leader()
+          .submit(reference, null, Attribution.NO_USER, basePosition, condition, TIMEOUT)
+          .thenCompose(result ->
+              switch (result) {
+                case Submission.ValidationRequired(long position) -> {
+                  discardParts(_ -> true);
+                  yield repeatAfter(context.waitBrieflyForApplied(position), ranges);
+                }
+                case Submission.LookupRequired(long position) -> {
+                  discardParts(_ -> true);
+                  yield CompletableFuture.completedFuture(position);
+                }
+                default ->
+                    CompletableFuture.completedFuture(((Submission.Committed) result).timestamp());
+              });
+    }
+
+    private CompletableFuture<Long> repeatAfter(CompletableFuture<?> event, List<Range> ranges) {
+      return event.thenComposeAsync(
+          _ -> stageBatch(terms.select(listIndexes(ranges).toIntArray()), starts, attemptsLeft - 1),
+          context.environment().getIoExecutor());
+    }
+
+    private void discardParts(Predicate<List<Range>> isUnused) {
+      rangesByNode.forEach((nodeId, ranges) -> {
+        if (isUnused.test(ranges)) {
+          context.transport().send(getPeer(nodeId), ReplicaMethods.DISCARD_TERMS, id);
+        }
+      });
+    }
+
+    private boolean isConfirmed(Range range) {
+      return confirmedNodeIds.containsAll(range.getReplicas());
+    }
+
+    private IntArrayList listIndexes(List<Range> ranges) {
+      IntArrayList indexes = new IntArrayList();
+      ranges.forEach(range -> indexes.addAll(requireNonNull(indexesByRange.get(range))));
+      return indexes;
+    }
+
+    private Peer getPeer(long nodeId) {
+      return requireNonNull(state.findNode(nodeId)).peer();
+    }
   }
 
   private static Submission.StagedOn describeStagedTerms(

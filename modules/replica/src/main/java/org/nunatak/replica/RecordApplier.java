@@ -244,7 +244,8 @@ final class RecordApplier {
     SpanSet missing = SpanSet.of(intern.spans());
     if (batch != null) {
       missing = missing.subtract(SpanSet.of(batch.staged().spans()));
-      internTerms(new LogRecord.Intern(batch.staged().terms()), batch.starts());
+      internTerms(
+          new LogRecord.Intern(batch.selectTerms(SpanSet.of(intern.spans()))), batch.starts());
     }
     // The node has lost the batch, or was assigned a range after the batch was staged.
     List<Span> missingSpans = missing.intersect(state.coverage().stored());

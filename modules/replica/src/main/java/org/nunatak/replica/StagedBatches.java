@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.LogRecord;
+import org.nunatak.cluster.SpanSet;
 import org.nunatak.cluster.TermShards;
 import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.term.TermBatch;
 
 /** The batches of terms that loaders have staged and the log has not yet referred to. */
 final class StagedBatches {
@@ -16,6 +18,15 @@ final class StagedBatches {
   record Batch(ReplicaMethods.StagedTerms staged, SearchStarts starts) {
     int getByteCount() {
       return staged.terms().data().length;
+    }
+
+    /**
+     * Returns the terms in {@code spans}. A reference omits ranges that a replica did not confirm.
+     */
+    TermBatch selectTerms(SpanSet spans) {
+      return staged.spans().stream().allMatch(spans::contains)
+          ? staged.terms()
+          : TermShards.filter(staged.terms(), spans::containsShard);
     }
   }
 

@@ -1,8 +1,10 @@
 package org.nunatak.replica;
 
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.TransactionId;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
@@ -13,8 +15,13 @@ final class StagingServer {
   /** A seal can take minutes; the caller polls so that it notices a failure of this node. */
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int DISCARDED_ID_LIMIT = 4096;
+
   private final ReplicaContext context;
   private final long stagedTermByteLimit;
+
+  /** A discard can overtake its batch, which would then count toward the limit until it expires. */
+  private final LinkedHashSet<TransactionId> discardedIds = new LinkedHashSet<>();
 
   StagingServer(ReplicaContext context, long stagedTermByteLimit) {
     this.context = context;
@@ -41,6 +48,10 @@ final class StagingServer {
         context.loop(),
         id -> {
           context.storage().applier.getStagedBatches().removeBatch(id);
+          discardedIds.add(id);
+          if (discardedIds.size() > DISCARDED_ID_LIMIT) {
+            discardedIds.removeFirst();
+          }
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
   }
@@ -80,6 +91,10 @@ final class StagingServer {
 
   private CompletableFuture<Empty> stageTerms(
       ReplicaMethods.StagedTerms staged, SearchStarts starts) {
+    if (discardedIds.remove(staged.id())) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "the batch %s was discarded".formatted(staged.id()));
+    }
     if (context.storage().applier.getStagedBatches().getByteCount() > stagedTermByteLimit) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,

@@ -1,16 +1,21 @@
 package org.nunatak.sequencer;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.FutureSequence;
+import org.nunatak.cluster.Futures;
+import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.Submission;
 import org.nunatak.cluster.Submission.NewTerms;
 import org.nunatak.cluster.TermShards;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
@@ -18,15 +23,19 @@ import org.nunatak.term.TermIds;
  * refused batch leaves no trace, so no repeated lookup can cause another.
  */
 final class TermAdmission {
+  private final EventLoop loop;
   private final LogAppender appender;
   private final WriteGuard guard;
   private final TermIdPredictor predictor;
+  private final BulkEntryPacer pacer;
   private final FutureSequence bulkInterns = new FutureSequence();
   private @Nullable StoreException closeFailure;
 
-  TermAdmission(LogAppender appender, WriteGuard guard) {
+  TermAdmission(EventLoop loop, LogAppender appender, WriteGuard guard) {
+    this.loop = loop;
     this.appender = appender;
     this.guard = guard;
+    pacer = new BulkEntryPacer(loop.getNanoTime());
     predictor = new TermIdPredictor(appender.getLastPosition());
   }
 
@@ -44,10 +53,27 @@ final class TermAdmission {
     return appender.waitForCommit(appender.getLastPosition());
   }
 
-  /** Orders one large batch at a time, so that a commit waits behind at most one. */
+  /**
+   * Orders one large batch at a time, so that a commit waits behind at most one. If too many wait,
+   * it orders none of {@code newTerms}, and their sender looks them up and tries to stage them
+   * again.
+   */
   CompletableFuture<Long> internBulk(NewTerms newTerms) {
-    return bulkInterns.submit(() ->
-        closeFailure == null ? intern(newTerms) : CompletableFuture.failedFuture(closeFailure));
+    TermBatch terms = newTerms.terms();
+    Duration delay =
+        pacer.reserveBytes(
+            terms.getStart(terms.getCount()),
+            appender.getState().getNodes().size(),
+            loop.getNanoTime());
+    if (delay == null) {
+      return CompletableFuture.completedFuture(LeaderMethods.NOT_ORDERED);
+    }
+    return Futures.delay(loop, delay)
+        .thenCompose(_ ->
+            bulkInterns.submit(() ->
+                closeFailure == null
+                    ? intern(newTerms)
+                    : CompletableFuture.failedFuture(closeFailure)));
   }
 
   /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */

@@ -35,7 +35,7 @@ final class WriteAdmission {
     this.acknowledgements = acknowledgements;
     conflicts.addUnknownChanges(context.appender().getLastPosition());
     guard = new WriteGuard(context, acknowledgements);
-    terms = new TermAdmission(context.appender(), guard);
+    terms = new TermAdmission(context.loop(), context.appender(), guard);
   }
 
   TermAdmission getTerms() {

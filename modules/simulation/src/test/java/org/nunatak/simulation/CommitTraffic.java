@@ -7,12 +7,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.cluster.ClusterSettings;
 import org.nunatak.cluster.ClusterState;
 import org.nunatak.cluster.ClusterStatus;
+import org.nunatak.cluster.Futures;
 import org.nunatak.cluster.KeySample;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.NodeInfo;
@@ -151,6 +153,17 @@ final class CommitTraffic {
       }
     }
     simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Interns {@code batchCount} batches at once, as the loaders of a full-speed load do. */
+  CompletableFuture<List<long[]>> internBatches(int batchCount, int termCount) {
+    List<CompletableFuture<long[]>> results = new ArrayList<>();
+    for (int index = 0; index < batchCount; index++) {
+      TermBatch terms = createTerms("interned", index * termCount, termCount);
+      results.add(
+          pickSession().call("intern", gateway -> gateway.getTermResolver().internTerms(terms)));
+    }
+    return Futures.collect(results);
   }
 
   /** Makes each commit also use a term of a random earlier one, as a replacement does. */

@@ -3,8 +3,11 @@ package org.nunatak.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nunatak.simulator.Simulation;
+import org.nunatak.term.TermIds;
 
 /** New terms get their IDs without repeated lookups that cause further ones. */
 final class TermPredictionTest {
@@ -23,6 +26,24 @@ final class TermPredictionTest {
     assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
     assertThat(result.repeatedLookupCount()).isZero();
     assertThat(result.failureCount()).isZero();
+  }
+
+  @Test
+  void theTermsOfAFailedReplicaEnterTheLogAtALimitedRate() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    Simulation simulation = traffic.getContext().simulation();
+    traffic.findRelay().getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    long startNanos = simulation.getNanoTime();
+
+    List<long[]> ids = simulation.await(traffic.internBatches(40, 10_000));
+
+    assertThat(
+            ids.stream().flatMapToLong(Arrays::stream).filter(TermIds::isMinted).distinct().count())
+        .isEqualTo(400_000);
+    // A third of 15 MB takes the log, at 4.6 MB per second.
+    assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos))
+        .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(10));
   }
 
   @Test

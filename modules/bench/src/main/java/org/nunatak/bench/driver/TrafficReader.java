@@ -83,7 +83,9 @@ final class TrafficReader {
         .forEach((name, totalMillis) -> {
           Map<String, Double> buckets = increases.row(name);
           double count = buckets.getOrDefault(LAST_BUCKET, 0.0);
-if (count == 0) { return; }
+          if (count == 0) {
+            return;
+          }
           double p99Seconds =
               Maps.filterValues(buckets, value -> value >= 0.99 * count).keySet().stream()
                   .filter(bound -> !bound.equals(LAST_BUCKET))
