@@ -51,4 +51,4 @@ rolled back reports an infinite term until it has been cleared.
 
 Executing the query at the local position while the probe is in flight would hide the shorter of the
 two. An interactive query runs for less time than the round trip takes, and a wrong guess would run it
-twice, so it was not built.
+twice, so it was not built then. It [was later](speculative-queries.md).

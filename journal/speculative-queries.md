@@ -1,0 +1,66 @@
+# The fixed cost of a query
+
+## Problem
+
+Point queries took 1.4 to 2.6 times as long as on Virtuoso, and 32 clients got less than half of the throughput of 400.
+
+All timed figures are from 3 nodes on 16 cores of an idle 32-vCPU EPYC guest, with 10 million triples and three
+alternating runs of `benchmarks/compare.sh`. HTTP admission, Saxon and read copies had cost nothing measurable:
+
+| Queries/s | c011a3e | 9babeba |
+|---|---|---|
+| 32 clients | 25,159, 27,735, 29,892 | 25,271, 27,922, 29,930 |
+| 400 clients | 58,142, 65,562, 72,625 | 64,116, 64,239, 69,017 |
+
+## Where the time went
+
+A query woke seven threads in a row: the HTTP loop, a carrier, the leader's control thread, its own node's control
+thread, a carrier again, the HTTP loop, and the client. At 70 us each ([hand-offs](thread-hand-offs.md)) that is all of a
+point query's 0.5 ms. Virtuoso needs two. No design that asks a quorum for each query can have fewer than four, 0.28 ms.
+
+One CPU profile of a node with 32 clients, on a busy machine, without the compiler's 9%:
+
+| Part | % |
+|---|---|
+| Operators, storage, terms and serialization | 26 |
+| Plan cache, constants, shape cache | 7 |
+| Snapshot: sending probes; the control thread | 5; 8 |
+| Reading and parsing HTTP, headers, admission, metrics | 12 |
+| Writing the response | 7 |
+| Waking and parking carriers | 13 |
+| Waking and parking the HTTP loop | 9 |
+| Collector, other threads, unattributed | 13 |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Run the query at the newest known snapshot during the probe, and let the HTTP loop send the result once that is confirmed | Chosen. It hides the execution and saves one wake-up |
+| Start the query's thread only when the snapshot has arrived | Not built. It saves the same wake-up also under commits, but constants could no longer be looked up during the probe |
+| Send the probe from the HTTP loop | Not built. One wake-up less in the latency, but the loop must tell a query from an update, and makes the system call |
+| Write the response from the confirming thread | Not built. One wake-up less and at most 9% of the CPU time, but it needs a duplicate of each descriptor and a way around Vert.x's response state, and does nothing under TLS |
+| Run short queries on the HTTP loop | Not built. One page fault would stall all of the loop's connections |
+| Leases | Safety must not depend on a clock |
+
+[Hand-offs](thread-hand-offs.md) had rejected speculation because a wrong guess runs a query twice. A saturating counter
+now limits it to times at which eight of nine guesses are right. So it does nothing for the working day, whose 2,000 commits/s
+change the snapshot between most queries.
+
+## Result
+
+9babeba against speculation, a table of frequent content types, no WebSocket handler and the [warm-up](warm-up.md),
+measured together. The two small changes were about 1% of the profile each at most.
+
+| | Before | After |
+|---|---|---|
+| 32 clients, queries/s | 23,402, 24,261, 25,545 | 31,279, 32,254, 28,485 |
+| 400 clients, queries/s | 59,530, 55,686, 58,267 | 61,090, 60,574, 55,804 |
+| 400 clients, p99 in ms | 19.5, 19.6, 19.6 | 31.5, 32.6, 35.8 |
+| One client, one value, ms | 0.52, 0.56, 0.49 | 0.46, 0.37, 0.58 |
+
+The worse p99 was not expected. Our reading: the JDK's scheduler has a queue per submitting thread, and a busy carrier stays
+with one queue while it has tasks. Waiting for the snapshot used to move every query to the control thread's queue; now one
+of the two HTTP loops starved. Each new thread therefore takes the oldest waiting request from one queue.
+
+With 400 clients, wake-ups are already rare (0.3 per query, against 4.9 with 32), and the profile is flat. Cache misses in
+segments and the lexicon lead it, followed by socket writes.
