@@ -17,7 +17,8 @@ record RegexTranslation(
     List<Integer> groupNumbers,
     List<List<String>> requiredTexts,
     boolean ignoresCase,
-    Form form) {
+    Form form,
+    List<RegexToken> tokens) {
   /** Whether a search for the only required text decides a match. */
   enum Form {
     SUBSTRING,

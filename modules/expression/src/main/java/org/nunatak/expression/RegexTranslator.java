@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import org.nunatak.expression.RegexToken.Kind;
 import org.nunatak.expression.RegexTranslation.Form;
 
 /**
@@ -30,6 +31,7 @@ final class RegexTranslator {
 
   private final RegexReader reader;
   private final StringBuilder output = new StringBuilder();
+  private final List<RegexToken> tokens = new ArrayList<>();
   private String flags;
 
   private final List<Integer> groupNumbers = new ArrayList<>(List.of(0));
@@ -89,7 +91,8 @@ final class RegexTranslator {
         translator.groupNumbers,
         translator.requiredTexts,
         translator.ignoresCaseInText,
-        translator.form);
+        translator.form,
+        translator.tokens);
   }
 
   /** Implements the flag x, which leaves character classes as they are. */
@@ -113,6 +116,7 @@ final class RegexTranslator {
   private void translateAlternatives(int depth) {
     while (!reader.isAtEnd() && !reader.startsWith(")")) {
       if (reader.skipText("|")) {
+        addToken(Kind.ALTERNATIVE, "");
         appendOperator("|");
         if (depth == 0) {
           requiredTexts.add(new ArrayList<>());
@@ -127,8 +131,8 @@ final class RegexTranslator {
     int next = reader.readCodePoint();
     switch (next) {
       case '(' -> translateGroup(depth + 1);
-      case '[' -> appendAtom(reader.readClass(flags.contains("i"), 0));
-      case '.' -> appendAtom(flags.contains("s") ? "(?s:.)" : "[^\\n\\r]");
+      case '[' -> appendClass(reader.readClass(flags.contains("i"), 0));
+      case '.' -> appendClass(flags.contains("s") ? "(?s:.)" : "[^\\n\\r]");
       case '^' -> appendAssertion(flags.contains("m") ? "(?:^|(?<=\\n)(?!\\z))" : "^");
       case '$' -> appendAssertion(flags.contains("m") ? "(?:(?=\\n)|(?<!\\n)\\z)" : "\\z");
       case '\\' -> translateEscape(depth);
@@ -142,8 +146,9 @@ final class RegexTranslator {
     Matcher namedReference = escapedClass == null ? reader.readToken(NAMED_REFERENCE) : null;
     int next = reader.peekCodePoint();
     if (escapedClass != null) {
-      appendAtom(escapedClass);
+      appendClass(escapedClass);
     } else if (namedReference != null) {
+      addToken(Kind.IRREGULAR, "");
       appendAssertion("(?%s:\\%s)".formatted(getCaseFlags(), namedReference.group()));
     } else if (next >= '1' && next <= '9') {
       translateBackReference();
@@ -165,6 +170,7 @@ final class RegexTranslator {
 
   /** A reference to a group that has not matched is empty in XPath, but fails in Java. */
   private void translateBackReference() {
+    addToken(Kind.IRREGULAR, "");
     int number = reader.readCodePoint() - '0';
     for (int digit = reader.peekCodePoint() - '0';
         digit >= 0 && digit <= 9 && 10 * number + digit < groupNumbers.size();
@@ -202,6 +208,7 @@ final class RegexTranslator {
       }
       appendOperator("(?:");
     } else if (assertion != null) {
+      addToken(Kind.IRREGULAR, "");
       appendOperator("(" + assertion.group());
     } else {
       Matcher name = reader.readToken(GROUP_NAME);
@@ -210,7 +217,9 @@ final class RegexTranslator {
       markerNumbers.add(0);
       appendOperator((addsMarkers ? "(?:(" : "(") + (name == null ? "" : name.group()));
     }
+    addToken(Kind.GROUP_START, "");
     translateAlternatives(depth);
+    addToken(Kind.GROUP_END, "");
     if (!reader.skipText(")")) {
       throw reader.createError("unclosed group");
     }
@@ -229,6 +238,7 @@ final class RegexTranslator {
         ignoresCase
             ? "[" + RegexReader.formatRange(codePoint, codePoint, true) + "]"
             : RegexReader.formatCharacter(codePoint);
+    addToken(Kind.CHARACTER, atom);
     if (allowsQuantifier && isBeforeQuantifier()) {
       appendAtom(atom);
     } else if (depth > 0 || Character.getType(codePoint) == Character.SURROGATE) {
@@ -242,11 +252,24 @@ final class RegexTranslator {
 
   /** Appends an atom that can match without reading text. */
   private void appendAssertion(String assertion) {
+    addToken(Kind.ASSERTION, "");
     appendAtom(isBeforeQuantifier() ? "(?:" + assertion + PROBE + ")" : assertion);
+  }
+
+  private void addToken(Kind kind, String text) {
+    tokens.add(new RegexToken(kind, text));
+  }
+
+  private void appendClass(String characterClass) {
+    addToken(Kind.CHARACTER, characterClass);
+    appendAtom(characterClass);
   }
 
   private void appendAtom(String atom) {
     Matcher quantifier = isBeforeQuantifier() ? reader.readToken(QUANTIFIER) : null;
+    if (quantifier != null) {
+      addToken(Kind.QUANTIFIER, quantifier.group());
+    }
     appendOperator(quantifier == null ? atom : atom + quantifier.group());
   }
 

@@ -12,6 +12,9 @@ import org.nunatak.runtime.Deadline;
 
 /** A compiled XPath regular expression whose matching obeys the deadline. Not thread-safe. */
 final class RegularExpression {
+  /** The bytes that the backtracking matcher reads in the time that an automaton takes to build. */
+  private static final int AUTOMATON_THRESHOLD_BYTES = 64 << 10;
+
   private final RegexTranslation translation;
   private final Matcher matcher;
   private final MonitoredText input = new MonitoredText();
@@ -23,6 +26,8 @@ final class RegularExpression {
 
   private final Text lowerCaseText = new Text();
   private @Nullable Boolean matchesEmptyString;
+  private @Nullable AsciiAutomaton automaton;
+  private long searchedByteCount;
 
   private RegularExpression(String pattern, String flags, boolean replaces) {
     quoted = flags.contains("q");
@@ -55,8 +60,22 @@ final class RegularExpression {
         return isFound;
       }
     }
+    AsciiAutomaton.Outcome outcome = runAutomaton(text);
+    if (outcome != AsciiAutomaton.Outcome.UNDECIDED) {
+      return outcome == AsciiAutomaton.Outcome.MATCH;
+    }
     input.setText(text.toString(), deadline);
     return runMatcher(matcher::find);
+  }
+
+  private AsciiAutomaton.Outcome runAutomaton(Text text) {
+    if (searchedByteCount < AUTOMATON_THRESHOLD_BYTES) {
+      searchedByteCount += text.getLength();
+      if (searchedByteCount >= AUTOMATON_THRESHOLD_BYTES) {
+        automaton = AsciiAutomaton.compileTokens(translation.tokens());
+      }
+    }
+    return automaton == null ? AsciiAutomaton.Outcome.UNDECIDED : automaton.searchText(text);
   }
 
   /** Implements fn:replace. Returns null if the pattern or the replacement is not allowed. */
