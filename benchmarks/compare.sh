@@ -78,7 +78,7 @@ run_cold_start() {
 # Appends to the store's report. A first pass warms up Nunatak's JVMs.
 run_analyst_queries() {
   local command=("$root/benchmarks/time_queries.py" run "$root/benchmarks/analyst-queries.txt"
-    "${query_urls##*,}" --names "${QUERY_NAMES:-}" --timeout "${QUERY_TIMEOUT_SECONDS:-5}" --duration 0.1)
+    "${query_urls##*,}" --names "${QUERY_NAMES:-}" --duration "${QUERY_SECONDS:-0.1}")
   [[ $running_store != nunatak-* ]] || run_on_client "${command[@]}" >/dev/null
   run_on_client "${command[@]}" >>"$work_directory/reports/$running_store-analyst-queries.txt"
 }

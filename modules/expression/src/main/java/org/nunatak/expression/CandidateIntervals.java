@@ -50,11 +50,7 @@ public final class CandidateIntervals {
           ? new long[] {constantId, constantId + 1}
           : intervals.toLongArray();
     }
-    long[] thresholds =
-        TermIds.isInline(constantId)
-            ? findThresholds(constantId)
-            : findThresholds(
-                new Value().setTerm(constantId, terms.getTerms(new long[] {constantId}, 1), 0));
+    long[] thresholds = findThresholds(constantId, terms);
     if (Arrays.equals(thresholds, NO_THRESHOLDS)) {
       return null;
     }
@@ -101,6 +97,14 @@ public final class CandidateIntervals {
     return TermIds.isInline(constantId)
         ? findThresholds(new Value().setId(constantId))
         : NO_THRESHOLDS;
+  }
+
+  /** Returns the thresholds of a constant that may have to be decoded. */
+  static long[] findThresholds(long constantId, QueryTerms terms) {
+    return TermIds.isInline(constantId)
+        ? findThresholds(constantId)
+        : findThresholds(
+            new Value().setTerm(constantId, terms.getTerms(new long[] {constantId}, 1), 0));
   }
 
   private static long[] findThresholds(Value constant) {

@@ -69,6 +69,14 @@ final class ComparisonFilter {
         : null;
   }
 
+  /** Returns whether the first row, and so probably most, must be decoded to order two strings. */
+  boolean comparesText(Frame frame) {
+    long id = frame.getId(leftColumn, frame.getRow(0));
+    return comparison != Comparison.EQUAL
+        && id != TermIds.UNBOUND
+        && TermIds.getKind(id) == TermKind.STRING;
+  }
+
   /** Writes the frame's rows that pass to {@code selected} and returns their count. */
   int filterRows(Frame frame, Evaluator evaluator, int[] selected) {
     long rightId = TermIds.UNBOUND;
@@ -77,14 +85,25 @@ final class ComparisonFilter {
     } else if (DistinctInputs.isConstant(frame, rightColumn)) {
       rightId = frame.columns[rightColumn][0];
     }
-    return QueryTerms.isCanonical(rightId)
+    return QueryTerms.isCanonical(rightId) || isDecodedNumber(rightId)
         ? compareWithConstant(frame, rightId, evaluator, selected)
         : compareColumns(frame, evaluator, selected);
   }
 
+  /** Returns whether {@code id} is a number that is not inline, as most averages are. */
+  private static boolean isDecodedNumber(long id) {
+    return id != TermIds.UNBOUND
+        && !TermIds.isInline(id)
+        && TermIds.getKind(id) == TermKind.NUMERIC;
+  }
+
   /** The loop has no branch that depends on the outcome, which would be mispredicted. */
   private int compareWithConstant(Frame frame, long rightId, Evaluator evaluator, int[] selected) {
-    long[] bounds = getThresholds(rightId);
+    // The ID of a computed number is valid in one query only, so its thresholds are not kept.
+    long[] bounds =
+        isDecodedNumber(rightId)
+            ? CandidateIntervals.findThresholds(rightId, frame.getTerms())
+            : getThresholds(rightId);
     // An identical term is equal, except for NaN and for terms that have no order.
     long equalId = TermIds.isInline(rightId) || areComparedById(rightId, rightId) ? rightId : -1;
     long[] leftIds = frame.expandColumn(leftColumn);

@@ -3,13 +3,12 @@ package org.nunatak.expression;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a batch in which only one column varies, reduced to one row per value. An expression
- * then runs, and decodes, once per value.
+ * The rows of a batch, reduced to one row per combination of input values. An expression then runs,
+ * and decodes, once per combination.
  *
- * @param varyingColumn -1 if no column varies
+ * @param varyingColumn the only column that varies, or -1
  * @param representatives the first row with each value; a value may repeat after a hash collision
  * @param representativeIndexes for each selected position, the index of its representative
  */
@@ -24,40 +23,54 @@ record DistinctInputs(
     return ids.length == 1 || Arrays.equals(ids, 0, lastRow, ids, 1, lastRow + 1);
   }
 
-  /** Returns null if several of {@code columns} vary. */
-  static @Nullable DistinctInputs findInputs(Frame frame, int[] columns) {
+  static DistinctInputs findInputs(Frame frame, int[] columns) {
+    long[][] varyingIds = new long[columns.length][];
+    int varyingCount = 0;
     int varyingColumn = -1;
     for (int column : columns) {
       if (!isConstant(frame, column)) {
-        if (varyingColumn >= 0) {
-          return null;
-        }
-        varyingColumn = column;
+        varyingColumn = varyingCount == 0 ? column : -1;
+        varyingIds[varyingCount++] = frame.columns[column];
       }
     }
-    IntArrayList representatives = IntArrayList.of(frame.getRow(0));
-    int[] indexes = new int[frame.selectedCount];
-    if (varyingColumn >= 0) {
-      long[] ids = frame.columns[varyingColumn];
-      int[] recentIndexes =
-          new int[Math.min(MAX_TABLE_SIZE, Integer.highestOneBit(indexes.length))];
-      long previousId = ids[frame.getRow(0)];
-      int index = 0;
-      for (int position = 1; position < indexes.length; position++) {
-        int row = frame.getRow(position);
-        if (ids[row] != previousId) {
-          previousId = ids[row];
-          int slot = (int) HashCommon.mix(previousId) & (recentIndexes.length - 1);
-          index = recentIndexes[slot];
-          if (ids[representatives.getInt(index)] != previousId) {
-            index = representatives.size();
-            representatives.add(row);
-            recentIndexes[slot] = index;
-          }
+    DistinctInputs inputs =
+        new DistinctInputs(
+            varyingColumn, IntArrayList.of(frame.getRow(0)), new int[frame.selectedCount]);
+    if (varyingCount > 0) {
+      inputs.assignRepresentatives(frame, Arrays.copyOf(varyingIds, varyingCount));
+    }
+    return inputs;
+  }
+
+  private void assignRepresentatives(Frame frame, long[][] columns) {
+    int[] recentIndexes =
+        new int[Math.min(MAX_TABLE_SIZE, Integer.highestOneBit(frame.selectedCount))];
+    int index = 0;
+    for (int position = 1; position < frame.selectedCount; position++) {
+      int row = frame.getRow(position);
+      if (!areRowsEqual(columns, row, frame.getRow(position - 1))) {
+        long hash = 0;
+        for (long[] ids : columns) {
+          hash = HashCommon.mix(hash + ids[row]);
         }
-        indexes[position] = index;
+        int slot = (int) hash & (recentIndexes.length - 1);
+        index = recentIndexes[slot];
+        if (!areRowsEqual(columns, row, representatives.getInt(index))) {
+          index = representatives.size();
+          representatives.add(row);
+          recentIndexes[slot] = index;
+        }
+      }
+      representativeIndexes[position] = index;
+    }
+  }
+
+  private static boolean areRowsEqual(long[][] columns, int row, int otherRow) {
+    for (long[] ids : columns) {
+      if (ids[row] != ids[otherRow]) {
+        return false;
       }
     }
-    return new DistinctInputs(varyingColumn, representatives, indexes);
+    return true;
   }
 }

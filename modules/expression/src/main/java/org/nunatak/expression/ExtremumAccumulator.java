@@ -26,10 +26,18 @@ final class ExtremumAccumulator implements Accumulator {
   @Override
   public void add(int[] groups, long[] values, int count) {
     LongOpenHashSet comparedIds = new LongOpenHashSet();
+    int groupCount = 0;
     for (int index = 0; index < count; index++) {
-      extrema = LongArrays.grow(extrema, groups[index] + 1);
+      groupCount = Math.max(groupCount, groups[index] + 1);
+    }
+    extrema = LongArrays.grow(extrema, groupCount);
+    for (int index = 0; index < count; index++) {
       addIfStored(comparedIds, values[index]);
       addIfStored(comparedIds, extrema[groups[index]]);
+    }
+    if (comparedIds.isEmpty()) {
+      updateExtrema(groups, values, count);
+      return;
     }
     long[] ids = comparedIds.toLongArray();
     try (var _ = SortKeyPermit.acquirePermit(terms, ids, ids.length)) {

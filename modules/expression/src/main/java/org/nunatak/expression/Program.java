@@ -44,7 +44,9 @@ final class Program {
   /** Writes the passing rows to {@code selected}, which may be the frame's selection. */
   int filterRows(int[] selected) {
     int count = frame.selectedCount;
-    if (comparisonFilter != null && count >= MIN_BATCH_SIZE) {
+    if (comparisonFilter != null
+        && count >= MIN_BATCH_SIZE
+        && !comparisonFilter.comparesText(frame)) {
       return comparisonFilter.filterRows(frame, root, selected);
     }
     int[] rows = frame.selection;
@@ -189,10 +191,8 @@ final class Program {
       return null;
     }
     DistinctInputs distinct = DistinctInputs.findInputs(frame, inputColumns);
-    if (distinct != null) {
-      frame.selection = distinct.representatives().elements();
-      frame.selectedCount = distinct.representatives().size();
-    }
+    frame.selection = distinct.representatives().elements();
+    frame.selectedCount = distinct.representatives().size();
     return distinct;
   }
 

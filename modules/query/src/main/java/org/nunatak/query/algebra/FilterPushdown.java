@@ -70,6 +70,8 @@ final class FilterPushdown {
       case LeftJoin join when isFinal(slots, join.left(), join.right().scope().possible()) ->
           Patterns.createLeftJoin(
               pushCondition(join.left(), condition), join.right(), join.conditions());
+      case LeftJoin join when NegationByFailure.selectsUnmatchedRows(condition, join) ->
+          NegationByFailure.rewriteJoin(join, condition);
       case Extend extend when !slots.contains(extend.slot()) ->
           Patterns.createExtend(
               pushCondition(extend.input(), condition), extend.slot(), extend.formula());

@@ -71,7 +71,9 @@ final class ModifierTranslator {
         addSlice(order, 0, Long.MAX_VALUE);
         order = List.of();
       }
-      pattern = Patterns.createDistinct(pattern, slots.add(names.graph()));
+      SlotSet keySlots = slots.add(names.graph());
+      pattern =
+          Patterns.createDistinct(DistinctPushdown.reducePattern(pattern, keySlots), keySlots);
     }
     boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
     if (isSliced || !order.isEmpty()) {
@@ -94,7 +96,7 @@ final class ModifierTranslator {
     }
     List<AggregateCall> calls = new ArrayList<>();
     for (ExprAggregator aggregator : group.getAggregators()) {
-      calls.add(translateAggregate(aggregator, visibleSlots));
+      calls.add(translateAggregate(aggregator, visibleSlots, SlotSet.of(keySlots.toIntArray())));
     }
     if (!keySlots.isEmpty()) {
       keySlots.add(names.graph());
@@ -106,7 +108,8 @@ final class ModifierTranslator {
     return keySlots.isEmpty() ? repeatPerGraph(result) : result;
   }
 
-  private AggregateCall translateAggregate(ExprAggregator call, SlotSet visibleSlots) {
+  private AggregateCall translateAggregate(
+      ExprAggregator call, SlotSet visibleSlots, SlotSet keySlots) {
     Aggregator aggregator = call.getAggregator();
     int resultSlot = names.getOperand(call.getVar());
     if (aggregator instanceof AggCount) {
@@ -125,6 +128,7 @@ final class ModifierTranslator {
             || aggregator instanceof AggGroupConcatDistinct;
     Aggregate function = isCount ? null : Aggregate.compile(aggregator);
     int slot = evaluateInSlot(aggregator.getExprList().get(0));
+    isDistinct &= !RedundantDistinct.isUniqueKey(keySlots.add(slot), pattern);
     if (isDistinct) {
       names.symbols().recordUse(slot);
     }

@@ -118,5 +118,19 @@ public sealed interface Pattern {
       @Nullable Aggregate function,
       int[] argumentSlots,
       boolean isDistinct,
-      boolean countsRows) {}
+      boolean countsRows) {
+    /** Returns whether the result is one of the arguments, as for MIN, MAX and SAMPLE. */
+    public boolean selectsArgument() {
+      return function != null
+          && switch (function.kind()) {
+            case MIN, MAX, SAMPLE -> true;
+            case SUM, AVG, GROUP_CONCAT -> false;
+          };
+    }
+
+    /** Returns whether the number of copies of a row has no effect on the result. */
+    public boolean ignoresDuplicates() {
+      return isDistinct || selectsArgument();
+    }
+  }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,9 @@ final class JoinEnumerator {
   private final List<int[]> equalities = new ArrayList<>();
 
   private final List<IntervalCondition> intervals;
+
+  /** The indexes of the patterns that may bind a slot. */
+  private final Map<Integer, SlotSet> bindersBySlot = new HashMap<>();
 
   private final int itemCount;
 
@@ -307,13 +311,19 @@ final class JoinEnumerator {
 
   /** Returns whether no pattern outside {@code candidate} can change one of {@code slots}. */
   private boolean hasFinalValues(Candidate candidate, SlotSet slots) {
-    SlotSet openSlots = slots.subtract(candidate.plan.certain());
-    for (int i = 0; i < patterns.size() && !openSlots.isEmpty(); i++) {
-      if (!candidate.done.contains(i) && patterns.get(i).scope().possible().intersects(openSlots)) {
+    for (int slot : slots.subtract(candidate.plan.certain()).toArray()) {
+      if (!candidate.done.containsAll(bindersBySlot.computeIfAbsent(slot, this::findBinders))) {
         return false;
       }
     }
     return true;
+  }
+
+  private SlotSet findBinders(int slot) {
+    return SlotSet.of(
+        IntStream.range(0, patterns.size())
+            .filter(i -> patterns.get(i).scope().possible().contains(slot))
+            .toArray());
   }
 
   /**

@@ -7,10 +7,8 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.IntervalCondition;
@@ -51,8 +49,6 @@ final class Planner {
   private static final long SMALL_LIMIT = 10_000;
   private static final int THREAD_BUFFER_BYTES = 4 << 20;
   private static final int MIN_BATCH_ROW_LIMIT = 8;
-  private static final Set<Aggregate.Kind> SELECTING_AGGREGATES =
-      Set.of(Aggregate.Kind.MIN, Aggregate.Kind.MAX, Aggregate.Kind.SAMPLE);
 
   /** The heap that a remembered plan of a pattern takes for each of its items, apart from slots. */
   private static final int BRANCH_ITEM_BYTES = 512;
@@ -386,7 +382,7 @@ final class Planner {
   private static PartialPlan deriveOrigins(PartialPlan inner, Pattern.Group group) {
     PartialPlan plan = inner;
     for (Pattern.AggregateCall call : group.calls()) {
-      if (call.function() != null && SELECTING_AGGREGATES.contains(call.function().kind())) {
+      if (call.selectsArgument()) {
         plan = plan.copyOrigin(call.argumentSlots()[0], call.resultSlot());
       }
     }

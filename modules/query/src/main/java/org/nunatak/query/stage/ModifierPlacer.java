@@ -68,6 +68,12 @@ final class ModifierPlacer {
       if (keySlot < 0) {
         routeDistinctArguments(group);
       }
+      if (keySlot < 0
+          && !allowsPartialGroups(group)
+          && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT)) {
+        // Even a few keys spread the rows better than gathering all of them does.
+        keySlot = builder.findRoutingSlot(group.getKeySlots());
+      }
       hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows(group));
       if (hasPartialGroups) {
         builder.addModifier(

@@ -98,9 +98,9 @@ public final class GroupStep extends Step {
     for (Pattern.AggregateCall call : calls) {
       inputSlots = inputSlots.add(call.argumentSlots());
     }
-    boolean ignoresDuplicates = calls.stream().allMatch(Pattern.AggregateCall::isDistinct);
+    boolean ignoresDuplicates = calls.stream().allMatch(Pattern.AggregateCall::ignoresDuplicates);
     if (!ignoresDuplicates
-        && calls.stream().allMatch(c -> c.isDistinct() || c.function() == null)) {
+        && calls.stream().allMatch(c -> c.ignoresDuplicates() || c.function() == null)) {
       inputSlots = inputSlots.add(Batch.WEIGHT_SLOT);
     }
     int sortSlot = keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT;
@@ -116,8 +116,13 @@ public final class GroupStep extends Step {
           case PARTIAL -> "PartialGroup";
           case MERGE -> "MergeGroup";
         };
-    return "%s by %s, %d aggregates"
-        .formatted(label, formatOperands(keySlots, formatOperand), calls.size());
+    long distinctCount = calls.stream().filter(Pattern.AggregateCall::isDistinct).count();
+    return "%s by %s, %d aggregates%s"
+        .formatted(
+            label,
+            formatOperands(keySlots, formatOperand),
+            calls.size(),
+            distinctCount == 0 ? "" : " (" + distinctCount + " distinct)");
   }
 
   @Override
