@@ -25,10 +25,10 @@ import org.nunatak.query.table.QueryMemory;
  */
 final class PlanRun {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
-  private static final double PARALLEL_PLAN_COST = 150_000;
+  private static final double PARALLEL_PLAN_NANOS = 600_000;
 
   /** A plan with this estimated work, about 10 ms, runs at a lower priority than requests. */
-  private static final double BACKGROUND_PLAN_COST = 3_000_000;
+  private static final double BACKGROUND_PLAN_NANOS = 12e6;
 
   /**
    * The processed rows, tens of milliseconds on remote data, at which the estimates count as wrong.
@@ -110,7 +110,7 @@ final class PlanRun {
             memory,
             request.serviceHandler()::callService,
             profile);
-    if (plan.cost() >= PARALLEL_PLAN_COST) {
+    if (plan.cost() >= PARALLEL_PLAN_NANOS) {
       execution.enableParallelism();
     }
     boolean isRemote = !planned.bindings().source().isLocal();
@@ -131,7 +131,7 @@ final class PlanRun {
     // Coordinating is little work but must react at once, so only the pipeline yields to requests.
     if (plan.size().isOversized()) {
       runOversizedPipeline(execution, sink);
-    } else if (plan.cost() >= BACKGROUND_PLAN_COST) {
+    } else if (plan.cost() >= BACKGROUND_PLAN_NANOS) {
       scheduler.runInBackground(() -> runPipeline(execution, sink));
     } else {
       runPipeline(execution, sink);

@@ -39,8 +39,6 @@ import org.nunatak.query.table.SlotSet;
 /** Translates expressions to formulas and conditions. */
 final class ExpressionTranslator {
   private static final int MAX_SEPARATE_CONDITION_COUNT = 24;
-  private static final int ID_ROW_COST = 3;
-  private static final int TEXT_ROW_COST = 40;
 
   /** The functions that usually need no dictionary lookup. Operators do not either. */
   private static final Set<String> ID_FUNCTIONS =
@@ -127,7 +125,7 @@ final class ExpressionTranslator {
         operands,
         List.copyOf(tests.values()),
         slots,
-        readsText(source) ? TEXT_ROW_COST : ID_ROW_COST);
+        readsText(source) ? Costs.TEXT_FORMULA : Costs.ID_FORMULA);
   }
 
   private int getOperand(Var variable, Expr source) {

@@ -17,7 +17,7 @@ import org.nunatak.query.table.SlotSet;
  * @param operands the operand of each input column of {@code expression}
  * @param tests the pattern tests whose result slots the expression reads
  * @param slots the slots that the expression and its tests read
- * @param rowCost the estimated work per row, in scanned rows
+ * @param rowCost the estimated work per row, in nanoseconds
  */
 public record Formula(
     Expr source,
@@ -25,7 +25,7 @@ public record Formula(
     int[] operands,
     List<PatternTest> tests,
     SlotSet slots,
-    int rowCost) {
+    double rowCost) {
   /** Returns the input of a formula whose operands are all constants. */
   long[][] createConstantColumns(long[] constants) {
     return Arrays.stream(operands)

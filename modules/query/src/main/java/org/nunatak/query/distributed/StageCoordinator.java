@@ -39,10 +39,10 @@ public final class StageCoordinator {
   private static final int MAX_PLAN_COUNT = 1024;
 
   /** About 40 ms on four cores, which is what the rounds of stages on partitioned data take. */
-  private static final double MIN_PARTITIONED_PLAN_COST = 40e6;
+  private static final double MIN_PARTITIONED_PLAN_NANOS = 160e6;
 
   /** The same for stages on read copies, which usually take one round. */
-  private static final double MIN_SLICED_PLAN_COST = 10e6;
+  private static final double MIN_SLICED_PLAN_NANOS = 40e6;
 
   /** A run whose stages processed fewer rows did not need them. */
   private static final long MIN_STAGED_ROW_COUNT = 200_000;
@@ -137,10 +137,10 @@ public final class StageCoordinator {
    */
   public boolean needsPartitionedPlan(Plan plan) {
     return plan.inputs().isLocal()
-        && plan.cost() >= MIN_SLICED_PLAN_COST
+        && plan.cost() >= MIN_SLICED_PLAN_NANOS
         && mode != DistributionMode.NEVER
         && !runner.isFullyReplicated()
-        && (plan.cost() >= MIN_PARTITIONED_PLAN_COST
+        && (plan.cost() >= MIN_PARTITIONED_PLAN_NANOS
             || runner.refreshDirectory().hasEnoughHolders());
   }
 
@@ -177,7 +177,7 @@ public final class StageCoordinator {
     if (runner.isFullyReplicated()) {
       return getStagedPlan(planned, basis, true);
     }
-    if ((isForced || isOverrun || plan.cost() >= MIN_SLICED_PLAN_COST)
+    if ((isForced || isOverrun || plan.cost() >= MIN_SLICED_PLAN_NANOS)
         && runner.refreshDirectory().hasEnoughHolders()) {
       StagedPlan sliced = getStagedPlan(planned, basis, true);
       if (!sliced.fragments().isEmpty() || planned.bindings().source().isLocal()) {

@@ -17,7 +17,7 @@ public final class Lane {
   private static final int MAX_MORSEL_COUNT = 2048;
 
   /** The least estimated work, about 0.05 ms, that is worth a task of its own. */
-  private static final double MIN_TASK_COST = 12_000;
+  private static final double MIN_TASK_NANOS = 48_000;
 
   private final Worker worker;
   private final int firstBatchRowCount;
@@ -147,7 +147,7 @@ public final class Lane {
         if (run.isStopped()) {
           return false;
         }
-        int taskCount = (int) Math.min(rowCount, rowCount * rowCost / MIN_TASK_COST);
+        int taskCount = (int) Math.min(rowCount, rowCount * rowCost / MIN_TASK_NANOS);
         if ((rowCount >= MIN_FORKED_ROW_COUNT || taskCount > 1) && run.needsTasks(next)) {
           int idleCount = run.getParallelism() - run.getPendingTaskCount();
           deferParts(batch, Math.max(1, Math.min(taskCount, 2 * idleCount - 1)));

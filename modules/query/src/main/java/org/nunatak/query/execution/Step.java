@@ -38,7 +38,7 @@ public abstract class Step {
     estimatedRowCount = rowCount;
   }
 
-  /** Returns the estimated work for each input row, in scanned rows. */
+  /** Returns the estimated work for each input row, in nanoseconds. */
   protected double getInputRowCost() {
     return inputRowCost;
   }

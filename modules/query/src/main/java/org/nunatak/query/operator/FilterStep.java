@@ -2,6 +2,7 @@ package org.nunatak.query.operator;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
@@ -15,7 +16,6 @@ import org.nunatak.query.table.SlotSet;
 
 /** Keeps the rows for which a formula is true. */
 public final class FilterStep extends Step {
-  private static final int MIN_DECODING_ROW_COST = 20;
 
   private final Formula formula;
 
@@ -25,7 +25,7 @@ public final class FilterStep extends Step {
 
   /** Returns whether the formula needs the text of terms, which may be on other nodes. */
   public boolean decodesTerms() {
-    return formula.rowCost() >= MIN_DECODING_ROW_COST;
+    return formula.rowCost() >= Costs.TEXT_FORMULA;
   }
 
   /** Returns the variables that the formula reads. */

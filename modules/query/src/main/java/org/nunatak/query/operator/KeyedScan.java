@@ -2,6 +2,7 @@ package org.nunatak.query.operator;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Lane;
 import org.nunatak.query.execution.PlanPart;
@@ -12,8 +13,6 @@ import org.nunatak.query.execution.Step;
  * out to be much smaller than the planner expected.
  */
 public final class KeyedScan {
-  /** The work of one lookup, in scanned and probed rows. */
-  static final double SEEK_COST = 40;
 
   private final LookupStep scan;
   private final HashJoinStep join;
@@ -49,7 +48,8 @@ public final class KeyedScan {
     if (!lane.getExecution().getPlanPart().equals(PlanPart.WHOLE_PLAN)) {
       return null;
     }
-    return join.getTable(lane).getRowCount() * SEEK_COST < scan.getEstimatedRowCount()
+    return join.getTable(lane).getRowCount() * Costs.SEEK
+            < scan.getEstimatedRowCount() * Costs.SCAN_ROW
         ? join.findKeys(lane, slot)
         : null;
   }

@@ -11,6 +11,7 @@ import org.nunatak.query.access.RowReader;
 import org.nunatak.query.access.Star;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.access.ValueRanges;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
@@ -224,9 +225,7 @@ public final class LookupStep extends Step {
       this.writer = new BatchWriter(lane, getLiveSlots(), next);
       this.entryIndex = lane.addEntryPoint(this);
       this.keyInput =
-          keyedScan == null && !hasSubjectRestriction
-              ? null
-              : lane.createLink(this, KeyedScan.SEEK_COST);
+          keyedScan == null && !hasSubjectRestriction ? null : lane.createLink(this, Costs.SEEK);
       this.isOnOwner = lane.getExecution().getPlanPart().ownerLookups().contains(LookupStep.this);
     }
 

@@ -14,7 +14,7 @@ final class AggregationPlanner {
   private static final double MAX_COST_SHARE = 0.7;
 
   /** The estimated work that justifies planning one alternative, per pair of join items. */
-  private static final double COST_PER_ITEM_PAIR = 5000;
+  private static final double NANOS_PER_ITEM_PAIR = 20_000;
 
   private final Planner planner;
   private final Symbols symbols;
@@ -33,12 +33,12 @@ final class AggregationPlanner {
   /** Returns {@code plain}, which plans {@code group} on the unit row, or a cheaper plan. */
   PartialPlan improvePlan(PartialPlan unit, Pattern.Group group, PartialPlan plain) {
     Pattern.Join join =
-        isInTrial || plain.cost() < COST_PER_ITEM_PAIR ? null : EagerAggregation.findJoin(group);
+        isInTrial || plain.cost() < NANOS_PER_ITEM_PAIR ? null : EagerAggregation.findJoin(group);
     if (join == null || usedSlotCount + EagerAggregation.countNewSlots(group) > spareSlots.length) {
       return plain;
     }
     double itemCount = join.items().size();
-    double trialCost = COST_PER_ITEM_PAIR * itemCount * itemCount;
+    double trialCost = NANOS_PER_ITEM_PAIR * itemCount * itemCount;
     double bestCost = plain.cost() * MAX_COST_SHARE;
     double spentCost = trialCost;
     SlotSet bestPart = null;

@@ -1,6 +1,7 @@
 package org.nunatak.query.planner;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.PatternTest;
@@ -76,7 +77,7 @@ final class ClosurePlanner {
                         fallback == null ? null : fallback.buildPipeline(),
                         isForward),
                 rowCount,
-                Math.min(forwardCost, backwardCost) + rowCount * CostModel.OUTPUT_ROW_COST)
+                Math.min(forwardCost, backwardCost) + rowCount * Costs.OUTPUT_ROW)
             .bindSlots(closure.scope());
     Pattern nodeTest = closure.nodeTest();
     if (nodeTest != null && needsNodeTest) {
@@ -99,8 +100,11 @@ final class ClosurePlanner {
     double reachPerEdge =
         closure.allowsRepetition() ? Math.clamp(REACH_FACTOR * fanout, 1, MAX_REACH_PER_EDGE) : 1;
     double reach = firstFanout * reachPerEdge + (closure.allowsZeroLength() ? 1 : 0);
-    double nodeCost = Math.min(edges.cost() / start.rowCount(), 40 + 3 * fanout);
-    return new Search(edges, reach, (1 + reach) * (nodeCost + CostModel.HASH_BUILD_COST));
+    double nodeCost =
+        Math.min(
+            edges.cost() / start.rowCount(),
+            Costs.SEEK + (Costs.SCAN_ROW + Costs.OUTPUT_ROW) * fanout);
+    return new Search(edges, reach, (1 + reach) * (nodeCost + Costs.HASH_BUILD));
   }
 
   /** A search from a constant runs once per batch, and one from a variable once per row. */

@@ -3,6 +3,7 @@ package org.nunatak.query.planner;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.PatternTest;
@@ -74,7 +75,7 @@ final class ConditionPlanner {
     return input.addStep(
         () -> new NestedStep(kind, inner.buildPipeline(), passed, result, SlotSet.EMPTY, false),
         input.rowCount() * selectivity,
-        inner.cost() + input.rowCount() * CostModel.SORT_KEY_COST);
+        inner.cost() + input.rowCount() * Costs.SORT_KEY);
   }
 
   private static double estimateSelectivity(PartialPlan input, Condition.Computed condition) {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.Keys;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -21,24 +22,12 @@ import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.IndexOrder;
 
-/** Estimates rows and work for one planning run. The unit of work is one scanned row. */
+/** Estimates rows, and work in nanoseconds, for one planning run. */
 final class CostModel {
-  static final double OUTPUT_ROW_COST = 2;
-  static final double SORT_KEY_COST = 3;
-  static final double HASH_BUILD_COST = 8;
-  static final double HASH_PROBE_COST = 3;
-
-  private static final double LOCAL_SEEK_COST = 50;
-
-  /** The statements of consecutive subjects with one predicate are in different blocks. */
-  private static final double LOCAL_SUBJECT_SEEK_COST = 120;
 
   private static final int KIND_SAMPLE_SIZE = 16;
-  private static final double AGGREGATE_ROW_COST = 2;
   private static final double CACHED_GROUP_COUNT = 2048;
 
-  private static final double REMOTE_SEEK_COST = 80;
-  private static final double REMOTE_ROW_COST = 3;
   private static final int MIN_SWITCH_ROW_COUNT = 256;
   private static final int HASH_TABLE_BYTES_PER_ROW = 64;
 
@@ -57,9 +46,6 @@ final class CostModel {
 
   /** A count of distinct values from a sample can be wrong by this factor. */
   private static final double VALUE_COUNT_ERROR_FACTOR = 2;
-
-  private static final double INTERVAL_SORT_COST = 60;
-  private static final double INTERVAL_SEARCH_COST = 40;
 
   private record JoinKey(
       @Nullable TriplePattern origin, int originPosition, TriplePattern target, int position) {}
@@ -122,12 +108,10 @@ final class CostModel {
             && Operands.isVariable(quad.operands()[Pattern.Quad.OBJECT])
             && !boundSlots.contains(quad.operands()[Pattern.Quad.OBJECT]);
     double seekCost =
-        !inputs.isLocal()
-            ? REMOTE_SEEK_COST
-            : isBySubject ? LOCAL_SUBJECT_SEEK_COST : LOCAL_SEEK_COST;
-    double readCost = inputs.isLocal() ? 1 : REMOTE_ROW_COST;
+        !inputs.isLocal() ? Costs.REMOTE_SEEK : isBySubject ? Costs.SUBJECT_SEEK : Costs.SEEK;
+    double readCost = inputs.isLocal() ? Costs.SCAN_ROW : Costs.REMOTE_SCAN_ROW;
     boolean hasKeys = quad.scope().certain().intersects(boundSlots);
-    double buildCost = estimate.rowCount() * (readCost + HASH_BUILD_COST);
+    double buildCost = estimate.rowCount() * (readCost + Costs.HASH_BUILD);
     double breakEvenRowCount =
         hasKeys && estimate.rowCount() <= hashTableRowLimit
             ? Math.max(MIN_SWITCH_ROW_COUNT, buildCost / seekCost)
@@ -135,9 +119,9 @@ final class CostModel {
     boolean expectsSwitch = input.rowCount() > breakEvenRowCount * 1.2 && !stopsEarly;
     double switchRowCount = breakEvenRowCount * (expectsSwitch ? EXPECTED_SWITCH_SHARE : 1);
     double cost =
-        rowCount * OUTPUT_ROW_COST
+        rowCount * Costs.OUTPUT_ROW
             + (expectsSwitch
-                ? switchRowCount * seekCost + buildCost + input.rowCount() * HASH_PROBE_COST
+                ? switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE
                 : rowCount * readCost + (hasKeys ? input.rowCount() * seekCost : 0));
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
@@ -243,9 +227,9 @@ final class CostModel {
     double rowCount = estimateJoinRowCount(input, build, sharedSlots);
     double cost =
         build.cost()
-            + build.rowCount() * HASH_BUILD_COST
-            + input.rowCount() * HASH_PROBE_COST
-            + rowCount * OUTPUT_ROW_COST;
+            + build.rowCount() * Costs.HASH_BUILD
+            + input.rowCount() * Costs.HASH_PROBE
+            + rowCount * Costs.OUTPUT_ROW;
     PartialPlan plan =
         addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot())
             .addStep(
@@ -264,10 +248,10 @@ final class CostModel {
     double rowCount = estimateJoinRowCount(input, build, sharedSlots) * INTERVAL_SELECTIVITY;
     double cost =
         build.cost()
-            + build.rowCount() * (INTERVAL_SORT_COST + interval.point().rowCost())
+            + build.rowCount() * (Costs.INTERVAL_SORT + interval.point().rowCost())
             + input.rowCount()
-                * (INTERVAL_SEARCH_COST + interval.low().rowCost() + interval.high().rowCost())
-            + rowCount * OUTPUT_ROW_COST;
+                * (Costs.INTERVAL_SEARCH + interval.low().rowCost() + interval.high().rowCost())
+            + rowCount * Costs.OUTPUT_ROW;
     return addExchange(input, sharedSlots, build.rowCount(), build.partitionSlot())
         .addStep(
             () -> new HashJoinStep(build.buildPipeline(), outputSlots, sharedSlots, null, interval),
@@ -309,13 +293,13 @@ final class CostModel {
 
   /** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
   static double estimateGroupCost(Pattern.Group group, double rowCount, double groupCount) {
-    double aggregateCost = AGGREGATE_ROW_COST * group.calls().size();
+    double aggregateCost = Costs.AGGREGATE_ROW * group.calls().size();
     double keyCost =
         group.keySlots().length == 0
             ? 0
-            : groupCount > CACHED_GROUP_COUNT ? 2 * HASH_PROBE_COST : HASH_PROBE_COST;
+            : groupCount > CACHED_GROUP_COUNT ? 2 * Costs.HASH_PROBE : Costs.HASH_PROBE;
     return rowCount * (keyCost + aggregateCost)
-        + groupCount * (2 * HASH_BUILD_COST + aggregateCost);
+        + groupCount * (2 * Costs.HASH_BUILD + aggregateCost);
   }
 
   /** Estimates the distinct combinations of {@code slots} in the output of {@code plan}. */

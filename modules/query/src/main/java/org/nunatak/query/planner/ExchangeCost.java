@@ -1,5 +1,6 @@
 package org.nunatak.query.planner;
 
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.table.SlotSet;
 
 /**
@@ -9,7 +10,9 @@ import org.nunatak.query.table.SlotSet;
  * @param partitionSlot the variable by which the output is divided among the nodes
  */
 record ExchangeCost(double cost, int partitionSlot) {
-  private static final double ROW_COST = 14;
+  /** Sending and receiving a row of one or two values. */
+  private static final double ROW_COST = 3 * Costs.TRANSFER_VALUE;
+
   private static final double BROADCAST_FACTOR = 8;
 
   /** A join of fewer rows runs on one node. */

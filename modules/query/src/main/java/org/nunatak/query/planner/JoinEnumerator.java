@@ -20,6 +20,7 @@ import org.apache.jena.sparql.expr.ExprFunction2;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.Operands;
@@ -37,13 +38,12 @@ import org.nunatak.query.table.SlotSet;
  */
 final class JoinEnumerator {
   /** The estimated work of the greedy plan that justifies trying one more extension of a plan. */
-  private static final double COST_PER_TRANSITION = 4;
+  private static final double NANOS_PER_TRANSITION = 16;
 
-  private static final double MIN_BUSHY_COST = 200_000;
+  private static final double MIN_BUSHY_NANOS = 800_000;
   private static final int TRANSITION_BUDGET = 8000;
   private static final int MAX_BEAM_WIDTH = 128;
   private static final int MAX_BUSHY_ITEM_COUNT = 32;
-  private static final int CHEAP_CONDITION_COST = 10;
 
   /** In a join with more patterns, a plan is extended only by this many of the smallest ones. */
   private static final int MAX_EXTENSION_COUNT = 32;
@@ -56,12 +56,12 @@ final class JoinEnumerator {
   private static final double MIN_INTERSECTION_FANOUT = 16;
 
   /** The work that each output row is assumed to cause later, when plans are compared. */
-  private static final double PENDING_ROW_COST = 10;
+  private static final double PENDING_ROW_NANOS = 40;
 
   /** A plan of the items and cheap conditions whose indexes are in {@code done}. */
   private record Candidate(PartialPlan plan, SlotSet done, int itemCount) {
     double getScore() {
-      return plan.cost() + plan.rowCount() * PENDING_ROW_COST;
+      return plan.cost() + plan.rowCount() * PENDING_ROW_NANOS;
     }
   }
 
@@ -133,12 +133,12 @@ final class JoinEnumerator {
         (int)
             Math.min(
                 MAX_BEAM_WIDTH,
-                Math.min(TRANSITION_BUDGET, cost / COST_PER_TRANSITION)
+                Math.min(TRANSITION_BUDGET, cost / NANOS_PER_TRANSITION)
                     / Math.max(1, itemCount * itemCount));
     if (itemCount > 1 && beamWidth > 1 && emptyIndex < 0) {
       boolean isBushy =
           input.isUnit()
-              && cost > MIN_BUSHY_COST
+              && cost > MIN_BUSHY_NANOS
               && itemCount <= MAX_BUSHY_ITEM_COUNT
               && !planner.getCosts().stopsEarly();
       Candidate improved = searchPlans(start, beamWidth, cost, isBushy);
@@ -239,7 +239,10 @@ final class JoinEnumerator {
               : input.certain().contains(pair[0]) && pattern instanceof Pattern.Quad;
       if (isKnown && !isRelated(input, pattern) && pattern.scope().certain().contains(pair[1])) {
         return input
-            .addStep(() -> new EqualityStep(pair[0], pair[1]), input.rowCount(), input.rowCount())
+            .addStep(
+                () -> new EqualityStep(pair[0], pair[1]),
+                input.rowCount(),
+                input.rowCount() * Costs.SCAN_ROW)
             .bindSlots(SlotSet.EMPTY, SlotSet.of(pair[1]));
       }
     }
@@ -414,6 +417,6 @@ final class JoinEnumerator {
   private static boolean isCheap(Condition condition) {
     return condition instanceof Condition.Computed computed
         && computed.formula().tests().isEmpty()
-        && computed.formula().rowCost() <= CHEAP_CONDITION_COST;
+        && computed.formula().rowCost() <= Costs.ID_FORMULA;
   }
 }

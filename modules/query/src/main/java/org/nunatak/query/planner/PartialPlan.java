@@ -21,7 +21,7 @@ import org.nunatak.query.table.SlotSet;
  *
  * @param stepAdder appends the steps to a list
  * @param rowCount the estimated output rows in one execution of the query
- * @param cost the estimated work of the steps, in scanned rows
+ * @param cost the estimated work of the steps, in nanoseconds
  * @param substituted the variables that EXISTS has replaced, which every nested pattern sees
  * @param origins the origin of each slot, if it is known
  * @param isUnit whether the output is exactly one row that binds nothing

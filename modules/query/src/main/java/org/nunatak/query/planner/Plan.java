@@ -5,7 +5,7 @@ import org.nunatak.query.execution.Pipeline;
 /**
  * An executable plan. OFFSET and LIMIT of an unsorted query apply to the output of the pipeline.
  *
- * @param cost the estimated work, in scanned rows
+ * @param cost the estimated work, in nanoseconds
  * @param totalCost the same if no LIMIT ends the plan early
  * @param batchRowLimit the size of a batch, which is small in a plan with very many columns
  */

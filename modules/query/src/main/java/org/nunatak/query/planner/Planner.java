@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Condition;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.LogicalQuery;
@@ -39,12 +40,12 @@ import org.nunatak.query.table.SlotSet;
  */
 final class Planner {
   /** Passing rows in is always chosen if it costs less than this. */
-  private static final double NEGLIGIBLE_COST = 2000;
+  private static final double NEGLIGIBLE_NANOS = 8000;
 
-  private static final double MIN_DIVIDED_COST = 5e6;
+  private static final double MIN_DIVIDED_NANOS = 20e6;
   private static final double DIVIDED_TABLE_PREFERENCE = 2;
-  private static final double SERVICE_CALL_COST = 1e6;
-  private static final double SERVICE_ROW_COST = 1000;
+  private static final double SERVICE_CALL_NANOS = 4e6;
+  private static final double SERVICE_ROW_NANOS = 4000;
   private static final double ASSUMED_TABLE_ROW_COUNT = 1000;
   private static final long SMALL_LIMIT = 10_000;
   private static final int THREAD_BUFFER_BYTES = 4 << 20;
@@ -202,12 +203,12 @@ final class Planner {
         !substitutedSlots.isEmpty()
             || pattern instanceof Pattern.Service
             || (costs.stopsEarly() && !passedSlots.isEmpty());
-    if (isRequired || passing.cost() < NEGLIGIBLE_COST) {
+    if (isRequired || passing.cost() < NEGLIGIBLE_NANOS) {
       return passing;
     }
     PartialPlan hashing = addHashJoin(input, pattern, null);
     // Across nodes only a pattern's first join can be divided, unless it is evaluated alone.
-    boolean prefersTable = !costs.getInputs().isLocal() && passing.cost() > MIN_DIVIDED_COST;
+    boolean prefersTable = !costs.getInputs().isLocal() && passing.cost() > MIN_DIVIDED_NANOS;
     return hashing.cost() < passing.cost() * (prefersTable ? DIVIDED_TABLE_PREFERENCE : 1)
         ? hashing.withRowCount(passing.rowCount())
         : passing;
@@ -222,9 +223,7 @@ final class Planner {
             () ->
                 new NestedStep(Kind.JOIN, inner.buildPipeline(), passed, output, checked, isPerRow),
             inner.rowCount(),
-            inner.cost()
-                + input.rowCount() * CostModel.SORT_KEY_COST
-                + inner.rowCount() * CostModel.OUTPUT_ROW_COST)
+            inner.cost() + input.rowCount() * Costs.SORT_KEY + inner.rowCount() * Costs.OUTPUT_ROW)
         .addOrigins(inner);
   }
 
@@ -250,12 +249,13 @@ final class Planner {
           input.addStep(
               () -> new ValuesStep(values),
               rowCount * values.rows().size(),
-              rowCount * values.rows().size());
+              rowCount * values.rows().size() * Costs.SCAN_ROW);
       case Pattern.GraphName name -> {
         boolean isBound =
             !Operands.isVariable(name.operand()) || input.possible().contains(name.operand());
         double newRowCount = isBound ? rowCount : rowCount * ASSUMED_TABLE_ROW_COUNT;
-        yield input.addStep(() -> new GraphNameStep(name.operand()), newRowCount, newRowCount * 30);
+        yield input.addStep(
+            () -> new GraphNameStep(name.operand()), newRowCount, newRowCount * Costs.SEEK);
       }
       case Pattern.Closure closure -> new ClosurePlanner(this, closure).addClosure(input);
       case Pattern.Service service -> addService(input, service);
@@ -291,7 +291,7 @@ final class Planner {
                 new NestedStep(
                     Kind.OPTIONAL, inner.buildPipeline(), passed, newSlots, SlotSet.EMPTY, false),
             rowCount,
-            inner.cost() + rowCount * (CostModel.SORT_KEY_COST + CostModel.OUTPUT_ROW_COST))
+            inner.cost() + rowCount * (Costs.SORT_KEY + Costs.OUTPUT_ROW))
         .addOrigins(inner);
   }
 
@@ -333,7 +333,7 @@ final class Planner {
     return input.addStep(
         () -> new ServiceStep(service),
         rowCount,
-        (SERVICE_CALL_COST + rowCount * SERVICE_ROW_COST)
+        (SERVICE_CALL_NANOS + rowCount * SERVICE_ROW_NANOS)
             * (!hasEndpoint ? 1e40 : hasInputs ? 1 : 1e20));
   }
 
@@ -350,7 +350,7 @@ final class Planner {
         costs.planWithEarlyStop(
             modifier instanceof Pattern.Distinct ? costs.stopsEarly() : stopsEarly(modifier),
             () -> joinPattern(input.startBranch(), modifier.input()));
-    double cost = inner.cost() + inner.rowCount() * CostModel.HASH_PROBE_COST;
+    double cost = inner.cost() + inner.rowCount() * Costs.HASH_PROBE;
     PartialPlan result =
         switch (modifier) {
           case Pattern.Group group -> {

@@ -12,7 +12,7 @@ import org.nunatak.query.text.TextSearch;
 /** Decides which text restrictions of a query are looked up in the text index. */
 public final class TextPlanner {
   /** A search reaches every lexicon range. A cheaper plan tests at most some 5,000 strings. */
-  private static final double MIN_PLAN_COST = 200_000;
+  private static final double MIN_PLAN_NANOS = 800_000;
 
   private static final int MIN_PATTERN_ROW_COUNT = 2048;
 
@@ -31,7 +31,7 @@ public final class TextPlanner {
   public static boolean findCandidates(
       Plan plan, PlanCache plans, Bindings bindings, TextSearch search, long snapshot) {
     List<Pattern.Quad> quads = plans.getQuads();
-    for (int index = 0; index < quads.size() && plan.totalCost() >= MIN_PLAN_COST; index++) {
+    for (int index = 0; index < quads.size() && plan.totalCost() >= MIN_PLAN_NANOS; index++) {
       Pattern.Quad quad = quads.get(index);
       long rowCount = plan.inputs().estimates().get(index).rowCount();
       for (Restriction restriction : quad.restrictions()) {

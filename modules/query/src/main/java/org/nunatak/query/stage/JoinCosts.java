@@ -1,5 +1,6 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
@@ -20,9 +21,6 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
 
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
-  /** What one value costs its sender, and again its receiver. */
-  private static final double TRANSFER_COST = 18;
-
   /** Per statement of any predicate, in a scan by subject. */
   private static final double SUBJECT_SCAN_COST = 6;
 
@@ -35,16 +33,8 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** Per row of each step that computes a table. */
   private static final double TABLE_WORK_COST = 15;
 
-  private static final double BUILD_COST = 35;
-  private static final double PROBE_COST = 10;
-
   /** Includes a share for the later steps, which also gain from more nodes. */
   private static final double OUTPUT_COST = 20;
-
-  private static final double SEEK_COST = 200;
-
-  /** Each key of a batch is in another block. See journal/stage-placement.md. */
-  private static final double SCATTERED_SEEK_COST = 500;
 
   private static final double REMOTE_SEEK_COST = 700;
   private static final double REMOTE_OUTPUT_COST = 120;
@@ -100,13 +90,13 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   static double estimateExchange(
       StageBuilder builder, double rowCount, double senderCount, double receiverCount) {
     double valueCount = rowCount * builder.getOutputSlots().length;
-    return valueCount * TRANSFER_COST * (1 / senderCount + 1 / receiverCount)
+    return valueCount * Costs.TRANSFER_VALUE * (1 / senderCount + 1 / receiverCount)
         + estimateCalls(valueCount, senderCount, receiverCount);
   }
 
   static double estimateBroadcast(StageBuilder table, double senderCount, double receiverCount) {
     double valueCount = table.getRowCount() * table.getOutputSlots().length;
-    return valueCount * TRANSFER_COST * (receiverCount / senderCount + 1)
+    return valueCount * Costs.TRANSFER_VALUE * (receiverCount / senderCount + 1)
         + estimateCalls(valueCount * receiverCount, senderCount, receiverCount);
   }
 
@@ -155,8 +145,8 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
 
   /** {@code tableShare} is the share of the table that each node builds. */
   static double estimateHashJoin(Sizes sizes, double nodeCount, double tableShare) {
-    return sizes.tableRowCount * tableShare * BUILD_COST
-        + (sizes.inputRowCount * PROBE_COST + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+    return sizes.tableRowCount * tableShare * Costs.HASH_BUILD
+        + (sizes.inputRowCount * Costs.HASH_PROBE + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
   }
 
   /** Each node computes the whole table, whose steps have {@code tableWork} rows. */
@@ -165,13 +155,13 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   }
 
   static double estimateLocalLookup(Sizes sizes, double nodeCount) {
-    return (sizes.inputRowCount * SEEK_COST + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+    return (sizes.inputRowCount * Costs.SEEK + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
   }
 
   /** A local lookup whose input is not divided by intervals of its key. */
   static double estimateScatteredLookup(Sizes sizes, double nodeCount) {
     return estimateLocalLookup(sizes, nodeCount)
-        + sizes.inputRowCount * (SCATTERED_SEEK_COST - SEEK_COST) / nodeCount;
+        + sizes.inputRowCount * (Costs.SUBJECT_SEEK - Costs.SEEK) / nodeCount;
   }
 
   /** Each node sends its keys to their replicas and receives the matches. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
@@ -56,7 +57,8 @@ public final class StagePlanner {
    * Returns false if {@code plan} is too cheap to have a fragment, without inspecting its steps.
    */
   public static boolean isCandidate(Plan plan) {
-    return plan.cost() >= (plan.inputs().isLocal() ? MIN_LOCAL_WORK : MIN_REMOTE_WORK);
+    return plan.cost()
+        >= Costs.SCAN_ROW * (plan.inputs().isLocal() ? MIN_LOCAL_WORK : MIN_REMOTE_WORK);
   }
 
   /**
