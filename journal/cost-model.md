@@ -17,7 +17,7 @@ planner's constants and every threshold on a plan's cost were multiplied by 4, w
 | Seek | 200 | 200 | 120 to 160 | 200 |
 | Exchange of a row | 56 | 36 per value | | 54; 36 per value |
 
-These are the old estimates, not new measurements. No golden plan changed, and the effect on speed was not measured.
+These are the old estimates, not new measurements. The effect on speed was not measured.
 
 ## Still apart
 
@@ -28,4 +28,5 @@ clusters, which needs measurements there. The join order also still estimates ex
 ## Tests
 
 `GoldenPlanTest` records the plan of a match and a near match for each rewrite, on one node; stages have no golden plans.
+One first case had 300 rows against a threshold of 307, so the sampled estimate decided its plan; cases must be far from thresholds.
 The differential test forces other plans by distorting row counts. Its random logic is in the test, and `Statistics` keeps one setter for it.

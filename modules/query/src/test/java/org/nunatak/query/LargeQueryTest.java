@@ -84,6 +84,7 @@ class LargeQueryTest {
         "SELECT * { ?a :name ?n OPTIONAL { ?a :knows ?b } } ORDER BY ?n ?a ?b LIMIT 30",
         "SELECT ?a ?n { ?a :name ?n OPTIONAL { ?a :knows ?b } } ORDER BY ?n ?a OFFSET 3 LIMIT 30",
         "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT ?a { ?a :livesIn ?c ; :age ?x . ?c :partOf/:partOf :city2 FILTER NOT EXISTS { ?b :livesIn ?c ; :age ?y FILTER (?y > ?x) } }",
         "SELECT DISTINCT ?c ?d ?e { ?a :livesIn ?c OPTIONAL { ?d :partOf ?c } OPTIONAL { ?c :partOf ?e } }",
         "SELECT ?p (COUNT(DISTINCT ?s) AS ?n) (COUNT(DISTINCT ?o) AS ?m) { ?s ?p ?o } GROUP BY ?p",
         "SELECT (MIN(?x + 0) AS ?low) (MAX(?x + 0) AS ?high) (COUNT(*) AS ?n) { ?a :age ?x }",
@@ -133,6 +134,19 @@ class LargeQueryTest {
         .isEmpty();
     assertThat(!isOrdered || actual.equals(expected)).as("order").isTrue();
     cluster.waitUntilMemoryIsReleased();
+  }
+
+  /** About 2 million pairs of persons share a city. */
+  @Test
+  void existenceTestStopsJoiningDecidedRows() {
+    String text =
+        "SELECT ?a { ?a :livesIn ?c ; :age ?x FILTER NOT EXISTS { ?b :livesIn ?c ; :age ?y FILTER (?y > ?x) } }";
+    String equivalent =
+        "SELECT ?a { ?a :livesIn ?c ; :age ?x { SELECT ?c (MAX(?y) AS ?m) { ?b :livesIn ?c ; :age ?y } GROUP BY ?c } FILTER (?x = ?m) }";
+    EngineCluster cluster = CLUSTERS.getFirst();
+
+    checkRows(cluster, text, false, cluster.selectRows(equivalent, QueryDataset.STORED));
+    assertThat(cluster.analyzeQuery(text)).doesNotContainPattern(", rows ([3-9]|\\d\\d)\\d{5}");
   }
 
   @Test

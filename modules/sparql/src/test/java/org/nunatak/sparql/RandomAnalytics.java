@@ -130,8 +130,7 @@ final class RandomAnalytics {
         "FILTER(%s <= %s)".formatted(value, choose(valueVariables)),
         "FILTER NOT EXISTS { %s :r %s }".formatted(node, other),
         "FILTER EXISTS { %s :v %s }".formatted(node, value),
-        "OPTIONAL { %s :r ?u . ?u :v ?y FILTER(?y > %s) } FILTER(!BOUND(?u))"
-            .formatted(node, value),
+        "OPTIONAL { %s ?u :n2 FILTER(%s > 5) } FILTER(!BOUND(?u))".formatted(node, value),
         "MINUS { %s :q :n2 }".formatted(node));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.Batch;
@@ -26,6 +27,8 @@ public final class Lane {
   private final @Nullable PipelineRun run;
 
   private final List<Object> entryPoints = new ArrayList<>();
+
+  private @Nullable LongPredicate isRowDecided;
 
   Lane(Worker worker, int firstBatchRowCount, @Nullable PipelineRun run) {
     this.worker = worker;
@@ -72,6 +75,21 @@ public final class Lane {
   public Operator createNestedChain(Pipeline pipeline, Operator terminal) {
     return (run == null ? this : new Lane(worker, firstBatchRowCount, null))
         .createChain(pipeline, terminal);
+  }
+
+  /**
+   * Creates the operators of a nested pipeline that needs no further output for the row numbers
+   * that {@code isDecided} accepts. No step of the pipeline may renumber or combine rows.
+   */
+  public Operator createTestChain(Pipeline pipeline, Operator terminal, LongPredicate isDecided) {
+    Lane lane = new Lane(worker, firstBatchRowCount, null);
+    lane.isRowDecided = isDecided;
+    return lane.createChain(pipeline, terminal);
+  }
+
+  /** Returns the predicate of {@link #createTestChain}, or null in any other lane. */
+  public @Nullable LongPredicate findDecidedRows() {
+    return isRowDecided;
   }
 
   /** Returns an operator that passes batches to {@code next}, in this lane or in idle ones. */

@@ -1,6 +1,7 @@
 package org.nunatak.query.operator;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Lane;
@@ -12,6 +13,9 @@ import org.nunatak.query.table.SlotSet;
 
 /** Joins batches with a {@link JoinTable}, on one thread. */
 final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
+  /** The matches of a row in the first round of an existence test, and their growth per round. */
+  private static final int ROUND_MATCH_FACTOR = 4;
+
   private final Lane lane;
   private final JoinTable table;
   private final int[] slots;
@@ -90,6 +94,53 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
       candidateCount += ends[i] - starts[i];
     }
     int capacity = Math.clamp(candidateCount, 1, Batch.MAX_ROW_COUNT);
+    LongPredicate isDecided = lane.findDecidedRows();
+    boolean hasManyMatches =
+        candidateCount > (long) foundCount * ROUND_MATCH_FACTOR * ROUND_MATCH_FACTOR;
+    return (isDecided != null && !stopsAtFirstMatch && hasManyMatches)
+        ? writeCandidatesInRounds(source, batch, foundCount, capacity, isExact, isDecided)
+        : writeCandidates(source, batch, foundCount, capacity, isExact);
+  }
+
+  /** Writes a few matches of every row at a time, and no further ones once a row is decided. */
+  private boolean writeCandidatesInRounds(
+      JoinIndex source,
+      Batch batch,
+      int foundCount,
+      int capacity,
+      boolean isExact,
+      LongPredicate isDecided) {
+    long[] rowNumbers = batch.getColumn(Batch.ROW_NUMBER_SLOT);
+    int[] starts = ranks;
+    int[] finalEnds = Arrays.copyOf(ends, foundCount);
+    int openCount = foundCount;
+    for (long matchLimit = ROUND_MATCH_FACTOR; openCount > 0; matchLimit *= ROUND_MATCH_FACTOR) {
+      for (int i = 0; i < openCount; i++) {
+        ends[i] = (int) Math.min(finalEnds[i], starts[i] + matchLimit);
+      }
+      if (!writeCandidates(source, batch, openCount, capacity, isExact) || !writer.flushRows()) {
+        return false;
+      }
+      int keptCount = 0;
+      for (int i = 0; i < openCount; i++) {
+        if (ends[i] < finalEnds[i] && !isDecided.test(rowNumbers[foundRows[i]])) {
+          foundRows[keptCount] = foundRows[i];
+          starts[keptCount] = ends[i];
+          finalEnds[keptCount++] = finalEnds[i];
+        }
+      }
+      openCount = keptCount;
+    }
+    return true;
+  }
+
+  /**
+   * Pairs each found row with the table rows from its element of {@code ranks} to that of {@code
+   * ends}.
+   */
+  private boolean writeCandidates(
+      JoinIndex source, Batch batch, int foundCount, int capacity, boolean isExact) {
+    int[] starts = ranks;
     inputRows = Buffers.ensureLength(inputRows, capacity);
     tableRows = Buffers.ensureLength(tableRows, capacity);
     RowStore rows = source.getRows();

@@ -40,6 +40,7 @@ public final class LookupStep extends Step {
   private static final int MIN_REMOTE_MORSEL_ROW_COUNT = 16_384;
   private static final int MORSELS_PER_THREAD = 8;
   private static final int STAGE_SWITCH_FACTOR = 20;
+  private static final int MIN_REPEATED_MATCH_FACTOR = 16;
   private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
 
   /** Smaller batches do not count toward the switch, so that they touch no shared counter. */
@@ -50,7 +51,12 @@ public final class LookupStep extends Step {
    *
    * @param isExpected whether the planner expects that many
    */
-  public record HashSwitch(Pipeline pipeline, long seekCount, boolean isExpected) {}
+  public record HashSwitch(Pipeline pipeline, long seekCount, boolean isExpected) {
+    double getPatternRowCount() {
+      Pipeline scan = pipeline.steps().getFirst().getChildren().getFirst();
+      return scan.steps().getFirst().getEstimatedRowCount();
+    }
+  }
 
   private final Pattern.Quad quad;
   private final @Nullable HashSwitch hashSwitch;
@@ -231,10 +237,7 @@ public final class LookupStep extends Step {
 
     @Override
     public boolean pushBatch(Batch batch) {
-      if (hashJoin == null
-          && hashSwitch != null
-          && seekCount != null
-          && seekCount.get() > getSeekLimit(hashSwitch)) {
+      if (hashJoin == null && hashSwitch != null && isSwitchDue(hashSwitch)) {
         hashJoin = lane.createNestedChain(hashSwitch.pipeline, next);
       }
       return hashJoin != null
@@ -242,11 +245,24 @@ public final class LookupStep extends Step {
           : BoundMasks.splitBatch(batch, quad.operands(), this);
     }
 
-    /** In a stage, every node would fetch the whole pattern from the same few replicas. */
-    private long getSeekLimit(HashSwitch target) {
-      boolean sharesReplicas =
-          lane.getExecution().getPlanPart().isStage() && !lane.getBindings().source().isLocal();
-      return sharesReplicas ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
+    private boolean isSwitchDue(HashSwitch target) {
+ return (seekCount != null && seekCount.get() > getSeekLimit(target))
+   || (isManyToManyTest(target) && !isOnOwner && !sharesReplicas());
+}
+
+private long getSeekLimit(HashSwitch target) {
+ return sharesReplicas() ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
+}
+
+/** In a stage, every node would fetch the whole pattern from the same few replicas. */
+private boolean sharesReplicas() {
+ return lane.getExecution().getPlanPart().isStage() && !lane.getBindings().source().isLocal();
+}
+
+    /** Only the hash join skips the further matches of a row whose existence test is decided. */
+    private boolean isManyToManyTest(HashSwitch target) {
+      return lane.findDecidedRows() != null
+          && getEstimatedRowCount() > MIN_REPEATED_MATCH_FACTOR * target.getPatternRowCount();
     }
 
     /** Counts the seeks of a batch, and returns whether all of them together justify the switch. */

@@ -52,6 +52,9 @@ public final class NestedStep extends Step {
   /** A lookup groups its input itself, if it needs to. */
   private final boolean isOneLookup;
 
+  /** Whether each step of the pipeline maps a row to rows with the same row number. */
+  private final boolean isRowWise;
+
   /**
    * Creates a step.
    *
@@ -73,6 +76,13 @@ public final class NestedStep extends Step {
     this.outputSlots = outputSlots;
     this.checkedSlots = checkedSlots.toArray();
     this.isPerRow = isPerRow;
+    this.isRowWise =
+        pipeline.steps().stream()
+            .allMatch(step ->
+                step instanceof LookupStep
+                    || step instanceof HashJoinStep
+                    || step instanceof FilterStep
+                    || step instanceof ExtendStep);
     this.isOneLookup =
         pipeline.steps().size() == 1
             && pipeline.steps().getFirst() instanceof LookupStep lookup
@@ -143,7 +153,11 @@ public final class NestedStep extends Step {
       this.pairs = new PairWriter(writer);
       this.keys = lane.getExecution().createBatch();
       this.input = keys;
-      this.chain = lane.createNestedChain(pipeline, isJoin() ? this::joinRows : this::markGroups);
+      this.chain =
+          isRowWise && !isJoin()
+              ? lane.createTestChain(
+                  pipeline, this::markGroups, rowNumber -> isMatched[(int) rowNumber - 1])
+              : lane.createNestedChain(pipeline, isJoin() ? this::joinRows : this::markGroups);
     }
 
     @Override
