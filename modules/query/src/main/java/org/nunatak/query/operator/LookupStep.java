@@ -246,18 +246,18 @@ public final class LookupStep extends Step {
     }
 
     private boolean isSwitchDue(HashSwitch target) {
- return (seekCount != null && seekCount.get() > getSeekLimit(target))
-   || (isManyToManyTest(target) && !isOnOwner && !sharesReplicas());
-}
+      return (seekCount != null && seekCount.get() > getSeekLimit(target))
+          || (isManyToManyTest(target) && !isOnOwner && !sharesReplicas());
+    }
 
-private long getSeekLimit(HashSwitch target) {
- return sharesReplicas() ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
-}
+    private long getSeekLimit(HashSwitch target) {
+      return sharesReplicas() ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
+    }
 
-/** In a stage, every node would fetch the whole pattern from the same few replicas. */
-private boolean sharesReplicas() {
- return lane.getExecution().getPlanPart().isStage() && !lane.getBindings().source().isLocal();
-}
+    /** In a stage, every node would fetch the whole pattern from the same few replicas. */
+    private boolean sharesReplicas() {
+      return lane.getExecution().getPlanPart().isStage() && !lane.getBindings().source().isLocal();
+    }
 
     /** Only the hash join skips the further matches of a row whose existence test is decided. */
     private boolean isManyToManyTest(HashSwitch target) {

@@ -32,7 +32,12 @@ public record SparqlRoutes(
     SharedSettings settings,
     int bodyByteLimit,
     LongConsumer latencyListener) {
-  private static final String FORM_TYPE = "application/x-www-form-urlencoded";
+  /**
+ * A request that waits longer for its thread finds all cores busy, where speculation gains nothing.
+ */
+private static final long MAX_UNSATURATED_WAIT_NANOS = 500_000;
+
+private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
   private static final String UPDATE_TYPE = "application/sparql-update";
 
@@ -143,7 +148,8 @@ public record SparqlRoutes(
   /** Returns a future that completes when the response body is complete and may be sent. */
   private CompletableFuture<?> startQuery(Exchange exchange, String text, RequestOptions options)
       throws IOException {
-    ParsedQuery query = service.parseQuery(text, options);
+    boolean isSaturated = exchange.getElapsedNanos() > MAX_UNSATURATED_WAIT_NANOS;
+ParsedQuery query = service.parseQuery(text, options);
     String explain = exchange.getParameters().get("explain");
     if (explain != null) {
       if (!explain.equals("plan") && !explain.equals("analyze")) {
@@ -154,7 +160,11 @@ public record SparqlRoutes(
       return CompletableFuture.completedFuture(null);
     }
     ResultResponse response = new ResultResponse(exchange, query.getForm());
-    Speculation speculation =
+    if (isSaturated) {
+service.executeQuery(query, options, response.getFormat(), response);
+return CompletableFuture.completedFuture(null);
+}
+Speculation speculation =
         service.executeSpeculatively(query, options, response.getFormat(), response);
     exchange.sealResponseBody();
     return speculation
