@@ -60,7 +60,18 @@ measured together. The two small changes were about 1% of the profile each at mo
 
 The worse p99 was not expected. Our reading: the JDK's scheduler has a queue per submitting thread, and a busy carrier stays
 with one queue while it has tasks. Waiting for the snapshot used to move every query to the control thread's queue; now one
-of the two HTTP loops starved. Each new thread therefore takes the oldest waiting request from one queue.
+of the two HTTP loops starved. Each new thread therefore takes the oldest waiting request from one queue. That was at most
+a part of the cause: p99 was then 28.4, 29.6 and 28.7 ms, at 65,000 to 67,000 queries/s and without a baseline in the series.
+So a request that has waited 0.5 ms for its thread does not speculate any more. With that, and without the warm-up:
+
+| | c011a3e | After |
+|---|---|---|
+| 32 clients, queries/s | 29,362, 28,866, 27,977 | 33,642, 28,034, 35,034 |
+| 400 clients, queries/s | 67,884, 66,346, 66,578 | 64,038, 59,924, 66,943 |
+| 400 clients, p99 in ms | 16.9, 16.8, 16.8 | 21.9, 22.0, 20.6 |
+
+The host withheld 30 s of CPU time from the second run of "after". The rest of the loss in p99 at saturation is not explained;
+9babeba already had about 1 ms of it, and the build contains other changes too.
 
 With 400 clients, wake-ups are already rare (0.3 per query, against 4.9 with 32), and the profile is flat. Cache misses in
 segments and the lexicon lead it, followed by socket writes.

@@ -33,11 +33,12 @@ public record SparqlRoutes(
     int bodyByteLimit,
     LongConsumer latencyListener) {
   /**
- * A request that waits longer for its thread finds all cores busy, where speculation gains nothing.
- */
-private static final long MAX_UNSATURATED_WAIT_NANOS = 500_000;
+   * A request that waits longer for its thread finds all cores busy, where speculation gains
+   * nothing.
+   */
+  private static final long MAX_UNSATURATED_WAIT_NANOS = 500_000;
 
-private static final String FORM_TYPE = "application/x-www-form-urlencoded";
+  private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
   private static final String UPDATE_TYPE = "application/sparql-update";
 
@@ -149,7 +150,7 @@ private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private CompletableFuture<?> startQuery(Exchange exchange, String text, RequestOptions options)
       throws IOException {
     boolean isSaturated = exchange.getElapsedNanos() > MAX_UNSATURATED_WAIT_NANOS;
-ParsedQuery query = service.parseQuery(text, options);
+    ParsedQuery query = service.parseQuery(text, options);
     String explain = exchange.getParameters().get("explain");
     if (explain != null) {
       if (!explain.equals("plan") && !explain.equals("analyze")) {
@@ -161,10 +162,10 @@ ParsedQuery query = service.parseQuery(text, options);
     }
     ResultResponse response = new ResultResponse(exchange, query.getForm());
     if (isSaturated) {
-service.executeQuery(query, options, response.getFormat(), response);
-return CompletableFuture.completedFuture(null);
-}
-Speculation speculation =
+      service.executeQuery(query, options, response.getFormat(), response);
+      return CompletableFuture.completedFuture(null);
+    }
+    Speculation speculation =
         service.executeSpeculatively(query, options, response.getFormat(), response);
     exchange.sealResponseBody();
     return speculation
