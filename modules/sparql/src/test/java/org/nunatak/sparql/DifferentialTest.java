@@ -54,9 +54,9 @@ class DifferentialTest {
         RandomSparql generator = new RandomSparql(seed, false);
         compareRequests(cluster, generator, generator.generateQuads(150), 100);
       }
+      assertNoDifferences();
       checkStages(cluster, mode);
     }
-    assertNoDifferences();
   }
 
   /** The data is bulk-loaded, spans many batches, and exceeds the memory of some operators. */
@@ -78,9 +78,9 @@ class DifferentialTest {
         RandomSparql generator = new RandomSparql(seed, true);
         compareRequests(cluster, generator, generator.generateComponents(1000), 40);
       }
+      assertNoDifferences();
       checkStages(cluster, mode);
     }
-    assertNoDifferences();
   }
 
   /** The smaller budget holds only some chunks, so that reads combine copies and replicas. */
@@ -194,9 +194,9 @@ class DifferentialTest {
               cluster.explainQuery(query).matches("(?s).*Group by.*Group by.*") ? 1 : 0;
         }
       }
+      assertNoDifferences();
       checkStages(cluster, mode);
     }
-    assertNoDifferences();
     assertThat(eagerPlanCount).isPositive();
   }
 
