@@ -34,6 +34,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Recovery without a majority](forced-recovery.md)
 - [Balancing](balancing.md)
 - [Hedging reads](hedging.md)
+- [Peer health, retries and failover latency](peer-health.md)
 - [Transport, event loops and fsync](transport.md)
 
 ## Queries

@@ -270,5 +270,19 @@ Two more causes showed on 18 local nodes and in the model:
   caused 18 actions within the repair delay. Balancing now waits until every member is reachable or removed. Resuming it as soon
   as the repair had ended made replacing one of six nodes copy 925 MB, over the test's limit of three times the node's 300.
 
+`scenario hot-subject` at 2,000 lookups/s, one run each on an overloaded machine: with read copies the replicas' read work fell to 0
+after 30 s, so its ratio was undefined. Without them the busiest node fell from 3.7 to 1.1 times the mean after 40 s. The hot
+scenarios now turn read copies off.
+
 Loads are still pre-split and scattered while a node is down. That moves almost no data, and a load that began in that second
 would otherwise land on a few nodes.
+
+## Growth with read copies
+
+One run grew six local nodes to twelve and back, with 3 million triples, 500 queries/s, 200 commits/s and a round trip of 3 ms, on a machine with
+a load average above 100. No request failed, and bytes were within 9% at twelve nodes and 2% at six. Query p99 of a second was 22 to 46 ms before, up to 232 while
+growing, and up to 60 while shrinking; commit p99 was 38 to 72, 268 and 172. Empty requests had a p99 of 190 ms in the worst second, so
+the query spikes are the machine's. The start of decommissioning raised commit p50 from 26 to 33-54 ms for the six seconds of the copies.
+
+The new nodes were voters within 28 s of their start. Their warm-up of 40 s applied only under read work, and read copies
+had taken all of that from the replicas. Log entries now count as traffic too.

@@ -48,6 +48,8 @@ final class JvmOptions {
             "-XX:+UseCompactObjectHeaders",
             // Jena's tokenizers exceed the size above which methods stay interpreted.
             "-XX:-DontCompileHugeMethods",
+            // At the default, the classes that a failover loads can trigger a full collection.
+            "-XX:MetaspaceSize=128m",
             "-XX:TrimNativeHeapInterval=10000",
             "-XX:+UseTransparentHugePages",
             // A write to the mapped statistics file can stall a safepoint behind a busy disk.

@@ -9,15 +9,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.cluster.Backoff;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
 import org.nunatak.cluster.LogRecord;
 import org.nunatak.cluster.RelayMethods;
 import org.nunatak.cluster.RequestBinding;
+import org.nunatak.cluster.Retrier;
+import org.nunatak.cluster.RetryPolicy;
 import org.nunatak.cluster.Submission;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 
@@ -38,12 +42,15 @@ public final class LeaderClient {
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
+  private final Retrier retrier;
 
   // Guarded by this, like the fields of each call.
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
   private boolean isScanScheduled;
 
-  public LeaderClient(EventLoop loop, Transport transport, LeaderTracker leaderTracker) {
+  public LeaderClient(
+      EventLoop loop, Transport transport, LeaderTracker leaderTracker, Retrier retrier) {
+    this.retrier = retrier;
     this.loop = loop;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
@@ -124,7 +131,7 @@ public final class LeaderClient {
     private final @Nullable RpcMethod<Q, R> relayMethod;
     private final LongFunction<Q> createRequest;
     private final boolean isSubmission;
-    private final Duration timeout;
+    private final Deadline deadline;
     private final Duration attemptTimeout;
     private final long startNanos = loop.getNanoTime();
 
@@ -140,6 +147,12 @@ public final class LeaderClient {
     /** The relay that has the current attempt. Only the first attempt of a commit may use one. */
     private @Nullable Peer awaitedRelay;
 
+    /** The delays after attempts failed in {@link #failedTerm}. A new leader is asked at once. */
+    private @Nullable Backoff backoff;
+
+    private long failedTerm = NO_TERM;
+    private long nextAttemptNanos;
+
     private String lastProblem = "no leader is reachable";
 
     Call(
@@ -153,7 +166,7 @@ public final class LeaderClient {
       this.relayMethod = relayMethod;
       this.createRequest = createRequest;
       this.isSubmission = isSubmission;
-      this.timeout = timeout;
+      deadline = new Deadline(timeout, loop::getNanoTime);
       this.attemptTimeout = attemptTimeout;
     }
 
@@ -172,7 +185,9 @@ public final class LeaderClient {
         failure = findReasonToStop();
         boolean isAwaited =
             term == awaitedTerm && (awaitedRelay == null || awaitedRelay.equals(responsiveRelay));
-        if (!calls.contains(this) || (failure == null && (leader == null || isAwaited))) {
+        boolean isDelayed = term == failedTerm && loop.getNanoTime() - nextAttemptNanos < 0;
+        if (!calls.contains(this)
+            || (failure == null && (leader == null || isAwaited || isDelayed))) {
           return;
         }
         if (failure != null) {
@@ -209,7 +224,7 @@ public final class LeaderClient {
           mayBeOrdered()
               ? leaderTracker.getSilenceNanos() > UNCERTAIN_TIMEOUT.toNanos()
               : leaderTracker.isCutOff();
-      if (!isLeaderless && !hasElapsed(timeout)) {
+      if (!isLeaderless && !deadline.hasPassed()) {
         return null;
       }
       if (mayBeOrdered()) {
@@ -233,7 +248,7 @@ public final class LeaderClient {
       synchronized (LeaderClient.this) {
         lastProblem = String.valueOf(failure.getMessage());
         if (number == attemptNumber) {
-          awaitedTerm = NO_TERM;
+          delayNextAttempt();
         }
         isFinal =
             switch (failure.getCode()) {
@@ -259,6 +274,15 @@ public final class LeaderClient {
       if (isFinal) {
         future.completeExceptionally(failure);
       }
+    }
+
+    private void delayNextAttempt() {
+      if (backoff == null || failedTerm != awaitedTerm) {
+        backoff = retrier.startBackoff(RetryPolicy.INTERACTIVE);
+      }
+      failedTerm = awaitedTerm;
+      awaitedTerm = NO_TERM;
+      nextAttemptNanos = loop.getNanoTime() + backoff.reserveRetry().toNanos();
     }
 
     private boolean mayBeOrdered() {

@@ -45,7 +45,7 @@ public final class NodeGateway implements Gateway {
       Function<RangeReader, ReadCopies> copyFactory) {
     this.clusterId = clusterId;
     Retrier retrier = new Retrier(loop, environment.getRandom());
-    LeaderClient leader = new LeaderClient(loop, transport, leaderTracker);
+    LeaderClient leader = new LeaderClient(loop, transport, leaderTracker, retrier);
     context =
         new GatewayContext(
             environment,

@@ -19,6 +19,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.ThreadPools;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ final class Sockets implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_SETUP_THREAD_COUNT = 1024;
+  private static final int HANDSHAKE_THREAD_COUNT = 2;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   private final NetworkThreads threads;
@@ -52,6 +55,15 @@ final class Sockets implements AutoCloseable {
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("connect-", 0).daemon().factory());
+
+  /**
+   * Signs and verifies for TLS handshakes, which would stall all connections of a network thread.
+   */
+  private final ExecutorService handshakeExecutor =
+      ThreadPools.createElasticPool(
+          HANDSHAKE_THREAD_COUNT,
+          Duration.ofSeconds(1),
+          ThreadClass.REQUEST.createDaemonFactory("handshake-"));
 
   /** Starts to listen. */
   Sockets(
@@ -92,6 +104,7 @@ final class Sockets implements AutoCloseable {
   public void close() {
     closeSocket(listener);
     setupExecutor.shutdown();
+    handshakeExecutor.shutdown();
     // The port is free only once the blocked accept call has returned.
     Uninterruptibles.joinUninterruptibly(acceptor);
   }
@@ -111,7 +124,9 @@ final class Sockets implements AutoCloseable {
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel,
-          tls == null ? null : tls.clientContext().newHandler(channel.alloc(), host, port));
+          tls == null
+              ? null
+              : tls.clientContext().newHandler(channel.alloc(), host, port, handshakeExecutor));
       threads.getGroup(lane).register(channel);
     } catch (IOException | RuntimeException failure) {
       if (failure instanceof ProtocolException) {
@@ -145,7 +160,8 @@ final class Sockets implements AutoCloseable {
       Connection connection = connectionFactory.apply(lane);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
-          channel, tls == null ? null : tls.serverContext().newHandler(channel.alloc()));
+          channel,
+          tls == null ? null : tls.serverContext().newHandler(channel.alloc(), handshakeExecutor));
       threads.getGroup(lane).register(channel);
     } catch (ProtocolException failure) {
       logWarning(

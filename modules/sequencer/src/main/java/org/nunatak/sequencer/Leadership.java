@@ -104,10 +104,9 @@ final class Leadership {
         .schedule(
             LeaderTracker.HEARTBEAT_INTERVAL,
             () -> {
-              context
-                  .timer()
-                  .recordPhase(
-                      CommitTimer.Phase.LEADER_QUEUE, context.loop().getNanoTime() - dueNanos);
+              long delayNanos = context.loop().getNanoTime() - dueNanos;
+              context.timer().recordPhase(CommitTimer.Phase.LEADER_QUEUE, delayNanos);
+              context.nodes().setHeartbeatDelay(Duration.ofNanos(delayNanos));
               tick();
             });
     context.nodes().refresh();

@@ -38,6 +38,7 @@ final class NodeTracker implements ClusterObservation {
 
   private boolean hearsFromMajority = true;
   private final HostContention contention = new HostContention();
+  private Duration heartbeatDelay = Duration.ZERO;
 
   NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
     this.loop = loop;
@@ -105,8 +106,15 @@ final class NodeTracker implements ClusterObservation {
     return silentNodeIds.isEmpty() || range.hasMajority(nodeId -> !silentNodeIds.contains(nodeId));
   }
 
+  /**
+   * Sets how late the leader's heartbeat is, which is silence that the leader itself has caused.
+   */
+  void setHeartbeatDelay(Duration delay) {
+    heartbeatDelay = delay;
+  }
+
   List<Long> getSuspectedNodeIds() {
-    return findSilentNodes(SUSPICION_TIMEOUT);
+    return findSilentNodes(SUSPICION_TIMEOUT.plus(heartbeatDelay));
   }
 
   @Nullable ProgressReport getProgress(long nodeId) {

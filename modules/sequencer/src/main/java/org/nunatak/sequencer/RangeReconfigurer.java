@@ -51,7 +51,7 @@ final class RangeReconfigurer {
 
   /** Takes the next step for each range whose replicas have made the required progress. */
   void advanceMoves() {
-    warmUp.observeMembers(context.nodes());
+    warmUp.observeMembers(context.nodes(), context.committedLog().getHead().position());
     observeLoads();
     List<Range> changed = new ArrayList<>();
     for (Range range : context.getState().getRangeMap().getRanges()) {

@@ -19,16 +19,32 @@ import org.nunatak.placement.ClusterObservation;
 final class WarmUpTracker {
   private static final long WARM_UP_NANOS = Duration.ofSeconds(40).toNanos();
 
+  private static final long RATE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** Nodes that join within this time of each other are equally cold. */
   private static final long SAME_AGE_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** With less read work per second, nothing would warm the node up. */
-  private static final double MIN_READ_WORK = 100;
+  /**
+   * With less read work and fewer log entries per second, nothing would warm the node up. Entries
+   * count because read copies can leave the replicas of a busy cluster without any reads.
+   */
+  private static final double MIN_WORK_PER_SECOND = 100;
 
   private final Map<Long, Long> joinNanosByNode = new HashMap<>();
 
-  /** Notes the members that are new since the last call. */
-  void observeMembers(ClusterObservation observation) {
+  private double entriesPerSecond;
+  private long lastPosition;
+  private long lastObservationNanos;
+
+  /** Notes the members that are new since the last call, and the log's {@code position}. */
+  void observeMembers(ClusterObservation observation, long position) {
+    long elapsedNanos = observation.getNanoTime() - lastObservationNanos;
+    if (joinNanosByNode.isEmpty() || elapsedNanos >= RATE_INTERVAL_NANOS) {
+      entriesPerSecond =
+          joinNanosByNode.isEmpty() ? 0 : (position - lastPosition) * 1e9 / elapsedNanos;
+      lastPosition = position;
+      lastObservationNanos = observation.getNanoTime();
+    }
     ClusterState state = observation.getState();
     joinNanosByNode.keySet().removeIf(nodeId -> state.findNode(nodeId) == null);
     for (NodeInfo node : state.getNodes()) {
@@ -43,7 +59,7 @@ final class WarmUpTracker {
         && findYoungestAge(range.voters(), observation) - targetAgeNanos > SAME_AGE_NANOS
         && range.voters().size() >= range.targetVoters().size()
         && range.voters().stream().allMatch(observation::isReachable)
-        && sumReadWork(range.voters(), observation) >= MIN_READ_WORK;
+        && sumReadWork(range.voters(), observation) + entriesPerSecond >= MIN_WORK_PER_SECOND;
   }
 
   private long findYoungestAge(List<Long> nodeIds, ClusterObservation observation) {

@@ -23,6 +23,7 @@ final class WarmUpTrackerTest implements ClusterObservation {
   private final WarmUpTracker tracker = new WarmUpTracker();
   private ClusterState state = ClusterState.EMPTY;
   private long seconds;
+  private long entriesPerSecond;
   private double readWork = 1000;
   private boolean isVoterReachable = true;
 
@@ -33,6 +34,14 @@ final class WarmUpTrackerTest implements ClusterObservation {
     assertThat(tracker.isSwitchEarly(MOVE, this)).isTrue();
     seconds = 100;
     assertThat(tracker.isSwitchEarly(MOVE, this)).isFalse();
+  }
+
+  @Test
+  void holdsASwitchUnderCommitsWhileReadCopiesServeAllReads() {
+    readWork = 0;
+    entriesPerSecond = 200;
+    addNodes(60);
+    assertThat(tracker.isSwitchEarly(MOVE, this)).isTrue();
   }
 
   @Test
@@ -60,7 +69,7 @@ final class WarmUpTrackerTest implements ClusterObservation {
       seconds = (nodeId - 1) * intervalSeconds;
       NodeInfo node = new NodeInfo(new Peer(nodeId, "host", 1), "zone", "", NodeInfo.State.ACTIVE);
       state = state.apply(new LogRecord.PutNode(node), nodeId);
-      tracker.observeMembers(this);
+      tracker.observeMembers(this, seconds * entriesPerSecond);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.cluster.LeaderTracker;
@@ -102,6 +103,16 @@ final class FailoverLatencyTest {
           .as("%s p99 after the return", kind)
           .isLessThan(limitMillis);
     }
+  }
+
+  @Test
+  void aShortPauseOfTheLeaderMakesNoNodeSuspected() {
+    Member leader = setup.findLeader();
+    List<Long> suspectedIds = new ArrayList<>();
+    getTracker(leader).addListener(heartbeat -> suspectedIds.addAll(heartbeat.suspectedNodeIds()));
+    leader.getMachine().pause(Duration.ofMillis(380));
+    context.simulation().runFor(Duration.ofSeconds(1));
+    assertThat(suspectedIds).isEmpty();
   }
 
   private static double getFinalP99Millis(FailoverTraffic traffic, Kind kind, long phaseNanos) {

@@ -12,6 +12,7 @@ import org.nunatak.cluster.ClusterStatus;
 import org.nunatak.cluster.Heartbeat;
 import org.nunatak.cluster.LeaderMethods;
 import org.nunatak.cluster.LeaderTracker;
+import org.nunatak.cluster.Retrier;
 import org.nunatak.gateway.LeaderClient;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -51,7 +52,11 @@ final class ResubmissionTest {
     Peer peer = node.createPeer(1);
     EventLoop loop = node.getEnvironment().createEventLoop("control");
     LeaderClient leaderClient =
-        new LeaderClient(loop, transport, new LeaderTracker(loop, transport));
+        new LeaderClient(
+            loop,
+            transport,
+            new LeaderTracker(loop, transport),
+            new Retrier(loop, simulation.getRandom()));
     AtomicInteger attemptCount = new AtomicInteger();
     transport.register(
         LeaderMethods.BEGIN_LOAD,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.cluster.IdempotencyKey;
 import org.nunatak.load.TestCluster;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.InlineIntegers;
 
@@ -62,6 +64,16 @@ class BulkWriterTest {
     int quadCount = 4096 * (RunMerger.MAX_MERGE_WIDTH + 3);
     commit(createQuads(0, quadCount), new long[0], 0, null);
     assertThat(countQuads()).isEqualTo(quadCount);
+  }
+
+  @Test
+  void commitsNothingAfterItsDeadline() {
+    try (BulkWriter writer = cluster.getWriters(0).createWriter()) {
+      writer.addQuads(createQuads(0, 1000), 1000);
+      assertThatThrownBy(() -> writer.commit(0, null, "loader", new Deadline(Duration.ZERO)))
+          .hasMessageContaining("exceeded its timeout");
+    }
+    assertThat(countQuads()).isZero();
   }
 
   @Test

@@ -47,6 +47,8 @@ final class HotKeyScenario {
   }
 
   void runScenario() throws IOException, InterruptedException {
+    // Read copies would take all reads off the replicas, and leave no read work to compare.
+    options.serverOptions.add("--max-local-copy-size=0");
     cluster.startNodes(CLUSTER_SIZE);
     ItemGraph.loadItems(cluster, 0, itemCount);
     double busiestShare = Double.NaN;
