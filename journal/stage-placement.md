@@ -48,6 +48,16 @@ rough. Calls exclude probes and leases. The two smallest shapes run on one node 
 | promiscuity-histogram | 130; 136 | 1116; 1163 | 137; 126 |
 | journal-self-citations | 41; 21 | 713; 1345 | 58; 57 |
 
+The table is for the first cost model. Sums over the 13 shapes with the present one, which at this size still prefers lookups:
+
+| | Calls | Output of all stages, MB | CPU of query threads, s | CPU of network and filter threads, s |
+|---|---|---|---|---|
+| Owners | 1,571 | 44 | 7.0 | 2.0 |
+| Slices | 492 | 9.5 | 9.2 | 0.6 |
+
+So slices save traffic, not CPU time. With two analytic clients and 50 commits/s on the leader, it made one call per query. One
+node was paused for 8 s and another killed: three attempts were repeated, none of 146 answers was wrong, and the slowest took 1.0 s.
+
 On 48 machines with 500 million triples, the first version gave four clients a geometric mean of 680 ms alone and 2,700 ms in the
 working day, with 1,500 calls for pages per query (one run each). That is no gain. The copies were partly outside the page
 cache, and slices moved between runs with the nodes' weights and a random first node. Shares are now rounded and a large
