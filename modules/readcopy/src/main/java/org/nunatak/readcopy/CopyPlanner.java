@@ -107,14 +107,12 @@ final class CopyPlanner {
       }
     }
     double termBytesPerSpoByte = shareCount == 1 ? 0 : estimateTermBytesPerSpoByte();
-    SpanSet slice = shareCount == 0 ? selectOwnSlice() : SpanSet.EMPTY;
     List<DemandTable.Chunk> candidates = new ArrayList<>(chunks);
     Collections.shuffle(candidates, random);
     candidates.sort(
         Comparator.comparing(
                 (DemandTable.Chunk chunk) -> !(sharesStatements && isOwnShare(chunk, shareCount)))
             .thenComparing(chunk -> !isDemanded(chunk))
-            .thenComparing(chunk -> !slice.contains(chunk.span()))
             .thenComparingDouble(chunk -> -computeDensity(chunk, termBytesPerSpoByte)));
     // A chunk without lookups is worth copying only if that makes its whole order local.
     boolean isComplete = sumBytes(chunks) <= remainingBytes;
@@ -134,23 +132,6 @@ final class CopyPlanner {
         shareCount,
         budgetBytes - sumBytes(chosen),
         isComplete && shareCount == 1);
-  }
-
-  /** Cuts the SPO order into one contiguous slice per share, so that a step needs few members. */
-  private SpanSet selectOwnSlice() {
-    List<DemandTable.Chunk> spoChunks =
-        chunks.stream().filter(chunk -> chunk.span().keyspace() == Keyspace.SPO).toList();
-    int shareCount = cell.getMaximumShareCount();
-    long totalBytes = sumBytes(spoChunks) + 1;
-    long offset = 0;
-    List<Span> slice = new ArrayList<>();
-    for (DemandTable.Chunk chunk : spoChunks) {
-      if (shareCount > 1 && cell.isOwnShare(offset * shareCount / totalBytes, shareCount)) {
-        slice.add(chunk.span());
-      }
-      offset += chunk.byteCount();
-    }
-    return SpanSet.of(slice);
   }
 
   /** Shares consist of whole ranges, because the members cut their chunks differently. */
