@@ -91,13 +91,6 @@ final class BucketCache {
     }
   }
 
-  /** Takes a use from each entry, and removes those that have none. */
-  void removeUnusedValues() {
-    for (Bucket bucket : buckets) {
-      usedBytes.add(-bucket.removeUnusedValues());
-    }
-  }
-
   private boolean isCacheable(long key) {
     return key >= 0 && key < getKeyLimit();
   }
@@ -143,7 +136,12 @@ final class BucketCache {
       int entryBytes = HEADER_BYTES + value.length;
       int freedBytes = removeValue(quotient);
       while (getUsedBytes() + entryBytes > BUCKET_BYTES) {
-        freedBytes += ageEntry(drawIndex());
+        int index = drawIndex();
+        if ((getHeader(index) & USE_MASK) == 0) {
+          freedBytes += removeEntry(index);
+        } else {
+          setHeader(index, getHeader(index) - ONE_USE);
+        }
       }
       setHeader(entryCount++, quotient << QUOTIENT_SHIFT | value.length);
       valueBytes += value.length;
@@ -155,24 +153,6 @@ final class BucketCache {
     synchronized int removeValue(int quotient) {
       int index = findIndex(quotient);
       return index < 0 ? 0 : removeEntry(index);
-    }
-
-    /** Returns the freed bytes. */
-    synchronized int removeUnusedValues() {
-      int freedBytes = 0;
-      for (int index = entryCount - 1; index >= 0; index--) {
-        freedBytes += ageEntry(index);
-      }
-      return freedBytes;
-    }
-
-    /** Takes a use from an entry, or removes it if it has none. Returns the freed bytes. */
-    private int ageEntry(int index) {
-      if ((getHeader(index) & USE_MASK) == 0) {
-        return removeEntry(index);
-      }
-      setHeader(index, getHeader(index) - ONE_USE);
-      return 0;
     }
 
     private int removeEntry(int index) {

@@ -55,16 +55,6 @@ final class CompressedTermCache {
     }
   }
 
-  /** Counts a use of the term of {@code id}, if it is cached. */
-  void markTerm(long id) {
-    entries.findValue(getKey(id));
-  }
-
-  /** See {@link BucketCache#removeUnusedValues}. */
-  void removeUnusedTerms() {
-    entries.removeUnusedValues();
-  }
-
   long getCapacityBytes() {
     return entries.getCapacityBytes();
   }

@@ -106,16 +106,6 @@ public final class RowTerms {
         MAX_FETCH_LIMIT);
   }
 
-  /** Protects the terms of {@code ids} from the next {@link #removeUnusedTerms}. */
-  public void markTerms(LongCollection ids) {
-    ids.forEach((long id) -> storedRowTerms.markTerm(id));
-  }
-
-  /** Removes the terms that were neither used nor marked recently. */
-  public void removeUnusedTerms() {
-    storedRowTerms.removeUnusedTerms();
-  }
-
   /** Returns whether {@link #addFetchedTerms} displaces other terms. */
   public boolean isFull() {
     return storedRowTerms.isFull();

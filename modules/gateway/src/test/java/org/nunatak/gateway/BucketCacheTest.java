@@ -2,7 +2,6 @@ package org.nunatak.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -81,19 +80,6 @@ class BucketCacheTest {
     assertTrue(countKeys(0, 1000) > 980);
     assertTrue(countKeys(1000, 2000) > 500);
     assertTrue(countKeys(2000, 3000) < 200);
-  }
-
-  @Test
-  void removesAValueInTheSweepAfterItsLastUse() {
-    putValues(0, 22_000, 40);
-    LongStream.range(0, 1000).forEach(cache::findValue);
-    assertTrue(cache.isFull());
-    cache.removeUnusedValues();
-    assertFalse(cache.isFull());
-    assertEquals(1000, countKeys(0, 1000));
-    assertEquals(0, countKeys(1000, 22_000));
-    cache.removeUnusedValues();
-    assertEquals(0, countKeys(0, 1000));
   }
 
   private void putValues(long startKey, long endKey, int length) {

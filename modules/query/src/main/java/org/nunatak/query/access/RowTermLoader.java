@@ -1,6 +1,5 @@
 package org.nunatak.query.access;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
@@ -8,11 +7,11 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
@@ -44,11 +43,6 @@ final class RowTermLoader implements AutoCloseable {
   /** The ranges are scanned again once they have grown by this factor. */
   private static final double RESCAN_GROWTH = 1.25;
 
-  /** A full cache is swept once this fraction of the scanned terms is of rows that have left. */
-  private static final double MIN_DROPPED_FRACTION = 0.05;
-
-  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
-
   private record Lookup(long subject, Star star) {}
 
   private final Gateway gateway;
@@ -66,7 +60,6 @@ final class RowTermLoader implements AutoCloseable {
   // Only the thread accesses these.
   private final RowTermScanner scanner = new RowTermScanner();
   private long handledMissCount;
-  private long nextSweepNanos = System.nanoTime();
   private long rowCountAtScanStart;
 
   RowTermLoader(Gateway gateway) {
@@ -130,20 +123,11 @@ final class RowTermLoader implements AutoCloseable {
 
   /** Scans for one interval, half of which it leaves to other work. */
   private void readAhead() throws InterruptedException {
-    boolean isFull = terms.isFull();
-    if (isFull && System.nanoTime() - nextSweepNanos < 0) {
+    if (terms.isFull()) {
       return;
     }
     try (Snapshot snapshot = gateway.openSnapshot(SNAPSHOT_TIMEOUT).get()) {
-      List<LocalRead> reads =
-          Stream.concat(
-                  Stream.of(snapshot.getLocalRead()), Stream.ofNullable(snapshot.getCopyRead()))
-              .toList();
-      if (isFull) {
-        removeDroppedTerms(reads);
-      } else {
-        clearScansAfterGrowth(snapshot.getLocalRead());
-      }
+      clearScansAfterGrowth(snapshot.getLocalRead());
       long endNanos = System.nanoTime() + INTERVAL.toNanos();
       for (int index = 0;
           index < MAX_LOOKUP_COUNT && !terms.isFull() && System.nanoTime() - endNanos < 0; ) {
@@ -152,7 +136,7 @@ final class RowTermLoader implements AutoCloseable {
         while (index < MAX_LOOKUP_COUNT
             && ids.size() < terms.getFetchLimit() / 2
             && System.nanoTime() - endNanos < 0) {
-          collectIds(reads, lookups.getAndSet(index++, null), ids);
+          collectIds(snapshot, lookups.getAndSet(index++, null), ids);
         }
         loadTerms(ids);
         Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos));
@@ -162,27 +146,12 @@ final class RowTermLoader implements AutoCloseable {
     }
   }
 
-  /** Makes room after ranges have moved away or copies have been dropped, by mark and sweep. */
-  private void removeDroppedTerms(List<LocalRead> reads) throws InterruptedException {
-    if (scanner.estimateDroppedFraction(reads) >= MIN_DROPPED_FRACTION) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      scanner.repeatScans(
-          reads,
-          ids -> {
-            terms.markTerms(ids);
-            Thread.sleep(stopwatch.elapsed());
-            stopwatch.reset().start();
-          });
-      terms.removeUnusedTerms();
-    }
-    nextSweepNanos = System.nanoTime() + SWEEP_INTERVAL.toNanos();
-  }
-
-  private void collectIds(List<LocalRead> reads, @Nullable Lookup lookup, LongSet ids) {
+  private void collectIds(Snapshot snapshot, @Nullable Lookup lookup, LongSet ids) {
     int rowLimit = SCANNED_ROWS_PER_FETCHED_TERM * terms.getFetchLimit();
-    if (lookup != null) {
-      reads.forEach(
-          read -> scanner.collectIds(read, lookup.subject(), lookup.star(), rowLimit, ids));
+    for (LocalRead read : Arrays.asList(snapshot.getLocalRead(), snapshot.getCopyRead())) {
+      if (lookup != null && read != null) {
+        scanner.collectIds(read, lookup.subject(), lookup.star(), rowLimit, ids);
+      }
     }
   }
 

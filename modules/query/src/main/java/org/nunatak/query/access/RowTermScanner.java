@@ -1,7 +1,6 @@
 package org.nunatak.query.access;
 
 import com.google.common.collect.Comparators;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,57 +23,20 @@ import org.nunatak.term.TermIds;
  */
 final class RowTermScanner {
   private static final int BATCH_ROW_COUNT = 256;
-  private static final int MAX_SCAN_COUNT = 16_384;
+  private static final int MAX_SCANNED_SPAN_COUNT = 16_384;
 
   /** The objects of a predicate, or the subjects for {@link Star#NO_PREDICATE}. */
   private record TermColumn(long predicate, boolean includesResources) {
     static final TermColumn SUBJECTS = new TermColumn(Star.NO_PREDICATE, true);
   }
 
-  private record Scan(Span span, List<TermColumn> columns, int idCount) {}
-
-  /** Receives the IDs of one scan. */
-  interface IdConsumer {
-    void acceptIds(LongSet ids) throws InterruptedException;
-  }
-
-  private final List<Scan> scans = new ArrayList<>();
   private final Map<TermColumn, SpanSet> scannedSpansByColumn = new HashMap<>();
+  private int scannedSpanCount;
 
   /** Lets all keys be scanned again. */
   void clearScannedSpans() {
-    scans.clear();
     scannedSpansByColumn.clear();
-  }
-
-  /** Returns about what fraction of the collected IDs came from keys that {@code reads} lack. */
-  double estimateDroppedFraction(List<LocalRead> reads) {
-    long idCount = 0;
-    long droppedCount = 0;
-    for (Scan scan : scans) {
-      idCount += scan.idCount();
-      if (reads.stream()
-          .noneMatch(
-              read -> read.getServedSpans().contains(Keyspace.SPO, scan.span().getStart()))) {
-        droppedCount += scan.idCount();
-      }
-    }
-    return (double) droppedCount / Math.max(1, idCount);
-  }
-
-  /** Repeats the earlier scans where {@code reads} still serve their keys, and forgets the rest. */
-  void repeatScans(List<LocalRead> reads, IdConsumer consumer) throws InterruptedException {
-    List<Scan> earlierScans = List.copyOf(scans);
-    clearScannedSpans();
-    for (Scan scan : earlierScans) {
-      LongSet ids = new LongOpenHashSet();
-      for (LocalRead read : reads) {
-        for (Span span : read.getServedSpans().intersect(scan.span())) {
-          scanSpan(read, span, scan.columns(), Integer.MAX_VALUE, ids);
-        }
-      }
-      consumer.acceptIds(ids);
-    }
+    scannedSpanCount = 0;
   }
 
   /**
@@ -95,21 +57,20 @@ final class RowTermScanner {
     for (TermColumn column : columns) {
       end = Comparators.min(end, getScannedSpans(column).findNextBound(Keyspace.SPO, start));
     }
-    scanSpan(read, Span.of(Keyspace.SPO, start, end), columns, rowLimit, ids);
-  }
-
-  private void scanSpan(
-      LocalRead read, Span span, List<TermColumn> columns, int rowLimit, LongSet ids) {
-    if (scans.size() == MAX_SCAN_COUNT) {
-      clearScannedSpans();
-    }
-    int earlierIdCount = ids.size();
     Span scanned =
         Span.of(
-            Keyspace.SPO, span.getStart(), scanRows(read, span.interval(), columns, rowLimit, ids));
-    scans.add(new Scan(scanned, columns, ids.size() - earlierIdCount));
-    columns.forEach(
-        column -> scannedSpansByColumn.put(column, getScannedSpans(column).add(List.of(scanned))));
+            Keyspace.SPO,
+            start,
+            scanRows(read, new KeyInterval(start, end), columns, rowLimit, ids));
+    if (scannedSpanCount > MAX_SCANNED_SPAN_COUNT) {
+      clearScannedSpans();
+    }
+    for (TermColumn column : columns) {
+      SpanSet before = getScannedSpans(column);
+      SpanSet after = before.add(List.of(scanned));
+      scannedSpansByColumn.put(column, after);
+      scannedSpanCount += after.getSpans().size() - before.getSpans().size();
+    }
   }
 
   private SpanSet getScannedSpans(TermColumn column) {

@@ -87,28 +87,7 @@ class RowTermScannerTest {
             createId(TermKind.IRI, 999), createId(TermKind.IRI, SUBJECT_COUNT + 999));
   }
 
-  @Test
-  void repeatsOnlyTheScansOfKeysThatAreStillServed() throws InterruptedException {
-    collectIds(750, LITERALS);
-    collectIds(0, LITERALS);
-    LocalRead read = snapshot.getLocalRead();
-    Span served = Span.of(Keyspace.SPO, Key.MIN, new Key(createId(TermKind.IRI, 750), 0, 0, 0));
-    List<LocalRead> reads =
-        List.of(
-            LocalRead.of(
-                read.getTimestamp(),
-                SpanSet.of(List.of(served)),
-                read.getView(),
-                read.getLexicon()));
-    assertThat(scanner.estimateDroppedFraction(reads)).isEqualTo(0.25);
-
-    Set<Long> markedIds = new HashSet<>();
-    scanner.repeatScans(reads, markedIds::addAll);
-
-    assertThat(markedIds).isEqualTo(listNames(0, 750));
-    assertThat(scanner.estimateDroppedFraction(reads)).isZero();
-    assertThat(collectIds(750, LITERALS)).isEqualTo(listNames(750, SUBJECT_COUNT));
-  }
+  
 
   private Set<Long> collectIds(int subjectIndex, Star star) {
     LongSet ids = new LongOpenHashSet();
