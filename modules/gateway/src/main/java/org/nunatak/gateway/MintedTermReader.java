@@ -80,7 +80,7 @@ final class MintedTermReader {
     return new RowTerms(this, storedRowTerms, receivedTerms);
   }
 
-  /** Returns how many small batches of terms have been read from other nodes. */
+  /** Returns how many terms have been read from other nodes in small batches. */
   long getMissCount() {
     return missCount.sum();
   }
@@ -255,7 +255,7 @@ final class MintedTermReader {
               if (missingIds.length <= CACHED_LOOKUP_SIZE) {
                 receivedTerms.addTerms(fetchedIds, terms);
                 storedRowTerms.addTerms(fetchedIds, terms);
-                missCount.increment();
+                missCount.add(fetchedIds.length);
               }
             })
         .thenApply(_ -> {

@@ -75,7 +75,7 @@ public final class RowTerms {
     storedRowTerms.addTerms(foundIds.toLongArray(), terms.buildView());
   }
 
-  /** Returns a count that rises while this node's queries wait for terms from the lexicon. */
+  /** Returns how many terms this node's short queries have read from other nodes' lexicons. */
   public long getMissCount() {
     return reader.getMissCount();
   }

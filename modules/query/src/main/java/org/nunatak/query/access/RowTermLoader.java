@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.cluster.Keyspace;
 import org.nunatak.cluster.Span;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.ReadCopies;
 import org.nunatak.gateway.RowTerms;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.replica.LocalRead;
@@ -39,6 +40,7 @@ final class RowTermLoader implements AutoCloseable {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_LOOKUP_COUNT = 1024;
   private static final int SCANNED_ROWS_PER_FETCHED_TERM = 4;
+  private static final int READ_AHEAD_TERMS_PER_MISS = 64;
 
   /** The ranges are scanned again once they have grown by this factor. */
   private static final double RESCAN_GROWTH = 1.25;
@@ -110,10 +112,11 @@ final class RowTermLoader implements AutoCloseable {
         startNanos = System.nanoTime();
         LongOpenHashSet ids = takeMissingIds();
         long missCount = terms.getMissCount();
-        if (!ids.isEmpty() || missCount > handledMissCount) {
-          handledMissCount = missCount;
-          loadTerms(ids);
-          readAhead();
+        long newMissCount = ids.size() + missCount - handledMissCount;
+        handledMissCount = missCount;
+        loadTerms(ids);
+        if (newMissCount > 0 && isReadAheadUseful()) {
+          readAhead(READ_AHEAD_TERMS_PER_MISS * newMissCount);
         }
       }
     } catch (InterruptedException closed) {
@@ -121,24 +124,37 @@ final class RowTermLoader implements AutoCloseable {
     }
   }
 
-  /** Scans for one interval, half of which it leaves to other work. */
-  private void readAhead() throws InterruptedException {
-    if (terms.isFull()) {
-      return;
-    }
+  /** Copies that are being filled may soon end the misses, and a local lexicon needs no cache. */
+  private boolean isReadAheadUseful() {
+    ReadCopies copies = gateway.getReadCopies();
+    ReadCopies.Statistics statistics = copies.getStatistics();
+    return !terms.isFull()
+        && !(statistics.isFilling() && statistics.statementBytes() > 0)
+        && !copies.getLocalShards().containsAll(Keyspace.LEXICON);
+  }
+
+  /**
+   * Loads about {@code termLimit} terms within one interval, half of which it leaves to other work.
+   */
+  private void readAhead(long termLimit) throws InterruptedException {
+    long remainingCount = termLimit;
     try (Snapshot snapshot = gateway.openSnapshot(SNAPSHOT_TIMEOUT).get()) {
       clearScansAfterGrowth(snapshot.getLocalRead());
       long endNanos = System.nanoTime() + INTERVAL.toNanos();
       for (int index = 0;
-          index < MAX_LOOKUP_COUNT && !terms.isFull() && System.nanoTime() - endNanos < 0; ) {
+          index < MAX_LOOKUP_COUNT
+              && remainingCount > 0
+              && !terms.isFull()
+              && System.nanoTime() - endNanos < 0; ) {
         long startNanos = System.nanoTime();
         LongOpenHashSet ids = new LongOpenHashSet();
         while (index < MAX_LOOKUP_COUNT
-            && ids.size() < terms.getFetchLimit() / 2
+            && ids.size() < Math.min(remainingCount, terms.getFetchLimit() / 2)
             && System.nanoTime() - endNanos < 0) {
           collectIds(snapshot, lookups.getAndSet(index++, null), ids);
         }
         loadTerms(ids);
+        remainingCount -= ids.size();
         Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos));
       }
     } catch (ExecutionException | StoreException failure) {

@@ -7,8 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,15 +15,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.cluster.Futures;
-import org.nunatak.cluster.Keyspace;
-import org.nunatak.cluster.Span;
-import org.nunatak.cluster.SpanSet;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.Snapshot;
 import org.nunatak.gateway.Transaction;
 import org.nunatak.node.LocalCluster;
-import org.nunatak.replica.LocalRead;
-import org.nunatak.storage.Key;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
@@ -86,8 +79,6 @@ class RowTermScannerTest {
         .containsExactlyInAnyOrder(
             createId(TermKind.IRI, 999), createId(TermKind.IRI, SUBJECT_COUNT + 999));
   }
-
-  
 
   private Set<Long> collectIds(int subjectIndex, Star star) {
     LongSet ids = new LongOpenHashSet();
