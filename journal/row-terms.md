@@ -37,6 +37,7 @@ also reads ahead through its ranges. A node that no query reads fetches nothing.
 
 ## Limits
 
+This describes the first cache, which [a compressed one](small-budgets.md) has replaced.
 At an assumed 80 bytes per entry the cache holds 0.8 million terms per GB of `--memory`. With 750 million
 rows per node it therefore holds only the terms in use, and a query on cold subjects still pays the round.
 That size was not measured. A ring buffer in a mapped
