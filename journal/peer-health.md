@@ -50,11 +50,15 @@ analytic client and a load, on 32 cores with a load average above 60. One run; t
 The seconds before the first fault were worse than any but the leader's, so this machine cannot show the 250 ms limit. No measured request failed;
 two analytic queries exceeded 10 s during the warm-up. The logs did show two causes of stalls:
 
-- The leader paused for 548 ms in a collection, then suspected every node and dismissed all relays. It now discounts
-  the lateness of its own heartbeat.
+- The leader paused for 548 ms in a collection, then suspected every node and dismissed all relays. We first discounted
+  the lateness of its own heartbeat (commit 5e3af6a), but a leader with congested connections does the same. When most nodes are silent, they now get a second.
 - Its safepoint log had full collections of 102 to 288 ms for class metadata, which grows when a node first runs some code, as in a failover.
   `-XX:MetaspaceSize=128m` removes that trigger. These pauses are the serial collector's, on small heaps. They and young collections
   of up to 548 ms are of the size of the stalls of 388 to 632 ms in earlier runs, whose cause remains unproven.
+
+`verify --nodes 9 --faults partition --stall-trials N` with relays ran at a load average of 200 to 280. Requests took over a second
+before the first fault, and the longest took 3.3 to 5.3 s, with and without `PeerHealth`. It found no violation, and no election after any of eight
+partitions had healed. The second leader that 48 machines elected when a zone returned was not reproduced.
 
 ## Connections
 

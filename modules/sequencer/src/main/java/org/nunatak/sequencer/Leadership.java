@@ -106,7 +106,6 @@ final class Leadership {
             () -> {
               long delayNanos = context.loop().getNanoTime() - dueNanos;
               context.timer().recordPhase(CommitTimer.Phase.LEADER_QUEUE, delayNanos);
-              context.nodes().setHeartbeatDelay(Duration.ofNanos(delayNanos));
               tick();
             });
     context.nodes().refresh();

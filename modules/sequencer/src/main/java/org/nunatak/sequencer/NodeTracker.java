@@ -38,7 +38,6 @@ final class NodeTracker implements ClusterObservation {
 
   private boolean hearsFromMajority = true;
   private final HostContention contention = new HostContention();
-  private Duration heartbeatDelay = Duration.ZERO;
 
   NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
     this.loop = loop;
@@ -107,14 +106,13 @@ final class NodeTracker implements ClusterObservation {
   }
 
   /**
-   * Sets how late the leader's heartbeat is, which is silence that the leader itself has caused.
+   * If most nodes fall silent at once, the leader itself has probably stalled, so they get longer.
    */
-  void setHeartbeatDelay(Duration delay) {
-    heartbeatDelay = delay;
-  }
-
   List<Long> getSuspectedNodeIds() {
-    return findSilentNodes(SUSPICION_TIMEOUT.plus(heartbeatDelay));
+    List<Long> silentIds = findSilentNodes(SUSPICION_TIMEOUT);
+    return 2 * silentIds.size() > getState().getNodes().size()
+        ? findSilentNodes(REACHABILITY_TIMEOUT)
+        : silentIds;
   }
 
   @Nullable ProgressReport getProgress(long nodeId) {
