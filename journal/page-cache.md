@@ -61,3 +61,8 @@ enough to stay within the query limit of 50 ms.
 Not built: `pread` with `POSIX_FADV_RANDOM`, which keeps recency but needs a descriptor per file and a system call
 per block; and `MADV_WILLNEED` before every access of an ordinary mapping, where one access that is not covered
 reads 8 MiB.
+
+## A nearly warm cache
+
+On 48 machines whose read copies just filled the page cache, a node at 2,000 queries/s read 140 pages a second, in bursts that kept
+the cache counted as cold. Prefetching took 36% of its queries' CPU time. The limit now grows with the number of prefetch calls.

@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ final class PageCache {
   /** Fewer page reads in a sample cost less than the system calls that would prefetch them. */
   private static final int COLD_READ_COUNT = 16;
 
+  /** Overlapping one disk read saves about as much time as this many prefetch calls take. */
+  private static final int CALLS_PER_READ = 32;
+
   private static final int INPUT_BLOCKS_PER_PAGE = 8;
 
   /** The cache counts as cold for this many samples after the last one with that many reads. */
@@ -42,6 +46,7 @@ final class PageCache {
   private static final @Nullable MethodHandle GETPAGESIZE = linkFunction("getpagesize");
   private static final long PAGE_BYTES = readPageSize();
 
+  private static final LongAdder PREFETCH_COUNT = new LongAdder();
   private static volatile boolean isCold = MADVISE != null;
 
   static {
@@ -59,6 +64,7 @@ final class PageCache {
   }
 
   static void prefetch(MemorySegment mapping, long offset, long byteCount) {
+    PREFETCH_COUNT.increment();
     long end = Math.min(offset + byteCount, mapping.byteSize());
     for (long start = Math.max(offset, 0) & -PAGE_BYTES; start < end; start += MAX_PREFETCH_BYTES) {
       advisePages(
@@ -84,12 +90,15 @@ final class PageCache {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment usage = arena.allocate(RUSAGE_BYTES, Long.BYTES);
       long lastReadCount = 0;
+      long callCount = 0;
       for (long idleSampleCount = 0; ; idleSampleCount++) {
         var _ = (int) GETRUSAGE.invokeExact(RUSAGE_SELF, usage);
         long readCount =
             usage.get(ValueLayout.JAVA_LONG, MAJOR_FAULTS_OFFSET)
                 + usage.get(ValueLayout.JAVA_LONG, INPUT_BLOCKS_OFFSET) / INPUT_BLOCKS_PER_PAGE;
-        if (readCount - lastReadCount >= COLD_READ_COUNT) {
+        // A warm cache gets no calls, so their last count stands for them and fades within seconds.
+        callCount = Math.max(PREFETCH_COUNT.sumThenReset(), callCount * 63 / 64);
+        if (readCount - lastReadCount >= Math.max(COLD_READ_COUNT, callCount / CALLS_PER_READ)) {
           idleSampleCount = 0;
         }
         lastReadCount = readCount;
