@@ -58,6 +58,9 @@ The table is for the first cost model. Sums over the 13 shapes with the present 
 So slices save traffic, not CPU time. With two analytic clients and 50 commits/s on the leader, it made one call per query. One
 node was paused for 8 s and another killed: three attempts were repeated, none of 146 answers was wrong, and the slowest took 1.0 s.
 
+Three nodes, which all have every statement, use slices too. Side by side on a busy machine, one run each, the geometric mean was
+187 ms at ca2bd8f and 192 ms at f2c91a3, at 3.7 queries/s for both.
+
 On 48 machines with 500 million triples, the first version gave four clients a geometric mean of 680 ms alone and 2,700 ms in the
 working day, with 1,500 calls for pages per query (one run each). That is no gain. The copies were partly outside the page
 cache, and slices moved between runs with the nodes' weights and a random first node. Shares are now rounded and a large
