@@ -62,6 +62,20 @@ Nodes with read copies receive the whole log: 18 MB/s left the leader of 24 mach
 took 32 bytes, although most repeat the subject and the graph. It is now four varints, with one byte for a repeated ID.
 Compressing whole batches was not built: the log's hash and its files are per entry, so each hop would compress again.
 
+## Against release 0.1.0
+
+Three alternating runs on 16 cores of an EPYC guest, with 3 million triples: 0.1.0 (c011a3e), then 16414ea.
+
+| | 0.1.0 | 16414ea |
+|---|---|---|
+| 3 nodes, 150 closed-loop clients, commits/s | 17,100; 20,900; 21,700 | 19,200; 19,000; 19,800 |
+| 600 clients | 20,800; 26,500; 27,900 | 25,500; 25,400; 26,500 |
+| 12 cold nodes, `HotSubjects` at 2,000/s beside 4,000 queries/s: p99 of seconds 20 to 40 | 20.1; 14.9; 18.9 s | 9.3; 7.9; 7.9 s |
+
+The peak has not risen. The last row measures the backlog from compiling 12 nodes on those cores: the new build was draining it at about
+3,000 commits/s, with under 10 lookups per second. Its queries had 29, 6 and 9 errors with a timeout of 5 s, whose cause was not
+recorded; 0.1.0 had none. Warm nodes were not measured.
+
 ## What did not work
 
 - Log files that are filled with zeros in advance, in place of 256 KiB at a time. Beside two bulk writers on ext4 without a
