@@ -57,3 +57,9 @@ fraction of the demanded CPU time (steal) hardly depends on the role. It does no
 Commit f18f711 also replaced log voters on such hosts. But steal moves: of the four worst machines, three were ordinary 25 minutes
 later, and others had taken their place. A new voter copies the whole log and a new leader runs uncompiled code, which is too much to pay that
 often. Only relays and the delegate, which change in milliseconds, follow the signal now.
+
+## A rolled-back voter and a revoked delegate
+
+5 of 700 seeds failed `MonotonicSnapshots`. In the two that were traced, the entry that ended a delegation was on a bare majority,
+one of which lost it. That voter answered probes as soon as it knew the current term, and confirmed the old delegate's offer
+together with the two that had never received the entry. A restarted voter now confirms no delegate until its log has reached its vote floor.

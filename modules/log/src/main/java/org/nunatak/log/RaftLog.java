@@ -36,6 +36,7 @@ public final class RaftLog implements ReplicatedLog {
   private boolean isTickScheduled;
   private boolean isLeadershipAnnounced;
   private volatile boolean isClosed;
+  private volatile boolean hasRecoveredEntries;
 
   private RaftLog(
       Environment environment,
@@ -123,6 +124,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public long getVoterChangeBound() {
     return store.getOutline().getVoterChangeBound();
+  }
+
+  @Override
+  public boolean hasRecoveredEntries() {
+    return hasRecoveredEntries;
   }
 
   @Override
@@ -241,6 +247,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     event.run();
+    hasRecoveredEntries = member.hasRecoveredEntries();
     delivery.deliverEntries();
     store.trimCache();
     if (transfer != null) {

@@ -61,6 +61,10 @@ final class RaftMember implements Election.Listener {
     return guard.isAdmitted();
   }
 
+  boolean hasRecoveredEntries() {
+    return guard.hasRecoveredEntries();
+  }
+
   /** Returns the leader role, if this member has it. */
   @Nullable Leader getLeaderRole() {
     return leader;

@@ -67,6 +67,12 @@ public interface ReplicatedLog extends AutoCloseable {
   long getVoterChangeBound();
 
   /**
+   * Returns false while this log may lack a committed entry that it had before a restart.
+   * Thread-safe.
+   */
+  boolean hasRecoveredEntries();
+
+  /**
    * On the leader, appends an entry that names the current voters again. No change of voters may be
    * uncommitted.
    */

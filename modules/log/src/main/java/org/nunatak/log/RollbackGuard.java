@@ -46,6 +46,11 @@ final class RollbackGuard {
     return isAdmitted;
   }
 
+  /** Returns whether the log again has every committed entry that the member acknowledged. */
+  boolean hasRecoveredEntries() {
+    return isCaughtUp && !store.getOutline().getLastId().isBefore(store.getState().voteFloor());
+  }
+
   boolean isPolling() {
     return !isCaughtUp && !voters.peers().isEmpty();
   }

@@ -131,8 +131,10 @@ public final class Sequencer implements AutoCloseable {
   /** An unchanged term shows that the voters in {@code offer} are those of its leadership. */
   private TermProbe createProbe(TermProbe.@Nullable Offer offer) {
     long term = log.getTerm();
+    // A rolled-back log may have lost the entry that ended a delegation.
+    long voterChangeBound = log.hasRecoveredEntries() ? log.getVoterChangeBound() : Long.MAX_VALUE;
     return new TermProbe(
-        term, log.getVoterChangeBound(), offer != null && offer.term() == term ? offer : null);
+        term, voterChangeBound, offer != null && offer.term() == term ? offer : null);
   }
 
   private void registerHandlers() {
