@@ -3,37 +3,42 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.nunatak</groupId>
   <artifactId>nunatak</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Nunatak</name>
   <description>A scale-out RDF triple store</description>
 
   <modules>
-    <module>modules/runtime</module>
-    <module>modules/rpc</module>
-    <module>modules/simulator</module>
-    <module>modules/term</module>
-    <module>modules/storage</module>
-    <module>modules/lexicon</module>
-    <module>modules/log</module>
-    <module>modules/cluster</module>
-    <module>modules/placement</module>
-    <module>modules/sequencer</module>
-    <module>modules/replica</module>
-    <module>modules/gateway</module>
-    <module>modules/readcopy</module>
-    <module>modules/node</module>
-    <module>modules/simulation</module>
-    <module>modules/expression</module>
-    <module>modules/query</module>
-    <module>modules/load</module>
-    <module>modules/sparql</module>
-    <module>modules/admin</module>
-    <module>modules/server</module>
-    <module>modules/bench</module>
-    <module>modules/verification</module>
-    <module>modules/cli</module>
-    <module>modules/architecture</module>
+    <module>modules/base/runtime</module>
+    <module>modules/base/rpc</module>
+    <module>modules/base/simulated-runtime</module>
+    <module>modules/base/term</module>
+
+    <module>modules/store/storage</module>
+    <module>modules/store/lexicon</module>
+
+    <module>modules/cluster/log</module>
+    <module>modules/cluster/protocol</module>
+    <module>modules/cluster/placement</module>
+    <module>modules/cluster/sequencer</module>
+    <module>modules/cluster/replica</module>
+    <module>modules/cluster/gateway</module>
+    <module>modules/cluster/readcopy</module>
+    <module>modules/cluster/node</module>
+
+    <module>modules/engine/expression</module>
+    <module>modules/engine/query</module>
+    <module>modules/engine/load</module>
+    <module>modules/engine/sparql</module>
+    <module>modules/engine/admin</module>
+
+    <module>modules/tools/cluster-simulation</module>
+    <module>modules/tools/bench</module>
+    <module>modules/tools/verification</module>
+
+    <module>modules/application/server</module>
+    <module>modules/application/cli</module>
+    <module>modules/application/architecture</module>
   </modules>
 
   <properties>
@@ -129,7 +134,7 @@
       </dependency>
       <dependency>
         <groupId>org.nunatak</groupId>
-        <artifactId>nunatak-simulator</artifactId>
+        <artifactId>nunatak-simulated-runtime</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -154,7 +159,7 @@
       </dependency>
       <dependency>
         <groupId>org.nunatak</groupId>
-        <artifactId>nunatak-cluster</artifactId>
+        <artifactId>nunatak-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -189,7 +194,7 @@
       </dependency>
       <dependency>
         <groupId>org.nunatak</groupId>
-        <artifactId>nunatak-simulation</artifactId>
+        <artifactId>nunatak-cluster-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -236,6 +241,18 @@
         <groupId>org.nunatak</groupId>
         <artifactId>nunatak-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-term</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-node</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -22,7 +22,7 @@ import org.nunatak.bench.http.ConnectionSettings;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
 import org.nunatak.bench.http.SelectResult;
-import org.nunatak.bench.workload.Rows;
+import org.nunatak.bench.workload.AnswerRows;
 
 /**
  * Runs the LUBM queries in a closed loop, with random entities in place of those numbered 0. Each
@@ -169,7 +169,7 @@ final class LubmDriver {
     return latencyNanos;
   }
 
-  private void checkAnswer(String key, Rows rows) {
+  private void checkAnswer(String key, AnswerRows rows) {
     String actual = rows.getRows().size() + " rows with digest " + rows.computeDigest();
     String expected = answers.computeIfAbsent(key, _ -> actual);
     comparedCount.add(earlierKeys.contains(key) ? 1 : 0);

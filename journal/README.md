@@ -21,21 +21,20 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Commit protocol](commit-protocol.md)
 - [One trip through the log per commit](one-trip-commits.md)
 - [Commit throughput and tail latency](commit-throughput.md)
-- [Admission of commits](commit-admission.md)
 - [Times and users of commits](commit-history.md)
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)
+- [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)
 
 ## Cluster
 
-- [Read copies](read-copies.md)
 - [Membership](membership.md)
 - [Recovery without a majority](forced-recovery.md)
 - [Balancing](balancing.md)
 - [Hedging reads](hedging.md)
-- [Peer health, retries and failover latency](peer-health.md)
 - [Transport, event loops and fsync](transport.md)
+- [Peer health, retries and failover latency](peer-health.md)
 
 ## Queries
 
@@ -50,9 +49,13 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
 - [Joins over data on other nodes](remote-reads.md)
 - [Terms travel with rows](row-terms.md)
-- [Reads when a node holds an eighth of the graph](small-budgets.md)
+- [Read copies](read-copies.md)
 - [Joins and aggregates across nodes](distributed-joins.md)
 - [Where the stages of a query run](stage-placement.md)
+- [Reads when a node holds an eighth of the graph](small-budgets.md)
+- [One table of costs](cost-model.md)
+- [The fixed cost of a query](speculative-queries.md)
+- [102 queries of analysts](analyst-queries.md)
 
 ## Loads and backups
 
@@ -70,12 +73,14 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [JVM options of a node](jvm-options.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Thread hand-offs on the commit and snapshot paths](thread-hand-offs.md)
+- [Warm-up](warm-up.md)
 
 ## Testing and source tree
 
 - [The whole-cluster simulation](simulation.md)
 - [Checking histories from outside](history-checker.md)
 - [Checking answers while the graph changes](checked-workload.md)
+- [The layout of the source tree](source-layout.md)
 
 ## Measurements
 

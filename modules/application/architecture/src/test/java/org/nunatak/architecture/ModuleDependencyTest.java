@@ -1,0 +1,101 @@
+package org.nunatak.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the rules on dependencies that the Maven module graph alone does not enforce. */
+class ModuleDependencyTest {
+  private static final JavaClasses CLASSES = new ClassFileImporter().importPackages("org.nunatak");
+
+  /** The modules that run in the simulation. */
+  private static final String[] PROTOCOL_MODULES =
+      getPackages(
+          "storage",
+          "lexicon",
+          "log",
+          "protocol",
+          "placement",
+          "sequencer",
+          "replica",
+          "gateway",
+          "readcopy",
+          "node");
+
+  @Test
+  void modulesDependOneWay() {
+    slices().matching("org.nunatak.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage", "sequencer", "gateway"})
+  void packagesOfAModuleDependOneWay(String module) {
+    slices()
+        .matching("org.nunatak.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAnyPackage(getPackages(module))));
+  }
+
+  @Test
+  void workloadsAndCheckersUseOnlyThePublicInterface() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(getPackages("bench", "verification"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            Stream.concat(
+                    Arrays.stream(PROTOCOL_MODULES),
+                    Arrays.stream(
+                        getPackages(
+                            "term", "expression", "query", "load", "sparql", "admin", "server")))
+                .toArray(String[]::new))
+        .check(CLASSES);
+  }
+
+  @Test
+  void requestProcessingReachesTheLogOnlyThroughTheGateway() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(getPackages("expression", "query", "load", "sparql", "admin", "server"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(getPackages("log", "sequencer", "placement"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void protocolCodeTakesTimeAndThreadsFromItsEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_MODULES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Executors.class, ThreadLocalRandom.class, Files.class)
+        .check(CLASSES);
+  }
+
+  private static String[] getPackages(String... modules) {
+    return Arrays.stream(modules)
+        .map(module -> "org.nunatak." + module + "..")
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,58 @@
+package org.nunatak.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.nunatak.server.http.HttpExchange;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the change feed. */
+@Command(description = "Prints the commits after a timestamp, in order, as RDF Patch.")
+final class ChangesCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+
+  @Option(
+      names = "--after",
+      paramLabel = "T",
+      required = true,
+      description =
+          "The last timestamp that is already processed, or a time such as 2027-01-31T09:30:00Z.")
+  private String afterTimestamp = "";
+
+  @Option(names = "--follow", description = "Keeps printing new commits.")
+  private boolean follows;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeClient client = endpoint.createClient();
+    // Unlike System.out, this stream reports a full disk or a closed pipe.
+    OutputStream output = new FileOutputStream(FileDescriptor.out);
+    try {
+      copyChanges(client, output);
+      while (follows) {
+        Thread.sleep(POLL_INTERVAL);
+        copyChanges(client, output);
+      }
+    } finally {
+      System.err.println("Complete through timestamp " + afterTimestamp);
+    }
+    return 0;
+  }
+
+  private void copyChanges(NodeClient client, OutputStream output) throws IOException {
+    try (NodeClient.Response response =
+        client.createRequest("GET", "/changes").addParameter("after", afterTimestamp).send()) {
+      response.getBody().transferTo(output);
+      afterTimestamp = requireNonNull(response.getHeader(HttpExchange.SNAPSHOT_HEADER));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package org.nunatak.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.server.http.HttpExchange;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Exports all statements. */
+@Command(description = "Writes all statements at one snapshot as N-Quads.")
+final class ExportCommand implements Callable<Integer> {
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+
+  @Option(
+      names = "--snapshot",
+      paramLabel = "T",
+      description =
+          "The snapshot to export: a timestamp, or a time such as 2027-01-31T09:30:00Z (default: the current one).")
+  private @Nullable String snapshot;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description =
+          "Appears only when it is complete; compressed if it ends in .gz (default: standard output).")
+  private @Nullable Path outputFile;
+
+  @Mixin private GraphOptions graphs = new GraphOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    NodeClient.Request request =
+        graphs
+            .addParameters(endpoint.createClient().createRequest("GET", "/export"))
+            .addParameter("snapshot", snapshot);
+    try (NodeClient.Response response = request.send()) {
+      if (outputFile == null) {
+        // Unlike System.out, this stream reports a full disk or a closed pipe.
+        response.getBody().transferTo(new FileOutputStream(FileDescriptor.out));
+      } else {
+        writeFile(response, outputFile);
+      }
+      System.err.println("Exported snapshot " + response.getHeader(HttpExchange.SNAPSHOT_HEADER));
+    }
+    return 0;
+  }
+
+  private static void writeFile(NodeClient.Response response, Path file) throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new CommandException("--output " + file + " is not a regular file");
+    }
+    Path partialFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    boolean isCompressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+    try {
+      try (OutputStream fileOutput = Files.newOutputStream(partialFile);
+          OutputStream output =
+              isCompressed ? new GZIPOutputStream(fileOutput, 1 << 16) : fileOutput) {
+        response.getBody().transferTo(output);
+      }
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+}

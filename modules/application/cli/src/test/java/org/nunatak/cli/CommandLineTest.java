@@ -1,0 +1,137 @@
+package org.nunatak.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs the launcher and real node processes, as a user does. */
+@Timeout(600)
+class CommandLineTest {
+  @RegisterExtension final ProgramExtension program = new ProgramExtension();
+
+  @Test
+  void followsTheQuickStart() throws Exception {
+    String script =
+        Pattern.compile("(?s)```sh\n(.*?)```")
+            .matcher(Files.readString(Path.of("../../../docs/quick-start.md")))
+            .results()
+            .map(match -> match.group(1))
+            .collect(Collectors.joining())
+            .replace("cluster start", "cluster start --base-port $PORT --memory 1g")
+            .replace("7071", "$((PORT + 1))");
+
+    assertThat(program.runSuccessfully(script))
+        .contains(
+            "?class\t?n",
+            "Committed at",
+            "urn:example:egfr,a kinase",
+            "Settled",
+            "Nodes stopped: 3");
+  }
+
+  @Test
+  void restartsWipedNodesGrowsAndShrinks() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
+        bin/nunatak update 'INSERT DATA { <urn:s> <urn:p> "α" }'
+        kill -9 $(cat my-cluster/node-0.pid)
+        rm -r my-cluster/node-0
+        bin/nunatak cluster start --nodes 4 --data-dir my-cluster
+        """);
+    assertThat(
+            program.runSuccessfully(
+                "bin/nunatak query 'SELECT ?o { ?s ?p ?o FILTER (STRLEN(?o) = 1) }'"))
+        .isEqualTo("?o\n\"α\"\n");
+
+    program.runSuccessfully("bin/nunatak node decommission localhost:$PORT");
+
+    assertThat(program.runSuccessfully("bin/nunatak status --endpoint localhost:$((PORT + 3))"))
+        .doesNotContain("127.0.0.1:" + program.getBasePort());
+    assertThat(
+            program.runFailing(
+                "bin/nunatak cluster start --data-dir my-cluster --base-port $((PORT + 1))"))
+        .contains("cannot change");
+  }
+
+  @Test
+  void recoversFromOneNodeOfThree() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 512m
+        bin/nunatak update 'INSERT DATA { <urn:s> <urn:p> "kept" }'
+        """);
+    assertThat(program.runFailing("bin/nunatak recover my-cluster/node-0 --apply"))
+        .contains("in use");
+
+    String output =
+        program.runSuccessfully(
+            """
+            bin/nunatak cluster stop --data-dir my-cluster
+            rm -r my-cluster/node-1 my-cluster/node-2
+            bin/nunatak recover my-cluster/node-0 --write-report node-0.report
+            bin/nunatak recover my-cluster/node-0 --reports node-0.report
+            bin/nunatak recover my-cluster/node-0 --reports node-0.report --apply
+            bin/nunatak cluster start --data-dir my-cluster
+            bin/nunatak update 'INSERT DATA { <urn:s> <urn:p> "added" }'
+            bin/nunatak query --endpoint localhost:$((PORT + 2)) 'SELECT ?o { ?s ?p ?o } ORDER BY ?o'
+            bin/nunatak check
+            """);
+
+    assertThat(output).contains("Nothing was changed", "Recovered", "\"added\"\n\"kept\"");
+  }
+
+  @Test
+  void securesANodeAndKeepsSecretsOutOfItsLog() throws Exception {
+    String log =
+        program.runSuccessfully(
+            """
+            bin/nunatak credentials create secrets
+            bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m \\
+              --credentials secrets/node --log-level debug --slow-query-threshold 1ms
+            export NUNATAK_ENDPOINT=https://localhost:$PORT NUNATAK_CA_FILE=secrets/ca.pem
+            printf '\\xef\\xbb\\xbfINSERT DATA {\\r\\n <urn:s> <urn:p> 1 }' > update.ru
+            bin/nunatak update --token-file secrets/write.token --file update.ru
+            cat my-cluster/node-0.log
+            """);
+
+    assertThat(log)
+        .contains("logger=slow-query", "user=write")
+        .doesNotContain(
+            Files.readString(program.getDirectory().resolve("secrets/write.token")).strip());
+    String update =
+        "bin/nunatak update 'CLEAR ALL' --endpoint https://localhost:$PORT --ca-file secrets/ca.pem";
+    assertThat(program.runFailing(update)).contains("HTTP 401");
+    assertThat(program.runFailing(update + " --token-file secrets/read.token"))
+        .contains("needs the write role");
+    assertThat(
+            program.runFailing(
+                "bin/nunatak server --data-dir my-cluster/node-0 --port $((PORT + 1)) --memory 256m"))
+        .contains("in use by another node");
+  }
+
+  @Test
+  void reportsMistakesWithoutStackTraces() throws Exception {
+    assertThat(program.runFailing("bin/nunatak query 'ASK {}'"))
+        .contains("cannot connect to http://127.0.0.1:" + program.getBasePort());
+    assertThat(program.runFailing("bin/nunatak query --file missing.rq"))
+        .contains("missing.rq: no such file");
+    assertThat(program.runFailing("bin/nunatak qeury")).contains("nunatak query");
+    assertThat(program.runFailing("bin/nunatak server --data-dir data --host 0.0.0.0"))
+        .contains("refusing to listen");
+  }
+
+  @Test
+  void runsThroughASymbolicLinkFromAnotherDirectory() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                "mkdir other && cd other && ln -s ../bin/nunatak link && ./link server --help"))
+        .contains("--data-dir");
+  }
+}

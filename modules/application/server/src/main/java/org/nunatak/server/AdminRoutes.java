@@ -1,0 +1,261 @@
+package org.nunatak.server;
+
+import com.google.common.io.CountingOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.AdminService;
+import org.nunatak.admin.BackupManifest;
+import org.nunatak.admin.CheckReport;
+import org.nunatak.admin.GraphExporter;
+import org.nunatak.admin.GraphSelection;
+import org.nunatak.admin.RestoreReport;
+import org.nunatak.admin.UndoReport;
+import org.nunatak.admin.UndoService;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.runtime.AuditLog;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.protocol.SnapshotTimeResolver;
+import org.slf4j.spi.LoggingEventBuilder;
+
+/** The consistency check, export, backup, restore, undo and the change feed. */
+record AdminRoutes(
+    AdminService service,
+    UndoService undoService,
+    GraphExporter graphExporter,
+    SnapshotTimeResolver timeResolver,
+    RunningRequests runningRequests,
+    int bodyByteLimit) {
+  private static final List<String> SNAPSHOT_PARAMETERS = List.of("after", "to", "snapshot");
+  private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The segments of one read, one of them decoded, and the terms of a batch. */
+  private static final int SCAN_BYTES = 6 << 20;
+
+  /** Several scans at once, or the frames and sorted runs of a backup. */
+  private static final int BULK_OPERATION_BYTES = 24 << 20;
+
+  /** One read of versions, the terms of a batch, and the smallest buffer of changes. */
+  private static final int CHANGE_READ_BYTES = 3 << 20;
+
+  @FunctionalInterface
+  private interface Operation {
+    void run(HttpExchange exchange, Deadline deadline) throws IOException;
+  }
+
+  void addTo(Routes routes) {
+    routes.add(
+        "POST",
+        "/check",
+        Role.ADMIN,
+        createHandler("check", BULK_OPERATION_BYTES, this::checkSnapshot),
+        "snapshot",
+        "replica-timeout");
+    routes.add("GET", "/export", Role.READ, createExportHandler(), "snapshot", "graph", "default");
+    routes.add(
+        "POST",
+        "/backup",
+        Role.ADMIN,
+        createHandler("backup", BULK_OPERATION_BYTES, (exchange, _) -> sendBackup(exchange)),
+        "snapshot");
+    routes.add(
+        "GET",
+        "/restore",
+        Role.ADMIN,
+        createHandler("restore", SCAN_BYTES, (exchange, _) -> checkRestorable(exchange)),
+        "graph",
+        "default");
+    routes.add(
+        "POST",
+        "/restore",
+        Role.ADMIN,
+        createHandler("restore", BULK_OPERATION_BYTES, (exchange, _) -> restoreBackup(exchange)),
+        "graph",
+        "default");
+    routes.add(
+        "POST",
+        "/revert",
+        Role.WRITE,
+        createHandler("revert", BULK_OPERATION_BYTES, this::revertToSnapshot),
+        "to",
+        "graph",
+        "default",
+        "all");
+    routes.add(
+        "GET",
+        "/changes",
+        Role.READ,
+        createHandler("changes", CHANGE_READ_BYTES, (exchange, _) -> sendChanges(exchange)),
+        "after",
+        "snapshot");
+  }
+
+  Routes.Handler createExportHandler() {
+    return createHandler("export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange));
+  }
+
+  /** Returns a handler that runs {@code operation} with its memory and a deadline. */
+  private Routes.Handler createHandler(String name, long heldBytes, Operation operation) {
+    return exchange -> {
+      exchange.describe(name, exchange.getMethod() + " " + exchange.getPath());
+      try (var registration =
+          runningRequests.registerRequest(exchange, RunningRequests.TRANSFER_TIMEOUT)) {
+        exchange.reserveMemory(heldBytes);
+        for (String parameterName : SNAPSHOT_PARAMETERS) {
+          timeResolver.resolveParameter(exchange.getParameters(), parameterName);
+        }
+        operation.run(exchange, registration.getDeadline());
+      }
+    };
+  }
+
+  private void checkSnapshot(HttpExchange exchange, Deadline deadline) throws IOException {
+    exchange.requireEmptyBody();
+    Duration replicaTimeout =
+        exchange.getParameters().getSeconds("replica-timeout").orElse(DEFAULT_REPLICA_TIMEOUT);
+    try (Snapshot snapshot = openSnapshot(exchange)) {
+      CheckReport report =
+          service.checkSnapshot(
+              snapshot,
+              replicaTimeout,
+              () -> deadline.isCancelled() || deadline.getRemaining().isZero());
+      startAuditEvent(exchange, "check", report.snapshot())
+          .addKeyValue("statements", report.statementCount())
+          .addKeyValue("problems", report.problems().size())
+          .log();
+      exchange.sendJson(report);
+    }
+  }
+
+  /** Returns null if the request has no parameter that selects graphs. */
+  private static @Nullable GraphSelection findGraphSelection(HttpExchange exchange) {
+    List<String> graphIris = exchange.getParameters().getAll("graph");
+    return exchange.getParameters().get("default") == null && graphIris.isEmpty()
+        ? null
+        : new GraphSelection(exchange.getParameters().getFlag("default"), graphIris);
+  }
+
+  private void exportStatements(HttpExchange exchange) {
+    GraphSelection graphs = findGraphSelection(exchange);
+    try (Snapshot snapshot = openSnapshot(exchange)) {
+      OutputStream body = exchange.openResponseBody("application/n-quads");
+      if (graphs == null) {
+        service.exportStatements(snapshot, body);
+      } else {
+        graphExporter.exportGraphs(snapshot, graphs, body);
+      }
+    }
+  }
+
+  private void sendBackup(HttpExchange exchange) throws IOException {
+    BackupManifest base =
+        service.readBase(new ByteArrayInputStream(exchange.readBytes(bodyByteLimit)));
+    try (Snapshot snapshot = openSnapshot(exchange)) {
+      Attribution attribution =
+          new Attribution(System.currentTimeMillis(), exchange.getPrincipal().name());
+      exchange.setHeader(HttpExchange.TIME_HEADER, attribution.formatTime());
+      exchange.setHeader(HttpExchange.USER_HEADER, attribution.user());
+      CountingOutputStream body =
+          new CountingOutputStream(exchange.openResponseBody("application/octet-stream"));
+      service.writeBackup(snapshot, base, body);
+      startAuditEvent(exchange, "backup", snapshot.getTimestamp())
+          .addKeyValue("bytes", body.getCount())
+          .log();
+    }
+  }
+
+  private void checkRestorable(HttpExchange exchange) {
+    GraphSelection graphs = findGraphSelection(exchange);
+    if (graphs == null) {
+      service.checkRestorable();
+    } else {
+      undoService.checkRestorable(graphs);
+    }
+    exchange.setStatus(204);
+  }
+
+  private void restoreBackup(HttpExchange exchange) throws IOException {
+    GraphSelection graphs = findGraphSelection(exchange);
+    String user = exchange.getPrincipal().name();
+    RestoreReport report =
+        graphs == null
+            ? service.restoreBackup(exchange.openRequestBody(), user)
+            : undoService.restoreGraphs(graphs, exchange.openRequestBody(), user);
+    startAuditEvent(exchange, "restore", report.timestamp())
+        .addKeyValue("statements", report.statementCount())
+        .addKeyValue("graphs", formatGraphs(graphs))
+        .log();
+    exchange.setSnapshot(report.timestamp());
+    exchange.sendJson(report);
+  }
+
+  private void revertToSnapshot(HttpExchange exchange, Deadline deadline) throws IOException {
+    exchange.requireEmptyBody();
+    GraphSelection graphs = findGraphSelection(exchange);
+    if (exchange.getParameters().getFlag("all") != (graphs == null)) {
+      throw new HttpException(400, "expected either ?all, or ?graph=IRI or ?default");
+    }
+    if (exchange.getIdempotencyKey() != null) {
+      throw new HttpException(400, "/revert takes no Idempotency-Key");
+    }
+    long targetSnapshot = exchange.getParameters().getRequiredLong("to");
+    UndoReport report =
+        undoService.revertToSnapshot(
+            targetSnapshot, graphs, exchange.getPrincipal().name(), deadline::checkActive);
+    startAuditEvent(exchange, "revert", report.timestamp())
+        .addKeyValue("to", targetSnapshot)
+        .addKeyValue("added", report.addedCount())
+        .addKeyValue("retracted", report.retractedCount())
+        .addKeyValue("graphs", formatGraphs(graphs))
+        .log();
+    exchange.setSnapshot(report.timestamp());
+    exchange.sendJson(report);
+  }
+
+  private void sendChanges(HttpExchange exchange) {
+    long afterTimestamp = exchange.getParameters().getRequiredLong("after");
+    try (Snapshot after = service.openSnapshot(OptionalLong.of(afterTimestamp));
+        Snapshot through = openSnapshot(exchange)) {
+      if (through.getTimestamp() < afterTimestamp) {
+        throw new HttpException(
+            400,
+            "snapshot=%d is before after=%d".formatted(through.getTimestamp(), afterTimestamp));
+      }
+      service.writeChanges(
+          after,
+          through,
+          exchange.openResponseBody("application/rdf-patch"),
+          exchange::tryReserveMemory);
+    }
+  }
+
+  private static LoggingEventBuilder startAuditEvent(
+      HttpExchange exchange, String action, long snapshot) {
+    return AuditLog.startEvent(action, exchange.getPrincipal().name())
+        .addKeyValue("snapshot", snapshot);
+  }
+
+  private static String formatGraphs(@Nullable GraphSelection graphs) {
+    return graphs == null
+        ? "all"
+        : ((graphs.includesDefaultGraph() ? "default " : "") + String.join(" ", graphs.graphIris()))
+            .strip();
+  }
+
+  private Snapshot openSnapshot(HttpExchange exchange) {
+    Snapshot snapshot = service.openSnapshot(exchange.getParameters().getLong("snapshot"));
+    exchange.setSnapshot(snapshot.getTimestamp());
+    exchange.setHeader("Cache-Control", "no-store");
+    return snapshot;
+  }
+}

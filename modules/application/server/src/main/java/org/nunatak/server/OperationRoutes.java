@@ -1,0 +1,92 @@
+package org.nunatak.server;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import org.nunatak.node.Node;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.runtime.AuditLog;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.StatementCounter;
+import org.nunatak.server.monitoring.StatusService;
+
+/** Health, status, metrics and the operator's actions. */
+record OperationRoutes(
+    Node node,
+    StatusService statusService,
+    StatementCounter statementCounter,
+    PrometheusMeterRegistry registry) {
+  private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** The leader's reports of a range's replicas, and the entry that is made of them. */
+  private static final long REPORT_BYTES_PER_RANGE = 1 << 10;
+
+  void addTo(Routes routes) {
+    routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
+    routes.add("GET", "/status", Role.READ, this::sendStatus, "count");
+    routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
+    routes.add("GET", "/running", Role.READ, this::checkRunning, "id");
+    routes.add("POST", "/cancel", Role.READ, this::cancelRequest, "id");
+    routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode, "id");
+  }
+
+  private void checkHealth(HttpExchange exchange) throws IOException {
+    if (!node.isReady()) {
+      throw new HttpException(503, "the node has no leader or is catching up");
+    }
+    if (exchange.getParameters().getFlag("settled") && !statusService.isSettled()) {
+      throw new HttpException(503, "a node is unreachable or replicas are being filled");
+    }
+    exchange.sendText("text/plain", "ready\n");
+  }
+
+  private void sendStatus(HttpExchange exchange) throws IOException {
+    exchange.setHeader("Cache-Control", "no-store");
+    exchange.reserveMemory(
+        REPORT_BYTES_PER_RANGE * node.getGateway().getClusterState().getMetadata().ranges().size());
+    exchange.sendJson(
+        statusService.createReport(
+            exchange.getPrincipal(),
+            exchange.getParameters().getFlag("count") ? statementCounter : null));
+  }
+
+  private void sendMetrics(HttpExchange exchange) throws IOException {
+    registry.scrape(exchange.openResponseBody(METRICS_MEDIA_TYPE));
+  }
+
+  private void checkRunning(HttpExchange exchange) {
+    exchange.setHeader("Cache-Control", "no-store");
+    if (!statusService.hasRequest(exchange.getParameters().getRequired("id"))) {
+      throw new HttpException(404, "no running request has this " + HttpExchange.REQUEST_ID_HEADER);
+    }
+    exchange.setStatus(204);
+  }
+
+  private void cancelRequest(HttpExchange exchange) {
+    long requestId = exchange.getParameters().getRequiredLong("id");
+    if (!statusService.cancelRequest(requestId, exchange.getPrincipal())) {
+      throw new HttpException(
+          404, "no running request with ID " + requestId + " that you may cancel");
+    }
+    AuditLog.startEvent("cancel", exchange.getPrincipal().name())
+        .addKeyValue("request", Long.toString(requestId))
+        .log();
+    exchange.setStatus(204);
+  }
+
+  private void decommissionNode(HttpExchange exchange) {
+    String nodeId = exchange.getParameters().getRequired("id");
+    NodeInfo member =
+        node.getClusterStatus().join().metadata().nodes().stream()
+            .filter(candidate -> Long.toString(candidate.getNodeId()).equals(nodeId))
+            .findAny()
+            .orElseThrow(() -> new HttpException(404, "no node has ID " + nodeId));
+    node.decommission(member.getNodeId()).join();
+    AuditLog.startEvent("decommission", exchange.getPrincipal().name())
+        .addKeyValue("node", nodeId)
+        .log();
+    exchange.setStatus(202);
+  }
+}

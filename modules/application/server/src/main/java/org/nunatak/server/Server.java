@@ -1,0 +1,301 @@
+package org.nunatak.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Closer;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
+import org.apache.jena.sys.JenaSystem;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.node.Node;
+import org.nunatak.node.NodeFactory;
+import org.nunatak.node.NodeSettings;
+import org.nunatak.rpc.NettyTransport;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.http.AccessPolicy;
+import org.nunatak.server.http.ConnectionTimeouts;
+import org.nunatak.server.http.HttpDispatcher;
+import org.nunatak.server.http.HttpListener;
+import org.nunatak.server.http.RequestPool;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.CommitMetrics;
+import org.nunatak.server.monitoring.NodeMetrics;
+import org.nunatak.server.monitoring.RequestMetrics;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.monitoring.StatusService;
+import org.nunatak.server.monitoring.TrafficMetrics;
+import org.nunatak.server.security.CertificateMonitor;
+import org.nunatak.server.security.NodeCredentials;
+import org.nunatak.server.security.PemFiles;
+import org.nunatak.server.security.UserFile;
+import org.nunatak.server.settings.NodeAddresses;
+import org.nunatak.server.settings.ServerSettings;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.server.web.WebPageRoutes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node with its HTTP interface. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration USER_RELOAD_INTERVAL = Duration.ofSeconds(2);
+
+  /** The memory of connections and requests, which is part of no share of the budget. */
+  private static final double REQUEST_HEAP_FRACTION = 0.15;
+
+  private static final int CORES_PER_EVENT_LOOP = 6;
+
+  private final ServerSettings settings;
+  private final MemoryBudget budget;
+  private final NodeAddresses addresses;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final CompletableFuture<@Nullable Void> decommissionFuture = new CompletableFuture<>();
+
+  /** Closes resources in the reverse order of their creation. */
+  private final Closer closer = Closer.create();
+
+  private @Nullable HttpListener listener;
+  private @Nullable Node node;
+  private boolean closed;
+
+  public Server(ServerSettings settings, MemoryBudget budget) throws IOException {
+    this.settings = settings;
+    this.budget = budget;
+    this.addresses = NodeAddresses.resolveAddresses(settings);
+  }
+
+  /**
+   * Opens the data directory, listens, and creates or joins the cluster. The caller must close the
+   * server even if this fails.
+   *
+   * @param haltHandler is called if the node must stop at once, as after a disk failure
+   * @return a future that completes when the node is a member and its routes are served
+   */
+  public synchronized CompletableFuture<Void> start(Consumer<Throwable> haltHandler)
+      throws IOException {
+    // Jena's classes initialize each other in cycles, which deadlock if two threads begin at once.
+    JenaSystem.init();
+    SharedSettings shared = settings.shared;
+    // A mistake in the file stops the node before it joins a cluster.
+    var _ = shared.readDefaultPrefixes();
+    NodeCredentials credentials =
+        shared.credentialsDirectory == null
+            ? null
+            : NodeCredentials.findCredentials(shared.credentialsDirectory);
+    DataDirectory dataDirectory = new DataDirectory(settings.getDataDirectory());
+    closer.register(dataDirectory::close);
+    closer.register(this::closeNode);
+
+    if (credentials != null) {
+      monitorCertificates(credentials);
+    }
+
+    RequestMetrics requestMetrics = new RequestMetrics(registry, shared.slowQueryThreshold);
+    HttpDispatcher dispatcher =
+        new HttpDispatcher(
+            createAccessPolicy(credentials),
+            shared.maximumRequestCount,
+            new RequestPool((long) (budget.getHeapBytes() * REQUEST_HEAP_FRACTION)),
+            requestMetrics::recordRequest);
+    listener =
+        new HttpListener(
+            shared.host,
+            settings.port,
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
+            readHttpsKeyManagers(credentials),
+            new ConnectionTimeouts(shared.idleTimeout, shared.stallTimeout),
+            dispatcher);
+
+    SystemEnvironment environment =
+        new SystemEnvironment(new FileDisk(settings.getDataDirectory()), haltHandler);
+    closer.register(environment::close);
+    environment.setCommitTimer(new CommitMetrics(registry));
+    NettyTransport transport =
+        new NettyTransport(
+            NettyTransport.Options.of(shared.host, settings.getInternalPort())
+                .withBudget(budget)
+                .withTls(credentials == null ? null : credentials.readMutualTls())
+                .withAddedRoundTrip(
+                    Objects.requireNonNullElse(shared.addedRoundTrip, Duration.ZERO)),
+            TrafficMetrics.createCounters(registry));
+    closer.register(transport::close);
+    return NodeFactory.start(environment, transport, createNodeSettings())
+        .thenAcceptAsync(
+            startedNode -> {
+              try {
+                serveNode(startedNode, dataDirectory, dispatcher, requestMetrics);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            },
+            Thread::startVirtualThread);
+  }
+
+  public String getUrl() {
+    return addresses.httpUrl();
+  }
+
+  /** Completes when the node has been decommissioned and should be closed. */
+  public CompletableFuture<@Nullable Void> getDecommissionFuture() {
+    return decommissionFuture;
+  }
+
+  synchronized Node getNode() {
+    return requireNonNull(node, "the node has not started");
+  }
+
+  /** Finishes the requests in progress, hands over the leadership and releases everything. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      if (listener != null) {
+        listener.stop(settings.shared.shutdownTimeout);
+      }
+      if (node != null && !decommissionFuture.isDone()) {
+        node.prepareShutdown().orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+      }
+    } catch (CompletionException e) {
+      LOGGER.warn("Stopping without a handover: {}", e.getMessage());
+    } finally {
+      closer.close();
+    }
+  }
+
+  private synchronized void serveNode(
+      Node startedNode,
+      DataDirectory dataDirectory,
+      HttpDispatcher dispatcher,
+      RequestMetrics requestMetrics)
+      throws IOException {
+    if (closed) {
+      startedNode.close();
+      return;
+    }
+    node = startedNode;
+    Routes routes = new Routes();
+    RunningRequests runningRequests = new RunningRequests(settings.shared.maximumRequestTimeout);
+    DataServices services =
+        new DataServices(
+            startedNode, settings.shared, budget, dataDirectory, runningRequests, registry, routes);
+    closer.register(services::close);
+    StatusService statusService =
+        new StatusService(
+            startedNode,
+            getUrl(),
+            runningRequests,
+            dispatcher::hasRequest,
+            requestMetrics,
+            services::listLoads);
+    closer.register(
+        new NodeMetrics(registry, startedNode, statusService, budget, dispatcher)::close);
+    new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
+        .addTo(routes);
+    WebPageRoutes.addTo(routes, settings.shared.unionGraph);
+    dispatcher.setRoutes(routes);
+    startedNode
+        .getDecommissionFuture()
+        .thenRunAsync(() -> finishDecommission(dataDirectory), Thread::startVirtualThread);
+    LOGGER
+        .atInfo()
+        .addKeyValue("url", getUrl())
+        .addKeyValue("node", Long.toString(startedNode.getGateway().getNodeId()))
+        .log("Listening");
+  }
+
+  private void finishDecommission(DataDirectory dataDirectory) {
+    try {
+      dataDirectory.markDecommissioned();
+      decommissionFuture.complete(null);
+    } catch (IOException e) {
+      decommissionFuture.completeExceptionally(e);
+    }
+  }
+
+  private void closeNode() {
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  private NodeSettings createNodeSettings() {
+    long memtableBytes = budget.getPool(MemoryBudget.Share.MEMTABLES).getLimitBytes();
+    return new NodeSettings(
+        addresses.advertisedHost(),
+        settings.getInternalPort(),
+        addresses.httpUrl(),
+        settings.shared.zone,
+        addresses.seeds(),
+        settings.foundingDelay,
+        memtableBytes / 2,
+        memtableBytes / 2,
+        Math.min(
+            budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() * 7 / 8,
+            Objects.requireNonNullElse(settings.shared.cacheBytes, Long.MAX_VALUE)),
+        settings.shared.toClusterSettings(budget));
+  }
+
+  private AccessPolicy createAccessPolicy(@Nullable NodeCredentials credentials)
+      throws IOException {
+    Set<String> allowedHosts =
+        Stream.concat(
+                Stream.of("localhost", addresses.advertisedHost()),
+                settings.shared.allowedHosts.stream())
+            .map(host -> host.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+    Set<String> allowedOrigins = Set.copyOf(settings.shared.allowedOrigins);
+    if (credentials == null) {
+      return new AccessPolicy(null, Role.ADMIN, allowedOrigins, allowedHosts);
+    }
+    UserFile users = credentials.readUsers();
+    repeatTask(users::reloadIfChanged, USER_RELOAD_INTERVAL);
+    return new AccessPolicy(users, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
+  }
+
+  private void monitorCertificates(NodeCredentials credentials) throws IOException {
+    CertificateMonitor monitor =
+        new CertificateMonitor(credentials, settings.shared.httpsCertificateFile);
+    monitor.addGauges(registry);
+    repeatTask(monitor::logWarnings, CertificateMonitor.WARNING_INTERVAL);
+  }
+
+  private void repeatTask(Runnable task, Duration interval) {
+    ScheduledExecutorService executor =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    closer.register(executor::shutdownNow);
+    executor.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private @Nullable KeyManagerFactory readHttpsKeyManagers(@Nullable NodeCredentials credentials)
+      throws IOException {
+    SharedSettings shared = settings.shared;
+    if (shared.httpsCertificateFile != null && shared.httpsKeyFile != null) {
+      return PemFiles.readKeyManagers(shared.httpsCertificateFile, shared.httpsKeyFile);
+    }
+    return credentials != null && shared.httpsEnabled ? credentials.readKeyManagers() : null;
+  }
+}

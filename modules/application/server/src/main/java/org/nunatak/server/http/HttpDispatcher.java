@@ -1,0 +1,349 @@
+package org.nunatak.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.server.http.RequestPool.Tier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authorizes each request on its event loop, then runs its handler on a virtual thread. */
+public final class HttpDispatcher {
+  /** The status that is recorded, but never sent, when the client has disconnected. */
+  public static final int DISCONNECTED_STATUS = 499;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpDispatcher.class);
+
+  private static final CharSequence CONTENT_TYPE_OPTIONS =
+      HttpHeaders.createOptimized("x-content-type-options");
+  private static final CharSequence REQUEST_ID =
+      HttpHeaders.createOptimized(HttpExchange.REQUEST_ID_HEADER);
+  private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
+  private static final CharSequence VARYING_HEADERS =
+      HttpHeaders.createOptimized("Accept, Accept-Encoding, Origin");
+
+  /** The thread of a handler, the objects of its request, and a short response. */
+  private static final int REQUEST_BYTES = 32 << 10;
+
+  /** A URL is held as text, as bytes and as parameters. */
+  private static final int HELD_BYTES_PER_URL_BYTE = 4;
+
+  private final AccessPolicy accessPolicy;
+  private final int requestCountLimit;
+  private final RequestPool pool;
+  private final ObjIntConsumer<HttpExchange> completionListener;
+  private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
+  private final AtomicInteger activeRequestCount = new AtomicInteger();
+  private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
+
+  /**
+   * Each new thread takes the oldest handler. The JDK's scheduler has a queue per event loop, and
+   * with all carriers busy it drains one while the others wait.
+   */
+  private final Queue<Runnable> waitingHandlers = new ConcurrentLinkedQueue<>();
+
+  private volatile @Nullable Routes routes;
+
+  /**
+   * Creates a dispatcher without routes.
+   *
+   * @param completionListener receives every authorized exchange with its response status
+   */
+  public HttpDispatcher(
+      AccessPolicy accessPolicy,
+      int requestCountLimit,
+      RequestPool pool,
+      ObjIntConsumer<HttpExchange> completionListener) {
+    this.accessPolicy = accessPolicy;
+    this.requestCountLimit = requestCountLimit;
+    this.pool = pool;
+    this.completionListener = completionListener;
+  }
+
+  /** Starts serving. Until then every request gets 503. */
+  public void setRoutes(Routes routes) {
+    this.routes = routes;
+  }
+
+  public int getActiveRequestCount() {
+    return activeRequestCount.get();
+  }
+
+  /** Returns whether a request with this {@link HttpExchange#REQUEST_ID_HEADER} is in progress. */
+  public boolean hasRequest(String requestId) {
+    return activeRequestIds.contains(requestId);
+  }
+
+  public RequestPool getPool() {
+    return pool;
+  }
+
+  void dispatchRequest(HttpServerRequest request) {
+    request
+        .response()
+        .putHeader(CONTENT_TYPE_OPTIONS, NO_SNIFF)
+        .putHeader(HttpHeaders.VARY, VARYING_HEADERS);
+    try {
+      checkFraming(request);
+      accessPolicy.checkOrigin(request);
+      Routes.Route route = findRoute(request);
+      if (route != null) {
+        receiveRequest(request, route, accessPolicy.authorize(request, route.role()));
+      }
+    } catch (HttpException e) {
+      sendError(request.response(), e);
+    }
+  }
+
+  /** After a refusal, the start of the connection's next request is unknown. */
+  private static void checkFraming(HttpServerRequest request) {
+    try {
+      RequestFraming.checkHeaders(request);
+    } catch (HttpException e) {
+      HttpListener.closeAfterResponse(request);
+      throw e;
+    }
+  }
+
+  /** Returns null after answering an OPTIONS request. */
+  private Routes.@Nullable Route findRoute(HttpServerRequest request) {
+    Routes currentRoutes = routes;
+    if (currentRoutes == null) {
+      throw new HttpException(503, "the node is starting");
+    }
+    String path = Objects.requireNonNullElse(request.path(), "");
+    Map<String, Routes.Route> routesByMethod = currentRoutes.findRoutes(path);
+    if (routesByMethod.isEmpty()) {
+      throw new HttpException(
+          404,
+          "no resource at %s; queries go to /sparql\nresources: %s"
+              .formatted(path, String.join(" ", currentRoutes.getPaths())));
+    }
+    HttpMethod method = request.method();
+    Routes.Route route = routesByMethod.get(method.equals(HttpMethod.HEAD) ? "GET" : method.name());
+    if (route != null) {
+      return route;
+    }
+    String allowedMethods = String.join(", ", routesByMethod.keySet());
+    request.response().putHeader(HttpHeaders.ALLOW, allowedMethods);
+    if (!method.equals(HttpMethod.OPTIONS)) {
+      throw new HttpException(
+          405, "method " + method + " is not allowed on " + path + ", expected " + allowedMethods);
+    }
+    request
+        .response()
+        .setStatusCode(204)
+        .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, allowedMethods)
+        .putHeader(
+            HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
+            "Authorization, Content-Type, Content-Encoding, Idempotency-Key")
+        .end();
+    return null;
+  }
+
+  private void receiveRequest(HttpServerRequest request, Routes.Route route, Principal principal) {
+    long contentLength = RequestFraming.getContentLength(request);
+    RequestBody body = new RequestBody(HttpListener.getChannel(request), contentLength);
+    Reservation reservation = new Reservation(pool);
+    HttpExchange exchange = new HttpExchange(request, body, principal, reservation);
+    long bodyBytes = body.isStreamed() ? RequestBody.STREAMED_BODY_BYTES : contentLength;
+    if (bodyBytes > ConnectionGuard.INCLUDED_INPUT_BYTES
+        && !reservation.tryGrow(bodyBytes, Tier.MEDIUM)) {
+      refuseRequest(request, exchange, Reservation.REFUSAL_MESSAGE);
+      return;
+    }
+    Runnable disconnectHandler =
+        () -> {
+          exchange.markDisconnected();
+          if (!body.isStreamed() && !body.hasEnded()) {
+            // No handler has started that would release them.
+            exchange.releaseResources();
+          }
+        };
+    request.response().closeHandler(_ -> disconnectHandler.run());
+    request.exceptionHandler(_ -> disconnectHandler.run());
+    request.handler(body::addChunk);
+    request.endHandler(_ -> {
+      body.markEnded();
+      if (!body.isStreamed()) {
+        startHandler(request, route, exchange, reservation);
+      }
+    });
+    if (body.isStreamed()) {
+      startHandler(request, route, exchange, reservation);
+    }
+  }
+
+  private void startHandler(
+      HttpServerRequest request,
+      Routes.Route route,
+      HttpExchange exchange,
+      Reservation reservation) {
+    long byteCount = REQUEST_BYTES + (long) HELD_BYTES_PER_URL_BYTE * request.uri().length();
+    if (!reservation.tryGrow(byteCount, Tier.forSize(byteCount))) {
+      refuseRequest(request, exchange, Reservation.REFUSAL_MESSAGE);
+      return;
+    }
+    if (activeRequestCount.incrementAndGet() > requestCountLimit) {
+      activeRequestCount.decrementAndGet();
+      refuseRequest(
+          request,
+          exchange,
+          "the node is at its limit of " + requestCountLimit + " requests (max-requests)");
+      return;
+    }
+    String requestId = request.getHeader(REQUEST_ID);
+    if (requestId != null) {
+      activeRequestIds.add(requestId);
+    }
+    Context context = requireNonNull(Vertx.currentContext());
+    waitingHandlers.add(() -> runHandler(request, route, exchange, context));
+    threadFactory.newThread(() -> waitingHandlers.remove().run()).start();
+  }
+
+  private void refuseRequest(HttpServerRequest request, HttpExchange exchange, String reason) {
+    exchange.releaseResources();
+    sendError(request.response(), new HttpException(503, reason));
+    completionListener.accept(exchange, 503);
+  }
+
+  private void runHandler(
+      HttpServerRequest request, Routes.Route route, HttpExchange exchange, Context context) {
+    try {
+      if (!route.parameterNames().contains(Routes.ANY_PARAMETER)) {
+        exchange.getParameters().checkNames(route.parameterNames());
+      }
+      if (route.method().equals("GET") || route.method().equals("DELETE")) {
+        exchange.requireEmptyBody();
+      }
+      route.handler().handle(exchange);
+    } catch (Throwable failure) {
+      finishRequest(request, exchange, () -> sendFailure(request, route, exchange, failure));
+      return;
+    }
+    HttpExchange.Continuation continuation = exchange.getContinuation();
+    if (continuation == null) {
+      finishRequest(request, exchange, () -> sendResponse(request, route, exchange, _ -> {}));
+      return;
+    }
+    IntSupplier responder = () -> sendResponse(request, route, exchange, continuation.handler());
+    if (continuation.prerequisite().isDone()) {
+      finishRequest(request, exchange, responder);
+      return;
+    }
+    continuation
+        .prerequisite()
+        .whenComplete(
+            (_, _) -> context.runOnContext(_ -> finishRequest(request, exchange, responder)));
+  }
+
+  /** {@code responder} returns the status of the outcome. */
+  private void finishRequest(
+      HttpServerRequest request, HttpExchange exchange, IntSupplier responder) {
+    try {
+      completionListener.accept(exchange, responder.getAsInt());
+    } finally {
+      exchange.releaseResources();
+      activeRequestCount.decrementAndGet();
+      String requestId = request.getHeader(REQUEST_ID);
+      if (requestId != null) {
+        activeRequestIds.remove(requestId);
+      }
+    }
+  }
+
+  private static int sendResponse(
+      HttpServerRequest request,
+      Routes.Route route,
+      HttpExchange exchange,
+      Routes.Handler lastStep) {
+    try {
+      lastStep.handle(exchange);
+      exchange.getResponseBody().finish();
+      return request.response().getStatusCode();
+    } catch (Throwable failure) {
+      return sendFailure(request, route, exchange, failure);
+    }
+  }
+
+  private static int sendFailure(
+      HttpServerRequest request, Routes.Route route, HttpExchange exchange, Throwable failure) {
+    HttpServerResponse response = request.response();
+    ResponseBody responseBody = exchange.getResponseBody();
+    if (response.ended()) {
+      return response.getStatusCode();
+    }
+    if (exchange.isDisconnected()) {
+      request.connection().close();
+      return DISCONNECTED_STATUS;
+    }
+    HttpException error = toHttpException(failure);
+    if (error.getStatus() == 500) {
+      LOGGER.error("{} {} failed", route.method(), route.path(), failure);
+    }
+    if (responseBody.isCommitted()) {
+      LOGGER.warn(
+          "aborted the response to {} {}: {}", route.method(), route.path(), error.getMessage());
+      HttpListener.abortConnection(request);
+    } else {
+      sendError(response, error);
+    }
+    return error.getStatus();
+  }
+
+  private static HttpException toHttpException(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof HttpException httpException) {
+      return httpException;
+    }
+    StoreException storeException = StoreException.from(failure);
+    int status =
+        switch (storeException.getCode()) {
+          case INVALID_INPUT -> 400;
+          case CONFLICT -> 409;
+          case SNAPSHOT_COLLECTED -> 410;
+          case LIMIT_EXCEEDED -> 413;
+          case KEY_REUSED -> 422;
+          case UNAVAILABLE, WRONG_NODE -> 503;
+          // A cancelled update may already have been ordered.
+          case TIMEOUT, CANCELLED -> 504;
+          case INTERNAL -> 500;
+        };
+    return new HttpException(status, String.valueOf(storeException.getMessage()));
+  }
+
+  private static void sendError(HttpServerResponse response, HttpException error) {
+    response
+        .headers()
+        .remove(HttpHeaders.CONTENT_ENCODING)
+        .remove(HttpHeaders.CONTENT_DISPOSITION)
+        .remove(HttpExchange.SNAPSHOT_HEADER);
+    if (error.getStatus() == 401) {
+      response.putHeader("WWW-Authenticate", "Basic realm=\"Nunatak\", charset=\"UTF-8\"");
+    } else if (error.getStatus() == 503) {
+      response.putHeader("Retry-After", "1");
+    }
+    response
+        .setStatusCode(error.getStatus())
+        .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; charset=utf-8")
+        .end(error.getMessage() + "\n");
+  }
+}

@@ -1,0 +1,358 @@
+package org.nunatak.server.http;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.net.MediaType;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.Decompression;
+import org.nunatak.runtime.Deadline;
+
+/** One request and its response, with blocking methods. One thread at a time may use it. */
+public final class HttpExchange {
+  /** The response header with the snapshot that was read, or the commit timestamp. */
+  public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
+
+  public static final String TIME_HEADER = "Nunatak-Time";
+  public static final String USER_HEADER = "Nunatak-User";
+
+  /** The request header by which a client names its request, to ask later whether it still runs. */
+  public static final String REQUEST_ID_HEADER = "Nunatak-Request-Id";
+
+  /** A body that is read whole is held as blocks, as one array, as text and as its terms. */
+  private static final int HELD_BYTES_PER_BODY_BYTE = 6;
+
+  /** The buffers and the window of a gzip decoder. */
+  private static final int DECOMPRESSOR_BYTES = 192 << 10;
+
+  private static final int IDEMPOTENCY_KEY_LENGTH_LIMIT = 256;
+  private static final List<String> CONTENT_CODINGS = List.of("gzip");
+
+  /** The rest of a handler, which runs once {@code prerequisite} has completed. */
+  record Continuation(CompletableFuture<?> prerequisite, Routes.Handler handler) {}
+
+  private final HttpServerRequest request;
+  private final RequestBody requestBody;
+  private final ResponseBody responseBody;
+  private final Principal principal;
+  private final Reservation reservation;
+  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
+  private @Nullable Parameters parameters;
+  private @Nullable Continuation continuation;
+  private String operation = "other";
+  private String description = "";
+
+  HttpExchange(
+      HttpServerRequest request,
+      RequestBody requestBody,
+      Principal principal,
+      Reservation reservation) {
+    this.request = request;
+    this.reservation = reservation;
+    this.requestBody = requestBody;
+    this.principal = principal;
+    String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
+    responseBody =
+        new ResponseBody(
+            request,
+            reservation,
+            acceptEncoding != null
+                && Negotiation.selectOffer(acceptEncoding, CONTENT_CODINGS) != null);
+  }
+
+  public String getMethod() {
+    return request.method().name();
+  }
+
+  /** Returns the path, still percent-encoded. */
+  public String getPath() {
+    return request.path();
+  }
+
+  /** Returns the URL that the client addressed, without the query string. */
+  public String getUrl() {
+    return request.scheme()
+        + "://"
+        + Objects.requireNonNullElse(request.getHeader(HttpHeaders.HOST), "localhost")
+        + request.path();
+  }
+
+  /** Returns the parameters of the query string. */
+  public Parameters getParameters() {
+    if (parameters == null) {
+      parameters = new Parameters();
+      String queryString = request.query();
+      if (queryString != null) {
+        parameters.addEncoded(queryString.getBytes(StandardCharsets.ISO_8859_1));
+      }
+    }
+    return parameters;
+  }
+
+  /** Returns the {@code Idempotency-Key}, qualified so that the keys of two users never collide. */
+  public @Nullable String getIdempotencyKey() {
+    String key = request.getHeader("Idempotency-Key");
+    if (key == null) {
+      return null;
+    }
+    if (key.isEmpty() || key.length() > IDEMPOTENCY_KEY_LENGTH_LIMIT) {
+      throw new HttpException(
+          400,
+          "Idempotency-Key has %d characters, expected 1 to %d"
+              .formatted(key.length(), IDEMPOTENCY_KEY_LENGTH_LIMIT));
+    }
+    return principal.name() + ':' + key;
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  /** Refuses the request unless the client has {@code role}, for routes whose needs vary. */
+  public void requireRole(Role role) {
+    AccessPolicy.requireRole(principal, role);
+  }
+
+  /** Returns the parsed {@code Content-Type} header, or null without one. */
+  public @Nullable MediaType getContentType() {
+    String header = request.getHeader(HttpHeaders.CONTENT_TYPE);
+    return header == null ? null : MediaTypes.parse(header);
+  }
+
+  /** Returns the offered media type that the client prefers, or null if it accepts none. */
+  public @Nullable String findPreferredMediaType(List<String> offers) {
+    String header = request.getHeader(HttpHeaders.ACCEPT);
+    return header == null || header.isBlank()
+        ? offers.getFirst()
+        : Negotiation.selectOffer(header, offers);
+  }
+
+  /** Returns the offered media type that the client prefers, or refuses the request with 406. */
+  public String negotiateMediaType(List<String> offers) {
+    String offer = findPreferredMediaType(offers);
+    if (offer == null) {
+      String header = request.getHeader(HttpHeaders.ACCEPT);
+      throw new HttpException(
+          406, "Accept is '" + header + "', expected one of " + String.join(", ", offers));
+    }
+    return offer;
+  }
+
+  /** Refuses the request with 400 if it has a body, which its route would ignore. */
+  public void requireEmptyBody() throws IOException {
+    if (RequestFraming.getContentLength(request) != 0 && requestBody.read() >= 0) {
+      throw new HttpException(
+          400, "%s %s takes no body; parameters go in the URL".formatted(getMethod(), getPath()));
+    }
+  }
+
+  /** Opens the body, decompressed. A truncated body throws rather than ending early. */
+  public InputStream openRequestBody() throws IOException {
+    RequestFraming.requireBodyLength(request);
+    if (requestBody.isStreamed() && reservation.tryGrowOptionally(RequestBody.LARGE_QUEUE_BYTES)) {
+      requestBody.enlargeQueue();
+    }
+    String coding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
+    if (coding == null || coding.equalsIgnoreCase("identity")) {
+      return requestBody;
+    }
+    if (!coding.equalsIgnoreCase("gzip")) {
+      throw new HttpException(415, "Content-Encoding is '" + coding + "', expected gzip");
+    }
+    reservation.grow(DECOMPRESSOR_BYTES);
+    return Decompression.decompressGzip(requestBody, "the request body");
+  }
+
+  /**
+   * Opens the body for a parser, and reserves {@code bytesPerInputByte} for each byte that it
+   * reads, up to {@code maxHeldBytes}.
+   */
+  public InputStream openRequestBody(int bytesPerInputByte, long maxHeldBytes) throws IOException {
+    InputStream body = openRequestBody();
+    long decodedLength = getDecodedLength();
+    if (decodedLength < 0) {
+      return new AccountedInput(body, reservation, bytesPerInputByte, maxHeldBytes);
+    }
+    // Requests that each held a part of what they need could all fail.
+    reservation.grow(
+        decodedLength < maxHeldBytes / bytesPerInputByte
+            ? decodedLength * bytesPerInputByte
+            : maxHeldBytes);
+    return body;
+  }
+
+  /**
+   * Reads the whole body. Refuses the request with 413 if it exceeds {@code byteLimit}, and with
+   * 503 if other requests leave no memory for it.
+   */
+  public byte[] readBytes(int byteLimit) throws IOException {
+    long decodedLength = getDecodedLength();
+    checkBodySize(decodedLength, byteLimit);
+    try (InputStream body = openRequestBody(HELD_BYTES_PER_BODY_BYTE, Long.MAX_VALUE)) {
+      if (decodedLength >= 0) {
+        byte[] bytes = new byte[(int) decodedLength];
+        ByteStreams.readFully(body, bytes);
+        return bytes;
+      }
+      byte[] bytes = body.readNBytes(byteLimit + 1);
+      checkBodySize(bytes.length, byteLimit);
+      return bytes;
+    }
+  }
+
+  /** Returns the length of the decompressed body, or -1 if it is not known in advance. */
+  private long getDecodedLength() {
+    return request.headers().contains(HttpHeaders.CONTENT_ENCODING)
+        ? -1
+        : RequestFraming.getContentLength(request);
+  }
+
+  private static void checkBodySize(long byteCount, int byteLimit) {
+    if (byteCount > byteLimit) {
+      throw new HttpException(
+          413,
+          "the request body exceeds the limit of %d bytes (max-request-size, and a sixteenth of the heap)"
+              .formatted(byteLimit));
+    }
+  }
+
+  /** Reads the whole body as UTF-8. */
+  public String readText(int byteLimit) throws IOException {
+    byte[] bytes = readBytes(byteLimit);
+    return Parameters.decodeUtf8(bytes, 0, bytes.length);
+  }
+
+  /**
+   * Reserves memory that the handler holds until it returns. Refuses the request with 503 if the
+   * memory is not free within a second.
+   */
+  public void reserveMemory(long byteCount) {
+    reservation.grow(byteCount);
+  }
+
+  /** Reserves memory that the handler can do without, if the node has plenty. Never blocks. */
+  public boolean tryReserveMemory(long byteCount) {
+    return reservation.tryGrowOptionally(byteCount);
+  }
+
+  /** Makes {@code deadline} bound the reads of the request and the writes of the response. */
+  public void setDeadline(Deadline deadline) {
+    requestBody.setDeadline(deadline);
+    responseBody.setDeadline(deadline);
+  }
+
+  /** Runs {@code action}, which must not block, if the client disconnects before the response. */
+  public void onDisconnect(Runnable action) {
+    disconnection.thenRun(action);
+  }
+
+  public boolean isDisconnected() {
+    return disconnection.isDone();
+  }
+
+  /** Ends a response that has begun, whose writer may be waiting for the client. Thread-safe. */
+  public void abortIfStreaming() {
+    if (request.response().headWritten() && !request.response().ended()) {
+      HttpListener.abortConnection(request);
+    }
+  }
+
+  /**
+   * Leaves the response to {@code handler}, which must not block: it runs on the event loop once
+   * {@code prerequisite} has completed. Waking the request's thread instead would cost more.
+   */
+  public void deferResponse(CompletableFuture<?> prerequisite, Routes.Handler handler) {
+    continuation = new Continuation(prerequisite, handler);
+  }
+
+  /** Ends the response body without sending its last chunk, so that the rest does not block. */
+  public void sealResponseBody() {
+    responseBody.seal();
+  }
+
+  /** Empties a response body of less than one chunk, which has not been sent yet. */
+  public void discardResponseBody() {
+    responseBody.discardContent();
+  }
+
+  /** Sets the status, which is 200 by default. */
+  public void setStatus(int status) {
+    request.response().setStatusCode(status);
+  }
+
+  public void setSnapshot(long timestamp) {
+    setHeader(SNAPSHOT_HEADER, Long.toString(timestamp));
+  }
+
+  public void setHeader(String name, String value) {
+    request.response().putHeader(name, value);
+  }
+
+  /**
+   * Returns the response body. Its {@code flush} and {@code close} do nothing, so that a writer
+   * which is closed after a failure cannot make a partial response look complete.
+   */
+  public OutputStream openResponseBody(String mediaType) {
+    request
+        .response()
+        .putHeader(
+            HttpHeaders.CONTENT_TYPE,
+            mediaType.startsWith("text/") && mediaType.indexOf(';') < 0
+                ? mediaType + "; charset=utf-8"
+                : mediaType);
+    return responseBody;
+  }
+
+  public void sendText(String mediaType, String text) throws IOException {
+    openResponseBody(mediaType).write(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public void sendJson(Object value) throws IOException {
+    Json.MAPPER.writeValue(openResponseBody("application/json"), value);
+  }
+
+  /** Names the request for metrics and for the slow-request log. */
+  public void describe(String operation, String description) {
+    this.operation = operation;
+    this.description = description;
+  }
+
+  public String getOperation() {
+    return operation;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  @Nullable Continuation getContinuation() {
+    return continuation;
+  }
+
+  ResponseBody getResponseBody() {
+    return responseBody;
+  }
+
+  /** Releases the request's memory; that of the response's end, once the socket has taken it. */
+  void releaseResources() {
+    requestBody.discardRemainder();
+    responseBody.releaseAfterLastWrite();
+  }
+
+  void markDisconnected() {
+    requestBody.markDisconnected();
+    disconnection.complete(null);
+  }
+}

@@ -1,0 +1,160 @@
+package org.nunatak.server.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The listening socket and the event loops of the HTTP server. */
+public final class HttpListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
+  private static final int REQUEST_LINE_BYTES_LIMIT = 256 << 10;
+  private static final int HEADER_BYTES_LIMIT = 32 << 10;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  /** Half of the process's file descriptors stay for the store, which halts without them. */
+  private static final long CONNECTION_COUNT_LIMIT =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+          ? system.getMaxFileDescriptorCount() / 2
+          : Long.MAX_VALUE;
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Vertx vertx;
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+  /**
+   * Starts listening.
+   *
+   * @param keyManagers the TLS certificate; null for plain HTTP
+   */
+  public HttpListener(
+      String host,
+      int port,
+      int eventLoopCount,
+      @Nullable KeyManagerFactory keyManagers,
+      ConnectionTimeouts timeouts,
+      HttpDispatcher dispatcher)
+      throws IOException {
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setPreferNativeTransport(true)
+                .setWorkerPoolSize(1)
+                .setInternalBlockingPoolSize(1)
+                .setDisableTCCL(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setHttp2ClearTextEnabled(false)
+            // Either would put a handler for WebSocket extensions on every connection.
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false)
+            .setHandle100ContinueAutomatically(true)
+            .setMaxInitialLineLength(REQUEST_LINE_BYTES_LIMIT)
+            .setMaxHeaderSize(HEADER_BYTES_LIMIT)
+            .setMaxChunkSize(64 << 10)
+            .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setTcpKeepAlive(true);
+    if (keyManagers != null) {
+      options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(keyManagers));
+    }
+    try {
+      vertx
+          .deployVerticle(
+              () ->
+                  _ -> {
+                    HttpServer server =
+                        vertx
+                            .createHttpServer(options)
+                            .connectionHandler(connection ->
+                                guardConnection(connection, dispatcher.getPool(), timeouts))
+                            .requestHandler(dispatcher::dispatchRequest)
+                            .exceptionHandler(e -> LOGGER.debug("connection failed", e));
+                    servers.add(server);
+                    return server.listen(port, host);
+                  },
+              new DeploymentOptions().setInstances(eventLoopCount))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      vertx.close();
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(host, port, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+          e);
+    }
+  }
+
+  /** Stops accepting connections, and waits up to {@code timeout} for requests in progress. */
+  public void stop(Duration timeout) {
+    servers.stream()
+        .map(server -> server.shutdown(timeout.toMillis(), TimeUnit.MILLISECONDS))
+        .toList()
+        .forEach(shutdown -> shutdown.await());
+    vertx.close().await();
+  }
+
+  private void guardConnection(
+      HttpConnection connection, RequestPool pool, ConnectionTimeouts timeouts) {
+    Channel channel = ((ConnectionBase) connection).channel();
+    boolean hasFileDescriptors = connectionCount.incrementAndGet() <= CONNECTION_COUNT_LIMIT;
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    ConnectionGuard.install(channel, pool, timeouts, hasFileDescriptors);
+  }
+
+  static Channel getChannel(HttpServerRequest request) {
+    return ((ConnectionBase) request.connection()).channel();
+  }
+
+  /** Closes the connection once the response to {@code request} is written. */
+  static void closeAfterResponse(HttpServerRequest request) {
+    request
+        .response()
+        .putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+        .bodyEndHandler(_ -> request.connection().close());
+  }
+
+  /** Ends a response so that the client sees an error. */
+  static void abortConnection(HttpServerRequest request) {
+    // Without chunked encoding, an orderly close would mark the body as complete.
+    abortConnection(getChannel(request), request.version() == HttpVersion.HTTP_1_0);
+  }
+
+  /** Closes a connection at once; with {@code resets}, the kernel drops its unsent bytes too. */
+  static void abortConnection(Channel channel, boolean resets) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (resets) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    // Closing at the head of the pipeline does not wait for a stalled client to read.
+    channel.pipeline().firstContext().close();
+  }
+}

@@ -1,0 +1,51 @@
+package org.nunatak.server.http;
+
+import org.nunatak.runtime.StoreException;
+import org.nunatak.server.http.RequestPool.Tier;
+
+/** The bytes that one request holds in a {@link RequestPool}. Thread-safe. */
+final class Reservation {
+  static final String REFUSAL_MESSAGE =
+      "other requests hold the node's memory for requests; see the memory setting";
+
+  private final RequestPool pool;
+  private long reservedBytes;
+
+  Reservation(RequestPool pool) {
+    this.pool = pool;
+  }
+
+  /** Adds {@code byteCount} if {@code tier} has room for it. Never blocks. */
+  synchronized boolean tryGrow(long byteCount, Tier tier) {
+    if (byteCount > 0 && !pool.tryReserve(byteCount, tier)) {
+      return false;
+    }
+    reservedBytes += byteCount;
+    return true;
+  }
+
+  /** Adds {@code byteCount}, which only makes the request faster, if the pool has much room. */
+  boolean tryGrowOptionally(long byteCount) {
+    return pool.hasLowUtilization() && tryGrow(byteCount, Tier.LARGE);
+  }
+
+  /** Adds {@code byteCount}, or throws {@code UNAVAILABLE}. May block for a second. */
+  synchronized void grow(long byteCount) {
+    long addedBytes = Math.min(byteCount, pool.getRequestLimitBytes() - reservedBytes);
+    if (addedBytes <= 0) {
+      return;
+    }
+    if (!pool.awaitReservation(addedBytes, Tier.forSize(reservedBytes + addedBytes))) {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, REFUSAL_MESSAGE);
+    }
+    reservedBytes += addedBytes;
+  }
+
+  /** Releases all but {@code byteCount}. */
+  synchronized void shrinkTo(long byteCount) {
+    if (reservedBytes > byteCount) {
+      pool.release(reservedBytes - byteCount);
+      reservedBytes = byteCount;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.nunatak.server.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The table from method and path to a handler and the role that it requires. */
+public final class Routes {
+  /**
+   * Serves one request on its own virtual thread, and may block. Returning completes the response.
+   * Throwing sends the status of the exception, or aborts a response that has already begun.
+   */
+  @FunctionalInterface
+  public interface Handler {
+    void handle(HttpExchange exchange) throws IOException, InterruptedException;
+  }
+
+  /** One entry of the table. */
+  public record Route(
+      String method, String path, Role role, Handler handler, Set<String> parameterNames) {}
+
+  /** The parameter name of a route whose response no parameter could be meant to change. */
+  public static final String ANY_PARAMETER = "*";
+
+  private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
+
+  /**
+   * Adds a route.
+   *
+   * @param path an exact path, or one segment followed by {@code /*} for every path below it
+   * @param parameterNames the parameters that {@code handler} reads; any other is refused
+   */
+  public void add(
+      String method, String path, Role role, Handler handler, String... parameterNames) {
+    Route previous =
+        routesByPath
+            .computeIfAbsent(path, _ -> new TreeMap<>())
+            .put(method, new Route(method, path, role, handler, Set.of(parameterNames)));
+    checkArgument(previous == null, "duplicate route %s %s", method, path);
+  }
+
+  Set<String> getPaths() {
+    return routesByPath.keySet();
+  }
+
+  /** Returns the routes of {@code path} by method; a trailing slash is ignored. */
+  Map<String, Route> findRoutes(String path) {
+    Map<String, Route> routes = routesByPath.get(path);
+    if (routes == null && path.endsWith("/")) {
+      routes = routesByPath.get(path.substring(0, path.length() - 1));
+    }
+    if (routes == null) {
+      routes = routesByPath.get(path.substring(0, path.indexOf('/', 1) + 1) + "*");
+    }
+    return routes == null ? Map.of() : routes;
+  }
+}

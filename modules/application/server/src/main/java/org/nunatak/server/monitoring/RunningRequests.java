@@ -1,0 +1,103 @@
+package org.nunatak.server.monitoring;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Principal;
+import org.nunatak.server.monitoring.StatusReport.RequestReport;
+
+/** The queries, updates and transfers that this node is serving. Thread-safe. */
+public final class RunningRequests {
+  /** The default timeout of a transfer, which takes as long as its size demands. */
+  public static final Duration TRANSFER_TIMEOUT = Duration.ofDays(7);
+
+  private static final int TEXT_LENGTH_LIMIT = 1000;
+  private static final int LISTED_REQUEST_LIMIT = 50;
+
+  /** The registration of one request, which lasts until it is closed. */
+  public final class Registration implements AutoCloseable {
+    private final long requestId;
+    private final HttpExchange exchange;
+    private final Deadline deadline;
+
+    private Registration(long requestId, HttpExchange exchange, Deadline deadline) {
+      this.requestId = requestId;
+      this.exchange = exchange;
+      this.deadline = deadline;
+    }
+
+    public Deadline getDeadline() {
+      return deadline;
+    }
+
+    @Override
+    public void close() {
+      registrations.remove(requestId);
+    }
+  }
+
+  private final Map<Long, Registration> registrations = new ConcurrentHashMap<>();
+
+  private final @Nullable Duration maximumTimeout;
+
+  /** {@code maximumTimeout} caps the timeout parameter, unless it is null. */
+  public RunningRequests(@Nullable Duration maximumTimeout) {
+    this.maximumTimeout = maximumTimeout;
+  }
+
+  /** Registers a request, and starts a deadline that a disconnect cancels. */
+  public Registration registerRequest(HttpExchange exchange, Duration defaultTimeout) {
+    Deadline deadline =
+        new Deadline(
+            exchange
+                .getParameters()
+                .getSeconds("timeout")
+                .map(this::capTimeout)
+                .orElse(defaultTimeout));
+    exchange.setDeadline(deadline);
+    exchange.onDisconnect(deadline::cancel);
+    Registration registration =
+        new Registration(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), exchange, deadline);
+    registrations.put(registration.requestId, registration);
+    return registration;
+  }
+
+  private Duration capTimeout(Duration timeout) {
+    return maximumTimeout == null ? timeout : Comparators.min(timeout, maximumTimeout);
+  }
+
+  /** Returns the longest-running requests. */
+  List<RequestReport> listRequests(String nodeAddress) {
+    return registrations.values().stream()
+        .map(request ->
+            new RequestReport(
+                Long.toString(request.requestId),
+                nodeAddress,
+                request.exchange.getPrincipal().name(),
+                request.exchange.getOperation(),
+                request.exchange.getElapsedNanos() / 1_000_000,
+                Ascii.truncate(request.exchange.getDescription(), TEXT_LENGTH_LIMIT, "...")))
+        .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
+        .limit(LISTED_REQUEST_LIMIT)
+        .toList();
+  }
+
+  /** Returns false if no such request runs here, or if {@code principal} may not cancel it. */
+  boolean cancelRequest(long requestId, Principal principal) {
+    Registration request = registrations.get(requestId);
+    if (request == null || !principal.canManageRequestsOf(request.exchange.getPrincipal().name())) {
+      return false;
+    }
+    request.deadline.cancel();
+    request.exchange.abortIfStreaming();
+    return true;
+  }
+}

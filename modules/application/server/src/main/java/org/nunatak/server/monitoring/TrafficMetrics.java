@@ -1,0 +1,69 @@
+package org.nunatak.server.monitoring;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.rpc.TrafficCounters;
+
+/** Publishes the requests between nodes, and the rounds that queries wait for. Thread-safe. */
+public final class TrafficMetrics {
+  private static final double[] ROUND_BOUNDS = {0.5, 1, 2, 3, 4, 6, 10};
+
+  private record CauseCounters(Counter rounds, Counter calls) {}
+
+  private final MeterRegistry registry;
+  private final DistributionSummary roundsPerQuery;
+  private final Map<String, CauseCounters> countersByCause = new ConcurrentHashMap<>();
+
+  public TrafficMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    roundsPerQuery =
+        DistributionSummary.builder("nunatak.query.rounds")
+            .description("Rounds of reads from other nodes per query, its snapshot aside")
+            .serviceLevelObjectives(ROUND_BOUNDS)
+            .register(registry);
+  }
+
+  /** Returns counters for a transport, which appear in {@code registry} as they are used. */
+  public static TrafficCounters createCounters(MeterRegistry registry) {
+    return new TrafficCounters((method, counters) -> {
+      FunctionCounter.builder("nunatak.rpc.requests", counters.requestCount(), LongAdder::sum)
+          .description("Calls and one-way messages sent to other nodes")
+          .tag("method", method)
+          .register(registry);
+      FunctionCounter.builder("nunatak.rpc.request.bytes", counters.byteCount(), LongAdder::sum)
+          .description("Payload of those requests")
+          .tag("method", method)
+          .register(registry);
+    });
+  }
+
+  public void recordQuery(RoundTrace trace) {
+    roundsPerQuery.record(trace.getRoundCount());
+    trace
+        .getRoundsByCause()
+        .forEach((cause, rounds) -> {
+          CauseCounters counters =
+              countersByCause.computeIfAbsent(cause, this::createCauseCounters);
+          counters.rounds().increment(rounds.roundCount());
+          counters.calls().increment(rounds.callCount());
+        });
+  }
+
+  private CauseCounters createCauseCounters(String cause) {
+    return new CauseCounters(
+        Counter.builder("nunatak.query.read.rounds")
+            .description("Rounds of reads that queries waited for")
+            .tag("method", cause)
+            .register(registry),
+        Counter.builder("nunatak.query.read.calls")
+            .description("Calls of those rounds, without hedges")
+            .tag("method", cause)
+            .register(registry));
+  }
+}

@@ -1,0 +1,258 @@
+package org.nunatak.server.protocol;
+
+import com.google.common.net.MediaType;
+import com.google.common.primitives.Booleans;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.MediaTypes;
+import org.nunatak.server.http.Parameters;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.sparql.GraphChange;
+import org.nunatak.sparql.GraphStore;
+import org.nunatak.sparql.QueryForm;
+import org.nunatak.sparql.RdfDocument;
+import org.nunatak.sparql.RequestOptions;
+
+/** The SPARQL 1.1 Graph Store HTTP Protocol, with indirect and direct graph identification. */
+public record GraphStoreRoutes(
+    GraphStore store,
+    SnapshotTimeResolver timeResolver,
+    RunningRequests runningRequests,
+    SharedSettings settings,
+    int bodyByteLimit,
+    Routes.Handler quadExporter) {
+  private static final String PATH = "/data";
+  private static final String OPERATION = "graph-store";
+  private static final String[] WRITE_PARAMETERS = {"graph", "default", "snapshot"};
+  private static final String[] READ_PARAMETERS =
+      Stream.concat(Stream.of(WRITE_PARAMETERS), ResultResponse.FORMAT_PARAMETERS.stream())
+          .toArray(String[]::new);
+
+  /** The buffers of a splitter, a parser and an encoder. */
+  private static final int PARSER_BYTES = 512 << 10;
+
+  /** A parser holds a few pieces of a document, and the terms and quads of each. */
+  private static final int HELD_BYTES_PER_DOCUMENT_BYTE = 4;
+
+  private static final int MAX_HELD_DOCUMENT_BYTES = 8 << 20;
+
+  /** JSON-LD is processed whole. Beyond this much, its parser admits one document at a time. */
+  private static final int MAX_HELD_JSON_LD_BYTES = 20 << 20;
+
+  private static final int HELD_BYTES_PER_JSON_LD_BYTE = 80;
+
+  @FunctionalInterface
+  private interface GraphHandler {
+    /** A null {@code graphIri} is the default graph. */
+    void handle(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
+        throws IOException;
+  }
+
+  public void addTo(Routes routes) {
+    for (String path : List.of(PATH, PATH + "/*")) {
+      routes.add("GET", path, Role.READ, this::handleGet, READ_PARAMETERS);
+      routes.add(
+          "DELETE",
+          path,
+          Role.WRITE,
+          exchange -> serve(exchange, settings.maximumQueryAge, this::deleteGraph),
+          WRITE_PARAMETERS);
+      routes.add(
+          "PUT",
+          path,
+          Role.WRITE,
+          exchange -> serve(exchange, RunningRequests.TRANSFER_TIMEOUT, this::replaceGraph),
+          WRITE_PARAMETERS);
+      routes.add(
+          "POST",
+          path,
+          Role.WRITE,
+          exchange -> serve(exchange, RunningRequests.TRANSFER_TIMEOUT, this::appendGraph),
+          WRITE_PARAMETERS);
+    }
+  }
+
+  private void serve(HttpExchange exchange, Duration defaultTimeout, GraphHandler handler)
+      throws IOException {
+    String graphIri = identifyGraph(exchange);
+    exchange.describe(
+        OPERATION, exchange.getMethod() + " " + (graphIri == null ? "default graph" : graphIri));
+    try (var registration = runningRequests.registerRequest(exchange, defaultTimeout)) {
+      String baseIri = Objects.requireNonNullElse(graphIri, ProtocolOptions.BASE_IRI);
+      handler.handle(
+          exchange,
+          graphIri,
+          ProtocolOptions.createOptions(
+              exchange,
+              registration.getDeadline(),
+              List.of(),
+              List.of(),
+              /* isUnionTheDefault= */ false,
+              baseIri));
+    }
+  }
+
+  /** Sends the store, which only quads can express, or one graph. */
+  private void handleGet(HttpExchange exchange) throws IOException, InterruptedException {
+    Parameters parameters = exchange.getParameters();
+    timeResolver.resolveParameter(parameters, "snapshot");
+    if (!isDirect(exchange)
+        && parameters.get("graph") == null
+        && parameters.get("default") == null) {
+      ResultResponse.requireQuads(exchange);
+    } else if (ResultResponse.prefersQuads(exchange)) {
+      serve(exchange, settings.maximumQueryAge, this::requireGraph);
+      if (isDirect(exchange)) {
+        parameters.addValue("graph", exchange.getUrl());
+      }
+    } else {
+      serve(exchange, settings.maximumQueryAge, this::readGraph);
+      return;
+    }
+    quadExporter.handle(exchange);
+  }
+
+  private void requireGraph(
+      HttpExchange exchange, @Nullable String graphIri, RequestOptions options) {
+    if (graphIri != null && !store.hasGraph(graphIri, options)) {
+      throw createMissingGraphException(graphIri);
+    }
+  }
+
+  private static boolean isDirect(HttpExchange exchange) {
+    return exchange.getPath().length() > PATH.length() + 1;
+  }
+
+  private void readGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options) {
+    ResultResponse response = new ResultResponse(exchange, QueryForm.CONSTRUCT);
+    if (!store.readGraph(graphIri, options, response.getFormat(), response)) {
+      throw createMissingGraphException(graphIri);
+    }
+  }
+
+  private void deleteGraph(
+      HttpExchange exchange, @Nullable String graphIri, RequestOptions options) {
+    GraphChange change = store.deleteGraph(graphIri, options);
+    if (!change.existed() && graphIri != null) {
+      throw createMissingGraphException(graphIri);
+    }
+    exchange.setSnapshot(change.timestamp());
+    exchange.setStatus(204);
+  }
+
+  private void replaceGraph(
+      HttpExchange exchange, @Nullable String graphIri, RequestOptions options) throws IOException {
+    reportChange(
+        exchange, graphIri, store.replaceGraph(graphIri, openDocuments(exchange), options));
+  }
+
+  private void appendGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
+      throws IOException {
+    reportChange(exchange, graphIri, store.appendGraph(graphIri, openDocuments(exchange), options));
+  }
+
+  private static void reportChange(
+      HttpExchange exchange, @Nullable String graphIri, GraphChange change) {
+    exchange.setSnapshot(change.timestamp());
+    exchange.setStatus(change.existed() || graphIri == null ? 204 : 201);
+  }
+
+  /** Returns the IRI of the graph that the request addresses, or null for the default graph. */
+  private static @Nullable String identifyGraph(HttpExchange exchange) {
+    String graphIri = exchange.getParameters().get("graph");
+    boolean defaultGraph = exchange.getParameters().getFlag("default");
+    boolean direct = isDirect(exchange);
+    int identifierCount = Booleans.countTrue(graphIri != null, defaultGraph, direct);
+    if (identifierCount == 0 && exchange.getMethod().equals("POST")) {
+      return chooseTargetGraph(exchange);
+    }
+    if (identifierCount != 1) {
+      throw new HttpException(
+          400, "expected exactly one of ?default, ?graph=IRI and a path below " + PATH);
+    }
+    if (direct) {
+      graphIri = exchange.getUrl();
+    }
+
+    return graphIri;
+  }
+
+  /** A POST to the store itself adds quads to their own graphs, and triples to a new graph. */
+  private static @Nullable String chooseTargetGraph(HttpExchange exchange) {
+    MediaType contentType = exchange.getContentType();
+    RdfFormat format =
+        contentType == null
+            ? null
+            : RdfFormat.findByMediaType(MediaTypes.getUtf8Essence(contentType));
+    if (format == RdfFormat.NQUADS || format == RdfFormat.TRIG) {
+      return null;
+    }
+    // A retry with the same key must name the graph that the first attempt created.
+    String key = exchange.getIdempotencyKey();
+    String graphIri =
+        "urn:uuid:"
+            + (key == null
+                ? UUID.randomUUID()
+                : UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)));
+    exchange.setHeader("Location", graphIri);
+    return graphIri;
+  }
+
+  private List<RdfDocument> openDocuments(HttpExchange exchange) throws IOException {
+    exchange.reserveMemory(PARSER_BYTES);
+    MediaType contentType = exchange.getContentType();
+    String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
+    if (contentType == null || !mediaType.equals("multipart/form-data")) {
+      RdfFormat format = requireFormat(RdfFormat.findByMediaType(mediaType), mediaType);
+      InputStream body =
+          format == RdfFormat.JSON_LD
+              ? exchange.openRequestBody(HELD_BYTES_PER_JSON_LD_BYTE, MAX_HELD_JSON_LD_BYTES)
+              : exchange.openRequestBody(HELD_BYTES_PER_DOCUMENT_BYTE, MAX_HELD_DOCUMENT_BYTES);
+      return List.of(new RdfDocument(body, format.getMediaType()));
+    }
+    return MultipartBody.parseParts(contentType, exchange.readBytes(bodyByteLimit)).stream()
+        .map(GraphStoreRoutes::openPart)
+        .toList();
+  }
+
+  /** Browsers and curl label most RDF files as plain text or bytes, so the name goes first. */
+  private static RdfDocument openPart(MultipartBody.Part part) {
+    RdfFormat format = RdfFormat.findByFileName(part.fileName());
+    if (format == null) {
+      format = RdfFormat.findByMediaType(part.mediaType());
+    }
+    return new RdfDocument(part.content(), requireFormat(format, part.mediaType()).getMediaType());
+  }
+
+  private static RdfFormat requireFormat(@Nullable RdfFormat format, String mediaType) {
+    if (format == null) {
+      throw new HttpException(
+          415,
+          "Content-Type is '%s', expected one of %s"
+              .formatted(
+                  mediaType,
+                  Stream.of(RdfFormat.values())
+                      .map(RdfFormat::getMediaType)
+                      .collect(Collectors.joining(", "))));
+    }
+    return format;
+  }
+
+  private static HttpException createMissingGraphException(@Nullable String graphIri) {
+    return new HttpException(404, "graph " + graphIri + " has no statements");
+  }
+}

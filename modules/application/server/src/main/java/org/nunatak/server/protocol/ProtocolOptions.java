@@ -1,0 +1,45 @@
+package org.nunatak.server.protocol;
+
+import java.util.List;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Parameters;
+import org.nunatak.sparql.RequestOptions;
+
+/** Reads the parameters and headers that all SPARQL and Graph Store requests share. */
+final class ProtocolOptions {
+  /** The base of relative IRIs. It is not the request URL, so that every node resolves alike. */
+  static final String BASE_IRI = "http://nunatak.invalid/";
+
+  private ProtocolOptions() {}
+
+  static RequestOptions createOptions(
+      HttpExchange exchange,
+      Deadline deadline,
+      List<String> defaultGraphs,
+      List<String> namedGraphs,
+      boolean isUnionTheDefault,
+      String baseIri) {
+    Parameters parameters = exchange.getParameters();
+    boolean hasDataset = !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();
+    boolean unionGraph =
+        parameters.get("union-graph") == null
+            ? isUnionTheDefault && !hasDataset
+            : parameters.getFlag("union-graph");
+    if (unionGraph && hasDataset) {
+      throw new HttpException(
+          400, "union-graph=true cannot be combined with parameters that name graphs");
+    }
+    return new RequestOptions(
+        deadline,
+        parameters.getLong("snapshot"),
+        exchange.getIdempotencyKey(),
+        defaultGraphs,
+        namedGraphs,
+        unionGraph,
+        baseIri,
+        exchange.getPrincipal().name(),
+        exchange::reserveMemory);
+  }
+}

@@ -1,0 +1,30 @@
+package org.nunatak.server.protocol;
+
+import com.google.common.primitives.Longs;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.protocol.Futures;
+import org.nunatak.server.http.Parameters;
+
+/** Lets a request name a snapshot by a wall-clock time. */
+public record SnapshotTimeResolver(CommitHistory history) {
+  /** Replaces a time in the parameter {@code name} by the timestamp of its snapshot. Blocks. */
+  public void resolveParameter(Parameters parameters, String name) {
+    String value = parameters.get(name);
+    if (value == null || Longs.tryParse(value) != null) {
+      return;
+    }
+    long epochMillis;
+    try {
+      // The plus sign of an offset arrives as a space unless the client has percent-encoded it.
+      epochMillis = OffsetDateTime.parse(value.replace(' ', '+')).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException _) {
+      throw Parameters.createInvalidValueException(
+          name,
+          value,
+          "a non-negative integer, or a time with its zone such as 2027-01-31T09:30:00Z");
+    }
+    parameters.setValue(name, Futures.await(history.findSnapshot(epochMillis)).toString());
+  }
+}

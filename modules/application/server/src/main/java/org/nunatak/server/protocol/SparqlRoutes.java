@@ -1,0 +1,253 @@
+package org.nunatak.server.protocol;
+
+import com.google.common.net.MediaType;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.protocol.Futures;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.MediaTypes;
+import org.nunatak.server.http.Parameters;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RequestMetrics;
+import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.sparql.ParsedQuery;
+import org.nunatak.sparql.RequestOptions;
+import org.nunatak.sparql.SparqlService;
+import org.nunatak.sparql.Speculation;
+
+/** The SPARQL 1.1 Protocol. */
+public record SparqlRoutes(
+    SparqlService service,
+    SnapshotTimeResolver timeResolver,
+    RunningRequests runningRequests,
+    SharedSettings settings,
+    int bodyByteLimit,
+    LongConsumer latencyListener) {
+  /**
+   * A request that waits longer for its thread finds all cores busy, where speculation gains
+   * nothing.
+   */
+  private static final long MAX_UNSATURATED_WAIT_NANOS = 500_000;
+
+  private static final String FORM_TYPE = "application/x-www-form-urlencoded";
+  private static final String QUERY_TYPE = "application/sparql-query";
+  private static final String UPDATE_TYPE = "application/sparql-update";
+
+  /**
+   * Parameters that clients send by default and that ask for nothing: those of RDF4J, and the
+   * fields of Virtuoso's query form.
+   */
+  private static final List<String> IGNORED_PARAMETERS =
+      List.of(
+          "queryLn",
+          "infer",
+          "debug",
+          "run",
+          "signal_void",
+          "signal_unconnected",
+          "CXML_redir_for_subjs",
+          "CXML_redir_for_hrefs");
+
+  private static final Set<String> QUERY_PARAMETERS =
+      listParameters("query", "explain", "download", "default-graph-uri", "named-graph-uri");
+  private static final Set<String> UPDATE_PARAMETERS =
+      listParameters("update", "using-graph-uri", "using-named-graph-uri");
+
+  public void addTo(Routes routes) {
+    // The handlers check the names, once they have read those of a form.
+    routes.add("GET", "/sparql", Role.READ, this::handleGet, Routes.ANY_PARAMETER);
+    routes.add(
+        "POST", "/sparql", Role.READ, exchange -> handlePost(exchange, true), Routes.ANY_PARAMETER);
+    routes.add(
+        "POST",
+        "/update",
+        Role.WRITE,
+        exchange -> handlePost(exchange, false),
+        Routes.ANY_PARAMETER);
+  }
+
+  private void handleGet(HttpExchange exchange) throws IOException {
+    Parameters parameters = exchange.getParameters();
+    if (parameters.get("update") != null) {
+      throw new HttpException(400, "an update must be sent with POST");
+    }
+    String query = parameters.get("query");
+    if (query == null) {
+      parameters.checkNames(QUERY_PARAMETERS);
+      ServiceDescription.sendDescription(exchange);
+    } else {
+      executeQuery(exchange, query);
+    }
+  }
+
+  private void handlePost(HttpExchange exchange, boolean acceptsQueries) throws IOException {
+    Parameters parameters = exchange.getParameters();
+    String mediaType = readMediaType(exchange);
+    if (mediaType.equals(FORM_TYPE)) {
+      parameters.addEncoded(exchange.readBytes(bodyByteLimit));
+    } else if (mediaType.equals(QUERY_TYPE) || mediaType.equals(UPDATE_TYPE)) {
+      parameters.addValue(
+          mediaType.equals(QUERY_TYPE) ? "query" : "update", exchange.readText(bodyByteLimit));
+    } else {
+      throw new HttpException(
+          415,
+          "Content-Type is '%s', expected %s, %s or %s"
+              .formatted(mediaType, QUERY_TYPE, UPDATE_TYPE, FORM_TYPE));
+    }
+    String query = parameters.get("query");
+    String update = parameters.get("update");
+    if (query != null && update == null && acceptsQueries) {
+      executeQuery(exchange, query);
+    } else if (query == null && update != null) {
+      executeUpdate(exchange, update);
+    } else {
+      throw new HttpException(
+          400,
+          acceptsQueries
+              ? "expected exactly one of the parameters query and update"
+              : "expected an update; queries go to /sparql");
+    }
+  }
+
+  private void executeQuery(HttpExchange exchange, String text) throws IOException {
+    // Virtuoso's form sends this field blank; a value asks to fetch remote graphs.
+    exchange.getParameters().removeIfEmpty("should-sponge");
+    exchange.getParameters().checkNames(QUERY_PARAMETERS);
+    exchange.describe(RequestMetrics.QUERY, text);
+    var registration = runningRequests.registerRequest(exchange, settings.getDefaultTimeout());
+    CompletableFuture<?> result;
+    try {
+      timeResolver.resolveParameter(exchange.getParameters(), "snapshot");
+      result =
+          startQuery(
+              exchange,
+              text,
+              createOptions(exchange, registration, "default-graph-uri", "named-graph-uri"));
+    } catch (IOException | RuntimeException | Error failure) {
+      registration.close();
+      throw failure;
+    }
+    exchange.deferResponse(
+        result,
+        _ -> {
+          try (registration) {
+            result.join();
+            latencyListener.accept(exchange.getElapsedNanos());
+          }
+        });
+  }
+
+  /** Returns a future that completes when the response body is complete and may be sent. */
+  private CompletableFuture<?> startQuery(
+      HttpExchange exchange, String text, RequestOptions options) throws IOException {
+    boolean isSaturated = exchange.getElapsedNanos() > MAX_UNSATURATED_WAIT_NANOS;
+    ParsedQuery query = service.parseQuery(text, options);
+    String explain = exchange.getParameters().get("explain");
+    if (explain != null) {
+      if (!explain.equals("plan") && !explain.equals("analyze")) {
+        throw new HttpException(400, "parameter explain must be plan or analyze");
+      }
+      exchange.sendText(
+          "text/plain", service.explainQuery(query, options, explain.equals("analyze")));
+      return CompletableFuture.completedFuture(null);
+    }
+    ResultResponse response = new ResultResponse(exchange, query.getForm());
+    if (isSaturated) {
+      service.executeQuery(query, options, response.getFormat(), response);
+      return CompletableFuture.completedFuture(null);
+    }
+    Speculation speculation =
+        service.executeSpeculatively(query, options, response.getFormat(), response);
+    exchange.sealResponseBody();
+    return speculation
+        .currentTimestamp()
+        .thenCompose(timestamp ->
+            timestamp == speculation.assumedTimestamp()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                    () -> {
+                      exchange.discardResponseBody();
+                      service.executeQuery(
+                          query,
+                          options.withSnapshot(timestamp, options.deadline()),
+                          response.getFormat(),
+                          response);
+                      exchange.sealResponseBody();
+                    },
+                    Thread::startVirtualThread));
+  }
+
+  private void executeUpdate(HttpExchange exchange, String text) {
+    exchange.requireRole(Role.WRITE);
+    // A form sends its blank fields too.
+    exchange.getParameters().removeIfEmpty("default-graph-uri");
+    exchange.getParameters().checkNames(UPDATE_PARAMETERS);
+    exchange.describe(RequestMetrics.UPDATE, text);
+    var registration = runningRequests.registerRequest(exchange, settings.getDefaultTimeout());
+    CompletableFuture<Long> commit;
+    try {
+      commit =
+          service.executeUpdate(
+              text,
+              createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri"));
+    } catch (RuntimeException | Error failure) {
+      registration.close();
+      throw failure;
+    }
+    exchange.deferResponse(
+        commit,
+        _ -> {
+          try (registration) {
+            exchange.setSnapshot(Futures.await(commit));
+            latencyListener.accept(exchange.getElapsedNanos());
+            exchange.setStatus(204);
+          }
+        });
+  }
+
+  private RequestOptions createOptions(
+      HttpExchange exchange,
+      RunningRequests.Registration registration,
+      String defaultGraphParameter,
+      String namedGraphParameter) {
+    return ProtocolOptions.createOptions(
+        exchange,
+        registration.getDeadline(),
+        readGraphIris(exchange, defaultGraphParameter),
+        readGraphIris(exchange, namedGraphParameter),
+        settings.unionGraph,
+        ProtocolOptions.BASE_IRI);
+  }
+
+  private static List<String> readGraphIris(HttpExchange exchange, String parameterName) {
+    List<String> iris = exchange.getParameters().getNonEmpty(parameterName);
+    for (String iri : iris) {
+      RdfSource.checkAbsolute(parameterName, iri);
+    }
+    return iris;
+  }
+
+  private static Set<String> listParameters(String... specificNames) {
+    return Stream.of(
+            List.of(specificNames),
+            List.of("snapshot", "union-graph"),
+            ResultResponse.FORMAT_PARAMETERS,
+            IGNORED_PARAMETERS)
+        .flatMap(List::stream)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static String readMediaType(HttpExchange exchange) {
+    MediaType contentType = exchange.getContentType();
+    return contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
+  }
+}

@@ -1,0 +1,203 @@
+package org.nunatak.rpc;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.StoreException.Code;
+
+/**
+ * A transport over TCP. It opens one connection per peer and {@link TrafficClass}, on first use.
+ * Futures complete on a network thread of their traffic class.
+ */
+public final class NettyTransport implements Transport, AutoCloseable {
+  /**
+   * The configuration of a transport.
+   *
+   * @param port the port to listen on, or 0 for a free one
+   * @param queueLimitBytes the bound on all outbound queues, beyond which requests are refused
+   * @param addedRoundTrip the delay that is added to each call, half of it at each end
+   */
+  public record Options(
+      String bindHost,
+      int port,
+      long queueLimitBytes,
+      @Nullable MutualTls tls,
+      Duration addedRoundTrip) {
+    private static final long MIN_QUEUE_LIMIT_BYTES = 64 << 20;
+
+    public static Options of(String bindHost, int port) {
+      return new Options(bindHost, port, MIN_QUEUE_LIMIT_BYTES, null, Duration.ZERO);
+    }
+
+    /** Raises the bound on the outbound queues to the network share of {@code budget}. */
+    public Options withBudget(MemoryBudget budget) {
+      long shareBytes = budget.getPool(MemoryBudget.Share.NETWORK).getLimitBytes();
+      return new Options(
+          bindHost, port, Math.max(MIN_QUEUE_LIMIT_BYTES, shareBytes), tls, addedRoundTrip);
+    }
+
+    public Options withTls(@Nullable MutualTls newTls) {
+      return new Options(bindHost, port, queueLimitBytes, newTls, addedRoundTrip);
+    }
+
+    public Options withAddedRoundTrip(Duration roundTrip) {
+      return new Options(bindHost, port, queueLimitBytes, tls, roundTrip);
+    }
+  }
+
+  private record Route(String host, int port, TrafficClass trafficClass) {}
+
+  private final Dispatcher dispatcher = new Dispatcher();
+  private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final ReturnPaths returnPaths = new ReturnPaths();
+  private final TrafficCounters counters;
+  private final QueueBudget queueBudget;
+  private final Sockets sockets;
+  private final PendingCalls pendingCalls;
+  private final NetworkThreads threads = new NetworkThreads();
+  private final List<NetworkEventLoop> controlLoops = new CopyOnWriteArrayList<>();
+
+  /** Starts listening. Throws {@link UncheckedIOException} if the address cannot be bound. */
+  public NettyTransport(Options options) {
+    this(options, new TrafficCounters((_, _) -> {}));
+  }
+
+  /** Like the other form, and records the requests in {@code counters}. */
+  public NettyTransport(Options options, TrafficCounters counters) {
+    this.counters = counters;
+    queueBudget = new QueueBudget(options.queueLimitBytes());
+    pendingCalls = new PendingCalls(threads.getGroup(TrafficClass.INTERACTIVE).next());
+    try {
+      sockets =
+          new Sockets(
+              options,
+              threads,
+              trafficClass ->
+                  new InboundConnection(
+                      dispatcher,
+                      queueBudget,
+                      trafficClass == TrafficClass.CONTROL ? returnPaths : null));
+    } catch (IOException failure) {
+      threads.close();
+      throw new UncheckedIOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(options.bindHost(), options.port(), failure.getMessage()),
+          failure);
+    }
+  }
+
+  public int getPort() {
+    return sockets.getPort();
+  }
+
+  @Override
+  public EventLoop createControlLoop(Consumer<Throwable> failureHandler) {
+    NetworkEventLoop loop =
+        new NetworkEventLoop(threads.getGroup(TrafficClass.CONTROL).next(), failureHandler);
+    controlLoops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public void setIdentity(long clusterId, long nodeId) {
+    dispatcher.setIdentity(clusterId, nodeId);
+  }
+
+  @Override
+  public <Q, R> void register(
+      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
+    dispatcher.register(method, executor, handler);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (dispatcher.isLocal(peer)) {
+      CompletableFuture<R> result = dispatcher.dispatchLocal(method, request);
+      if (!result.isDone()) {
+        long callId = pendingCalls.addCall(method, peer, result, null, timeout);
+        result.whenComplete((response, failure) -> pendingCalls.removeCall(callId));
+      }
+      return result;
+    }
+    byte[] payload = method.requestCodec().encode(request);
+    if (payload.length > MessageFrame.MAX_PAYLOAD_BYTES) {
+      return CompletableFuture.failedFuture(
+          new StoreException(Code.LIMIT_EXCEEDED, MessageFrame.describeExcess(payload.length)));
+    }
+    counters.recordRequest(method, payload.length);
+    CompletableFuture<R> result = new CompletableFuture<>();
+    OutboundConnection connection = getConnection(peer, method);
+    long callId = pendingCalls.addCall(method, peer, result, connection, timeout);
+    connection.sendRequest(
+        new MessageFrame(
+            MessageFrame.Kind.CALL, callId, dispatcher.createHeader(peer, method), payload));
+    return result;
+  }
+
+  @Override
+  public <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request) {
+    if (dispatcher.isLocal(peer)) {
+      dispatcher.dispatchLocal(method, request);
+      return;
+    }
+    byte[] payload = method.requestCodec().encode(request);
+    checkArgument(
+        payload.length <= MessageFrame.MAX_PAYLOAD_BYTES,
+        "%s has %s bytes",
+        method.name(),
+        payload.length);
+    counters.recordRequest(method, payload.length);
+    MessageFrame frame =
+        new MessageFrame(
+            MessageFrame.Kind.ONE_WAY,
+            OutboundConnection.NO_CALL_ID,
+            dispatcher.createHeader(peer, method),
+            payload);
+    if (method.trafficClass() != TrafficClass.CONTROL || !returnPaths.trySend(frame)) {
+      getConnection(peer, method).sendRequest(frame);
+    }
+  }
+
+  /** Stops the control loops, closes all connections and fails all pending calls. */
+  @Override
+  public void close() {
+    controlLoops.forEach(NetworkEventLoop::stop);
+    sockets.close();
+    threads.close();
+    pendingCalls.abortCalls(connection -> true, "the transport is closed");
+  }
+
+  private OutboundConnection getConnection(Peer peer, RpcMethod<?, ?> method) {
+    Route route = new Route(peer.host(), peer.port(), method.trafficClass());
+    OutboundConnection current = connections.get(route);
+    if (current != null && !current.isReplaceable()) {
+      return current;
+    }
+    OutboundConnection created =
+        new OutboundConnection(dispatcher, pendingCalls, queueBudget, method.trafficClass());
+    OutboundConnection selected =
+        connections.merge(
+            route,
+            created,
+            (existing, replacement) -> existing.isReplaceable() ? replacement : existing);
+    if (selected.equals(created)) {
+      sockets.connect(peer.host(), peer.port(), method.trafficClass(), created);
+    }
+    return selected;
+  }
+}

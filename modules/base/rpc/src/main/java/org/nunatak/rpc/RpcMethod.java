@@ -1,0 +1,47 @@
+package org.nunatak.rpc;
+
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+
+/**
+ * A message type.
+ *
+ * @param name the unique name
+ */
+public record RpcMethod<Q, R>(
+    String name, Codec<Q> requestCodec, Codec<R> responseCodec, TrafficClass trafficClass) {
+  /** Creates a method of the bulk or the interactive traffic class. */
+  public RpcMethod(String name, Codec<Q> requestCodec, Codec<R> responseCodec, boolean isBulk) {
+    this(name, requestCodec, responseCodec, isBulk ? TrafficClass.BULK : TrafficClass.INTERACTIVE);
+  }
+
+  /** Returns a method of the interactive traffic class with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> of(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(
+        name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.INTERACTIVE);
+  }
+
+  /** Returns a method of the bulk traffic class with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> ofBulk(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(
+        name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.BULK);
+  }
+
+  /** Returns a method of the control traffic class with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> ofControl(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(
+        name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.CONTROL);
+  }
+
+  public boolean isBulk() {
+    return trafficClass == TrafficClass.BULK;
+  }
+
+  /** Returns the hash of the name, which stands for this method on the wire. */
+  public int getId() {
+    return name.hashCode();
+  }
+}

@@ -1,0 +1,165 @@
+package org.nunatak.simulatedruntime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Carries messages between nodes with independent random delays, which also reorders them. */
+public final class SimulatedNetwork {
+  private record Link(SimulatedNode sender, SimulatedNode receiver) {}
+
+  private static final Latency USUAL_LATENCY = Latency.ofMicros(50, 500);
+
+  private final Simulation simulation;
+  private final Map<String, SimulatedNode> nodesByHost = new LinkedHashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<String, Long> messageCountsByMethod = new TreeMap<>();
+  private final Map<String, Long> byteCountsByMethod = new TreeMap<>();
+
+  private final Map<String, Long> packetCountsByHost = new TreeMap<>();
+  private final Map<Link, Long> lastArrivalNanosByLink = new HashMap<>();
+  private @Nullable Latency orderedLatency;
+  private @Nullable PacketQueues packetQueues;
+  private Latency stragglerLatency = USUAL_LATENCY;
+  private double stragglerProbability;
+  private double lossProbability;
+  private double duplicationProbability;
+
+  SimulatedNetwork(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Delays each message, with {@code probability}, by {@code latency} instead of the usual. */
+  public void setStragglers(double probability, Latency latency) {
+    stragglerProbability = probability;
+    stragglerLatency = latency;
+  }
+
+  /** Replaces the usual latency, and makes each link deliver in order, as one connection does. */
+  public void setOrderedLatency(Latency latency) {
+    orderedLatency = latency;
+  }
+
+  /** Makes sending and receiving take time, so that a node can be overloaded. */
+  public void setPacketCost(Duration packetCost, Duration byteCost) {
+    packetQueues = new PacketQueues(simulation, packetCost, byteCost);
+  }
+
+  public void setLossProbability(double probability) {
+    lossProbability = probability;
+  }
+
+  /** Sets the probability that a one-way message is delivered twice. */
+  public void setDuplicationProbability(double probability) {
+    duplicationProbability = probability;
+  }
+
+  /** Drops the messages from {@code sender} to {@code receiver}, including those in flight. */
+  public void blockLink(SimulatedNode sender, SimulatedNode receiver) {
+    blockedLinks.add(new Link(sender, receiver));
+  }
+
+  /** Drops the messages between {@code side} and all other nodes, in both directions. */
+  public void partition(Collection<SimulatedNode> side) {
+    for (SimulatedNode other : nodesByHost.values()) {
+      if (!side.contains(other)) {
+        for (SimulatedNode node : side) {
+          blockLink(node, other);
+          blockLink(other, node);
+        }
+      }
+    }
+  }
+
+  /** Unblocks all links. */
+  public void heal() {
+    blockedLinks.clear();
+  }
+
+  /** Returns the number of requests and responses sent so far, by method name. */
+  public Map<String, Long> getMessageCounts() {
+    return new TreeMap<>(messageCountsByMethod);
+  }
+
+  /** Returns the payload bytes of the requests and responses sent so far, by method name. */
+  public Map<String, Long> getByteCounts() {
+    return new TreeMap<>(byteCountsByMethod);
+  }
+
+  /** Returns the number of packets that each host has sent or been sent so far. */
+  public Map<String, Long> getPacketCountsByHost() {
+    return new TreeMap<>(packetCountsByHost);
+  }
+
+  void addNode(SimulatedNode node) {
+    checkArgument(nodesByHost.putIfAbsent(node.getHost(), node) == null, "host %s exists", node);
+  }
+
+  @Nullable SimulatedNode findNode(String host) {
+    return nodesByHost.get(host);
+  }
+
+  boolean drawDuplication() {
+    return drawEvent(duplicationProbability);
+  }
+
+  void recordMessage(String methodName, byte[] payload) {
+    messageCountsByMethod.merge(methodName, 1L, Long::sum);
+    byteCountsByMethod.merge(methodName, (long) payload.length, Long::sum);
+    simulation.recordTrace(methodName.hashCode() + ((long) payload.length << 32));
+  }
+
+  void transmitMessage(
+      SimulatedNode sender, SimulatedNode receiver, int byteCount, Runnable delivery) {
+    if (packetQueues == null) {
+      transmitPacket(sender, receiver, delivery);
+    } else {
+      packetQueues.addMessage(
+          sender.getHost(),
+          receiver.getHost(),
+          byteCount,
+          delivery,
+          arrival -> transmitPacket(sender, receiver, arrival));
+    }
+  }
+
+  private void transmitPacket(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
+    Link link = new Link(sender, receiver);
+    if (blockedLinks.contains(link) || drawEvent(lossProbability)) {
+      return;
+    }
+    packetCountsByHost.merge(sender.getHost(), 1L, Long::sum);
+    packetCountsByHost.merge(receiver.getHost(), 1L, Long::sum);
+    Latency latency =
+        drawEvent(stragglerProbability)
+            ? stragglerLatency
+            : Objects.requireNonNullElse(orderedLatency, USUAL_LATENCY);
+    long arrivalNanos =
+        simulation.getNanoTime()
+            + latency.drawNanos(simulation.getRandom())
+                * Math.max(sender.getSlowdownFactor(), receiver.getSlowdownFactor());
+    if (orderedLatency != null) {
+      arrivalNanos = lastArrivalNanosByLink.merge(link, arrivalNanos, Math::max);
+    }
+    simulation.scheduleAt(
+        arrivalNanos,
+        () -> {
+          if (!blockedLinks.contains(link)) {
+            delivery.run();
+          }
+        });
+  }
+
+  private boolean drawEvent(double probability) {
+    return probability > 0 && simulation.getRandom().nextDouble() < probability;
+  }
+}

@@ -1,0 +1,170 @@
+package org.nunatak.simulatedruntime;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+
+/** One run of a node's program. Its pending tasks vanish when it stops. */
+final class SimulatedProcess implements Environment {
+  private static final Latency EVENT_LOOP_LATENCY = Latency.ofMicros(1, 50);
+  private static final Latency BACKGROUND_LATENCY = Latency.ofMicros(200, 20_000);
+
+  private final Simulation simulation;
+  private final SimulatedNode node;
+  private final SplittableRandom random;
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private long clockOffsetNanos;
+  private long resumeTimeNanos;
+  private boolean isRunning = true;
+
+  SimulatedProcess(Simulation simulation, SimulatedNode node) {
+    this.simulation = simulation;
+    this.node = node;
+    random = new SplittableRandom(simulation.getRandom().nextLong());
+    // As with System.nanoTime, the origin is arbitrary and differs between processes.
+    clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    return new SimulatedEventLoop(() -> EVENT_LOOP_LATENCY);
+  }
+
+  @Override
+  public Executor createSyncExecutor(String name) {
+    return new SimulatedEventLoop(node::getIoLatency);
+  }
+
+  @Override
+  public Executor getIoExecutor() {
+    return task -> runAfter(drawDelayNanos(node.getIoLatency()), task);
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return task -> runAfter(drawDelayNanos(BACKGROUND_LATENCY), task);
+  }
+
+  @Override
+  public Disk getDisk() {
+    return node.getDisk();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    // The clocks of two processes differ by up to 13 days.
+    return (simulation.getNanoTime() + clockOffsetNanos) / 1_000_000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (isRunning) {
+      node.handleHalt(cause);
+    }
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  void stop() {
+    isRunning = false;
+    deferredTasks.clear();
+  }
+
+  void pause(Duration duration) {
+    resumeTimeNanos = Math.max(resumeTimeNanos, simulation.getNanoTime() + duration.toNanos());
+    simulation.scheduleAt(resumeTimeNanos, this::runDeferredTasks);
+  }
+
+  void advanceClock(Duration amount) {
+    clockOffsetNanos += amount.toNanos();
+  }
+
+  Cancellable runAfter(long delayNanos, Runnable task) {
+    CancellableTask cancellable = new CancellableTask(task);
+    simulation.scheduleAt(simulation.getNanoTime() + delayNanos, () -> runTask(cancellable));
+    return cancellable;
+  }
+
+  /** Runs {@code task} now, or after the earlier tasks once a pause has ended. */
+  void runTask(Runnable task) {
+    if (isRunning) {
+      deferredTasks.add(task);
+      runDeferredTasks();
+    }
+  }
+
+  private long drawDelayNanos(Latency latency) {
+    return latency.drawNanos(random) * node.getSlowdownFactor();
+  }
+
+  private void runDeferredTasks() {
+    while (!deferredTasks.isEmpty() && simulation.getNanoTime() >= resumeTimeNanos) {
+      try {
+        deferredTasks.remove().run();
+      } catch (RuntimeException | Error failure) {
+        halt(failure);
+      }
+    }
+  }
+
+  private static final class CancellableTask implements Runnable, Cancellable {
+    private @Nullable Runnable task;
+
+    CancellableTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+
+  private final class SimulatedEventLoop implements EventLoop {
+    private final Supplier<Latency> latency;
+    private long lastTaskTimeNanos;
+
+    SimulatedEventLoop(Supplier<Latency> latency) {
+      this.latency = latency;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      lastTaskTimeNanos =
+          Math.max(lastTaskTimeNanos, simulation.getNanoTime() + drawDelayNanos(latency.get()));
+      simulation.scheduleAt(lastTaskTimeNanos, () -> runTask(task));
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+      return runAfter(Math.max(1, delay.toNanos()), task);
+    }
+
+    @Override
+    public long getNanoTime() {
+      return simulation.getNanoTime() + clockOffsetNanos;
+    }
+  }
+}

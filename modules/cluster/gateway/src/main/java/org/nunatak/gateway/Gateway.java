@@ -1,0 +1,88 @@
+package org.nunatak.gateway;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.PeerMonitor;
+import org.nunatak.protocol.Retrier;
+import org.nunatak.protocol.Submission;
+import org.nunatak.rpc.Transport;
+import org.nunatak.term.TermDictionary;
+
+/**
+ * The cluster as seen from one node. Thread-safe. Futures fail with a {@link StoreException} and
+ * complete on protocol threads, where callers must neither block nor do long work.
+ */
+public interface Gateway {
+  /** Opens a snapshot that includes every commit acknowledged, or read, before this call. */
+  CompletableFuture<Snapshot> openSnapshot(Duration timeout);
+
+  /** Returns the timestamp that {@link #openSnapshot} would open. The future may be shared. */
+  CompletableFuture<Long> requestTimestamp(Duration timeout);
+
+  /** Returns the newest snapshot timestamp that this node has heard of, without a message. */
+  long getKnownTimestamp();
+
+  /** Opens the snapshot at exactly {@code timestamp}. */
+  CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout);
+
+  /**
+   * Commits a transaction and returns its timestamp once it is durable. After {@code TIMEOUT} the
+   * outcome is unknown; after any other failure nothing was applied.
+   */
+  CompletableFuture<Long> commit(Transaction transaction, Duration timeout);
+
+  /**
+   * Returns the commit with {@code idempotencyKey}, if there is one. Fails with {@code CONFLICT} if
+   * the key's outcome is an abort, and with {@code KEY_REUSED} if it is that of another request.
+   */
+  CompletableFuture<Optional<Submission.Committed>> findOutcome(
+      IdempotencyKey idempotencyKey, Duration timeout);
+
+  /** Returns the blocking dictionary. */
+  TermDictionary getDictionary();
+
+  TermResolver getTermResolver();
+
+  RangeReader getRangeReader();
+
+  ReadCopies getReadCopies();
+
+  /** Returns this node's lexicon, for derived data. Any of its shards may be incomplete. */
+  Lexicon getLocalLexicon();
+
+  BulkCommits getBulkCommits();
+
+  CommitHistory getCommitHistory();
+
+  /** Returns the latest cluster state that this node has applied. */
+  ClusterState getClusterState();
+
+  long getNodeId();
+
+  LeaderTracker getLeaderTracker();
+
+  /** Returns the fraction of this machine's recent CPU demand that its host denied. Blocking. */
+  double readStolenCpuFraction();
+
+  /** Returns the random, non-zero ID that the cluster received when it was founded. */
+  long getClusterId();
+
+  /** Returns the transport, on which other modules may register messages of their own. */
+  Transport getTransport();
+
+  PeerMonitor getPeerMonitor();
+
+  Retrier getRetrier();
+}

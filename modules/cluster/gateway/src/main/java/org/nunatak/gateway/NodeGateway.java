@@ -1,0 +1,199 @@
+package org.nunatak.gateway;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.nunatak.gateway.bulk.BulkCommitService;
+import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.commit.TransactionService;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.context.LeaderClient;
+import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.gateway.dictionary.BlockingDictionary;
+import org.nunatak.gateway.dictionary.ClusterTermResolver;
+import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.read.RoutingRangeReader;
+import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.PeerMonitor;
+import org.nunatak.protocol.Retrier;
+import org.nunatak.protocol.Submission;
+import org.nunatak.replica.Replica;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.term.TermDictionary;
+
+/** The {@link Gateway} of a node. */
+public final class NodeGateway implements Gateway {
+  private final GatewayContext context;
+  private final long clusterId;
+  private final SnapshotService snapshots;
+  private final RangeReader reader;
+  private final ReadCopies copies;
+  private final ClusterTermResolver resolver;
+  private final TermDictionary dictionary;
+  private final Committer committer;
+  private final TransactionService transactions;
+  private final BulkCommits bulkCommits;
+
+  /** Creates the gateway and registers its messages. {@code loop} runs its timers. */
+  public NodeGateway(
+      Environment environment,
+      EventLoop loop,
+      Transport transport,
+      long clusterId,
+      Peer self,
+      LeaderTracker leaderTracker,
+      Replica replica,
+      Duration maximumQueryAge,
+      long termCacheBytes,
+      Function<RangeReader, ReadCopies> copyFactory) {
+    this.clusterId = clusterId;
+    Retrier retrier = new Retrier(loop, environment.getRandom());
+    LeaderClient leader = new LeaderClient(loop, transport, leaderTracker, retrier);
+    context =
+        new GatewayContext(
+            environment,
+            loop,
+            transport,
+            self,
+            leaderTracker,
+            leader,
+            new PeerMonitor(
+                loop, transport, leaderTracker, self.nodeId(), replica::getClusterState),
+            retrier,
+            replica,
+            this::getReadCopies);
+    snapshots = new SnapshotService(context, maximumQueryAge);
+    reader = new RoutingRangeReader(context);
+    copies = copyFactory.apply(reader);
+    resolver = new ClusterTermResolver(context, reader, termCacheBytes);
+    dictionary = new BlockingDictionary(resolver);
+    committer = new Committer(context, resolver);
+    transactions = new TransactionService(context, reader, snapshots, resolver, committer);
+    bulkCommits = new BulkCommitService(context, reader, committer);
+    leaderTracker.addListener(
+        heartbeat -> replica.reportProgress(heartbeat, snapshots.findOldestPin()));
+  }
+
+  public LeaderClient getLeaderClient() {
+    return context.leader();
+  }
+
+  @Override
+  public LeaderTracker getLeaderTracker() {
+    return context.leaderTracker();
+  }
+
+  @Override
+  public double readStolenCpuFraction() {
+    return context.environment().readStolenCpuFraction();
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> openSnapshot(Duration timeout) {
+    return snapshots.openSnapshot(timeout);
+  }
+
+  @Override
+  public CompletableFuture<Long> requestTimestamp(Duration timeout) {
+    return snapshots.requestTimestamp(timeout);
+  }
+
+  @Override
+  public long getKnownTimestamp() {
+    return context.leaderTracker().getKnownSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout) {
+    return snapshots.openSnapshotAt(timestamp, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
+    return transactions.commit(transaction, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Submission.Committed>> findOutcome(
+      IdempotencyKey idempotencyKey, Duration timeout) {
+    return committer.findOutcome(idempotencyKey, timeout);
+  }
+
+  @Override
+  public TermDictionary getDictionary() {
+    return dictionary;
+  }
+
+  @Override
+  public TermResolver getTermResolver() {
+    return resolver;
+  }
+
+  @Override
+  public RangeReader getRangeReader() {
+    return reader;
+  }
+
+  @Override
+  public ReadCopies getReadCopies() {
+    return copies;
+  }
+
+  @Override
+  public Lexicon getLocalLexicon() {
+    return context.replica().getLexicon();
+  }
+
+  @Override
+  public BulkCommits getBulkCommits() {
+    return bulkCommits;
+  }
+
+  @Override
+  public CommitHistory getCommitHistory() {
+    return new CommitHistory(context.leader(), snapshots);
+  }
+
+  @Override
+  public ClusterState getClusterState() {
+    return context.getState();
+  }
+
+  @Override
+  public long getNodeId() {
+    return context.self().nodeId();
+  }
+
+  @Override
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public Transport getTransport() {
+    return context.transport();
+  }
+
+  @Override
+  public PeerMonitor getPeerMonitor() {
+    return context.peers();
+  }
+
+  @Override
+  public Retrier getRetrier() {
+    return context.retrier();
+  }
+}

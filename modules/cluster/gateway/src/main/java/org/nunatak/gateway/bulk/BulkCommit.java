@@ -1,0 +1,274 @@
+package org.nunatak.gateway.bulk;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The state machine of one load, from its beginning to a known outcome. Every kind of bulk write
+ * and the simulation drive this class. Thread-safe; all transitions run on the gateway's loop.
+ *
+ * <pre>
+ * BEGINNING -> PREPARING -> STAGING -> PUBLISHING -> ENDED
+ *     +------------+-----------+----------+-> ABORTING -> ENDED
+ * </pre>
+ *
+ * <p>Several instances may drive one load, so an abort ends by asking whether it was published.
+ */
+public final class BulkCommit {
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMillis(500);
+
+  private enum Phase {
+    BEGINNING,
+    PREPARING,
+    STAGING,
+    PUBLISHING,
+    ABORTING,
+    ENDED
+  }
+
+  private final GatewayContext context;
+  private final LoadRequests requests;
+  private final CompletableFuture<Long> preparedLoadId = new CompletableFuture<>();
+  private final CompletableFuture<Long> outcome = new CompletableFuture<>();
+  private Phase phase = Phase.BEGINNING;
+  private long loadId;
+  private @Nullable IdempotencyKey idempotencyKey;
+
+  /** A position at which the load was open, and so precedes its publication. */
+  private long openPosition;
+
+  private boolean isKeptAlive = true;
+  private boolean isKeepAlivePending;
+
+  BulkCommit(GatewayContext context, LoadRequests requests) {
+    this.context = context;
+    this.requests = requests;
+  }
+
+  void beginLoad(List<KeySample> samples, Duration outageTimeout) {
+    Futures.onCompletion(
+        context
+            .retrier()
+            .retryAsync(RetryPolicy.BULK.withOutageTimeout(outageTimeout), requests::beginLoad),
+        context.loop(),
+        newLoadId -> prepareRanges(newLoadId, samples),
+        error -> startAbort(StoreException.from(error)));
+  }
+
+  void resumeLoad(long knownLoadId) {
+    context
+        .loop()
+        .execute(() -> {
+          openLoad(knownLoadId);
+          startStaging();
+        });
+  }
+
+  /** Returns the load's ID once segments can be staged. Fails as {@link #getOutcome} does. */
+  public CompletableFuture<Long> getLoadId() {
+    return preparedLoadId.copy();
+  }
+
+  /** Returns the commit timestamp. After a failure other than {@code TIMEOUT}, nothing commits. */
+  public CompletableFuture<Long> getOutcome() {
+    return outcome.copy();
+  }
+
+  /** Commits exactly the segments of {@code receipts}, unless the load is already ending. */
+  public CompletableFuture<Long> publishLoad(
+      List<Receipt> receipts,
+      @Nullable RetractionCheck check,
+      @Nullable IdempotencyKey key,
+      String user) {
+    context.loop().execute(() -> startPublication(receipts, check, key, user));
+    return getOutcome();
+  }
+
+  /** Makes {@code cause} the outcome, unless a publication has begun here or succeeded anywhere. */
+  public CompletableFuture<Long> abortLoad(StoreException cause) {
+    context
+        .loop()
+        .execute(() -> {
+          if (phase != Phase.PUBLISHING) {
+            startAbort(cause);
+          }
+        });
+    return getOutcome();
+  }
+
+  /** The leader aborts a load that no instance keeps alive. Initially true. */
+  public void setKeptAlive(boolean isEnabled) {
+    context
+        .loop()
+        .execute(() -> {
+          isKeptAlive = isEnabled;
+          sendKeepAlive();
+        });
+  }
+
+  private void openLoad(long newLoadId) {
+    loadId = newLoadId;
+    openPosition = newLoadId;
+    phase = Phase.PREPARING;
+    sendKeepAlive();
+  }
+
+  private void prepareRanges(long newLoadId, List<KeySample> samples) {
+    if (phase != Phase.BEGINNING) {
+      requests.abortLoad(newLoadId);
+      return;
+    }
+    openLoad(newLoadId);
+    runStep(() -> requests.prepareRanges(newLoadId, samples), _ -> startStaging());
+  }
+
+  private void startStaging() {
+    phase = Phase.STAGING;
+    preparedLoadId.complete(loadId);
+  }
+
+  private void startPublication(
+      List<Receipt> receipts,
+      @Nullable RetractionCheck check,
+      @Nullable IdempotencyKey key,
+      String user) {
+    checkState(preparedLoadId.isDone(), "load %s is published in the phase %s", loadId, phase);
+    if (phase != Phase.STAGING) {
+      return;
+    }
+    phase = Phase.PUBLISHING;
+    idempotencyKey = key;
+    long publishedLoadId = loadId;
+    runStep(
+        () -> requests.publishLoad(publishedLoadId, receipts, check, key, user),
+        timestamp -> {
+          // The outcome may be that of an earlier load with the same key.
+          if (key != null) {
+            requests.abortLoad(publishedLoadId);
+          }
+          succeed(timestamp);
+        });
+  }
+
+  /** Repeats {@code step}, and aborts if it fails. Its result is void once the phase has ended. */
+  private <T> void runStep(Supplier<CompletableFuture<T>> step, Consumer<T> nextStep) {
+    Phase stepPhase = phase;
+    Futures.onCompletion(
+        context.retrier().retryAsync(RetryPolicy.BULK, step),
+        context.loop(),
+        result -> {
+          if (phase == stepPhase) {
+            nextStep.accept(result);
+          }
+        },
+        error -> startAbort(StoreException.from(error)));
+  }
+
+  private void sendKeepAlive() {
+    boolean isOpen =
+        phase == Phase.PREPARING || phase == Phase.STAGING || phase == Phase.PUBLISHING;
+    if (!isOpen || !isKeptAlive || isKeepAlivePending) {
+      return;
+    }
+    isKeepAlivePending = true;
+    long position = context.leaderTracker().getCommittedPosition();
+    Futures.onCompletion(
+        requests.keepLoadAlive(loadId),
+        context.loop(),
+        _ -> {
+          openPosition = Math.max(openPosition, position);
+          scheduleKeepAlive();
+        },
+        error -> {
+          StoreException failure = StoreException.from(error);
+          // The load is also closed while its publication waits for the replicas.
+          if (failure.getCode() == StoreException.Code.CANCELLED && phase != Phase.PUBLISHING) {
+            startAbort(failure);
+          }
+          scheduleKeepAlive();
+        });
+  }
+
+  private void scheduleKeepAlive() {
+    context
+        .loop()
+        .schedule(
+            KEEP_ALIVE_INTERVAL,
+            () -> {
+              isKeepAlivePending = false;
+              sendKeepAlive();
+            });
+  }
+
+  private void startAbort(StoreException cause) {
+    if (phase == Phase.ABORTING || phase == Phase.ENDED) {
+      return;
+    }
+    // The first failure of a step may have been a timeout, but the outcome is about to be known.
+    StoreException refusal =
+        cause.isTransient()
+            ? new StoreException(
+                StoreException.Code.UNAVAILABLE, String.valueOf(cause.getMessage()))
+            : cause;
+    if (!preparedLoadId.isDone()) {
+      if (loadId != 0) {
+        requests.abortLoad(loadId);
+      }
+      fail(refusal);
+      return;
+    }
+    phase = Phase.ABORTING;
+    Futures.onCompletion(
+        closeLoad(loadId, idempotencyKey, openPosition),
+        context.loop(),
+        this::succeed,
+        error -> fail(interpretFailure(StoreException.from(error), refusal)));
+  }
+
+  /** Aborts the load unless it is published, and returns its timestamp if it is. */
+  private CompletableFuture<Long> closeLoad(
+      long closedLoadId, @Nullable IdempotencyKey key, long earliestPosition) {
+    return context
+        .retrier()
+        .retryAsync(
+            RetryPolicy.BULK,
+            () ->
+                requests
+                    .abortLoad(closedLoadId)
+                    .thenCompose(_ -> requests.findOutcome(closedLoadId, key, earliestPosition)));
+  }
+
+  private StoreException interpretFailure(StoreException lookupFailure, StoreException refusal) {
+    if (lookupFailure.isTransient()) {
+      return new StoreException(
+          StoreException.Code.TIMEOUT,
+          "the outcome of load %d is unknown: %s".formatted(loadId, refusal.getMessage()));
+    }
+    return lookupFailure.getCode() == StoreException.Code.CANCELLED ? refusal : lookupFailure;
+  }
+
+  private void succeed(long timestamp) {
+    phase = Phase.ENDED;
+    outcome.complete(timestamp);
+  }
+
+  private void fail(StoreException failure) {
+    phase = Phase.ENDED;
+    outcome.completeExceptionally(failure);
+    preparedLoadId.completeExceptionally(failure);
+  }
+}

@@ -1,0 +1,87 @@
+package org.nunatak.gateway.bulk;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.Span;
+import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.runtime.StoreException;
+
+/** The {@link BulkCommits} of a node. */
+public final class BulkCommitService implements BulkCommits {
+  private final GatewayContext context;
+  private final StagingClient staging;
+  private final LoadRequests requests;
+
+  public BulkCommitService(GatewayContext context, RangeReader reader, Committer committer) {
+    this.context = context;
+    staging = new StagingClient(context);
+    requests = new LoadRequests(context, reader, committer, staging);
+  }
+
+  @Override
+  public BulkCommit beginLoad(List<KeySample> samples, Duration outageTimeout) {
+    BulkCommit commit = new BulkCommit(context, requests);
+    commit.beginLoad(samples, outageTimeout);
+    return commit;
+  }
+
+  @Override
+  public BulkCommit resumeLoad(long loadId) {
+    BulkCommit commit = new BulkCommit(context, requests);
+    commit.resumeLoad(loadId);
+    return commit;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitRanges(long loadId) {
+    return context
+        .retrier()
+        .retryAsync(RetryPolicy.BULK, () -> requests.prepareRanges(loadId, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Receipt> stageSegment(long loadId, Span span, byte[] data) {
+    long segmentId = context.environment().getRandom().nextLong(Long.MAX_VALUE);
+    ReplicaMethods.Segment segment =
+        new ReplicaMethods.Segment(loadId, segmentId, span.keyspace().getOrder(), data);
+    Set<Long> storingNodeIds = new ConcurrentSkipListSet<>();
+    return context
+        .retrier()
+        .retryAsync(RetryPolicy.BULK, () -> stageOnReplicas(segment, span, storingNodeIds));
+  }
+
+  /** Sends {@code segment} to the replicas that are not yet in {@code storingNodeIds}. */
+  private CompletableFuture<Receipt> stageOnReplicas(
+      ReplicaMethods.Segment segment, Span span, Set<Long> storingNodeIds) {
+    List<Range> ranges = context.getState().getRangeMap().findRanges(span);
+    return Futures.collect(
+            ranges.stream()
+                .flatMap(range -> range.getReplicas().stream())
+                .distinct()
+                .filter(nodeId -> !storingNodeIds.contains(nodeId))
+                .map(nodeId ->
+                    staging
+                        .stageSegment(nodeId, segment)
+                        .thenApply(isStored -> isStored && storingNodeIds.add(nodeId)))
+                .toList())
+        .thenApply(_ -> {
+          if (!ranges.stream().allMatch(range -> range.hasMajority(storingNodeIds::contains))) {
+            throw new StoreException(
+                StoreException.Code.UNAVAILABLE,
+                "a majority of the replicas of a %s range is unreachable"
+                    .formatted(span.keyspace()));
+          }
+          return new Receipt(segment.segmentId(), span, List.copyOf(storingNodeIds));
+        });
+  }
+}

@@ -1,0 +1,58 @@
+package org.nunatak.gateway.bulk;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.ChangeScope;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.Span;
+
+/**
+ * Commits any number of rows atomically through staged segments. Thread-safe. Any node can make any
+ * call for a load, and a load outlives the node that began it.
+ */
+public interface BulkCommits {
+  /** The nodes that stored a segment. The publishing node needs the receipts of all segments. */
+  record Receipt(long segmentId, Span span, List<Long> nodeIds) {}
+
+  /**
+   * The condition under which a load with retractions commits.
+   *
+   * @param baseSnapshot the snapshot since which the retracted statements must be unchanged
+   * @param scope includes the graph and predicate of every retracted statement
+   * @param isReplacement whether every retracted statement is present at {@code baseSnapshot}, so
+   *     that one that the load also adds needs no new version
+   */
+  record RetractionCheck(long baseSnapshot, ChangeScope scope, boolean isReplacement) {
+    /** Returns the condition for the retractions of both. */
+    public RetractionCheck combineWith(RetractionCheck other) {
+      long[] slotBits = scope.slotBits().clone();
+      Arrays.setAll(slotBits, index -> slotBits[index] | other.scope.slotBits()[index]);
+      return new RetractionCheck(
+          Math.min(baseSnapshot, other.baseSnapshot),
+          new ChangeScope(slotBits),
+          isReplacement && other.isReplacement);
+    }
+  }
+
+  /**
+   * Begins a load, and pre-splits and scatters ranges for the sampled data.
+   *
+   * @param outageTimeout how long to wait for a cluster that refuses to begin it
+   */
+  BulkCommit beginLoad(List<KeySample> samples, Duration outageTimeout);
+
+  /** Drives a load whose ID another {@link BulkCommit}, on any node, has returned. */
+  BulkCommit resumeLoad(long loadId);
+
+  /** Waits until this node knows the ranges of a load that another node has begun. */
+  CompletableFuture<Void> awaitRanges(long loadId);
+
+  /**
+   * Stores an encoded segment, whose keys are all in {@code span}, on a majority or more of the
+   * replicas of that span. Segments should end at the range boundaries of {@code
+   * Gateway.getClusterState}.
+   */
+  CompletableFuture<Receipt> stageSegment(long loadId, Span span, byte[] data);
+}

@@ -1,0 +1,205 @@
+package org.nunatak.gateway.bulk;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.gateway.commit.CollisionFinder;
+import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.Key;
+
+/** One attempt at each step of a {@link BulkCommit}. All are harmless to repeat, on any node. */
+final class LoadRequests {
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PREPARATION_POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofMinutes(10);
+  private static final int COLLISION_ATTEMPTS_PER_NODE = 5;
+
+  /** Asks for a statement that a sealed load retracts and that has changed after a timestamp. */
+  record CollisionQuery(long loadId, long afterTimestamp) {}
+
+  private final GatewayContext context;
+  private final Committer committer;
+  private final StagingClient staging;
+  private final RangeReader.Operation<CollisionQuery, CollisionFinder.Changes> collisionRead;
+
+  LoadRequests(
+      GatewayContext context, RangeReader reader, Committer committer, StagingClient staging) {
+    this.context = context;
+    this.committer = committer;
+    this.staging = staging;
+    collisionRead =
+        reader.register(
+            RpcMethod.ofBulk(
+                "load.findCollision", CollisionQuery.class, CollisionFinder.Changes.class),
+            context.environment().getBackgroundExecutor(),
+            this::findLocalCollision);
+  }
+
+  CompletableFuture<Long> beginLoad() {
+    return context.leader().call(LeaderMethods.BEGIN_LOAD, Empty.INSTANCE, CONTROL_TIMEOUT);
+  }
+
+  /** Fails with {@code CANCELLED} if the load is not open. */
+  CompletableFuture<Void> keepLoadAlive(long loadId) {
+    return context
+        .leader()
+        .call(LeaderMethods.KEEP_LOAD_ALIVE, loadId, CONTROL_TIMEOUT)
+        .thenAccept(_ -> {});
+  }
+
+  CompletableFuture<Void> prepareRanges(long loadId, List<KeySample> samples) {
+    return context
+        .leader()
+        .call(
+            LeaderMethods.PREPARE_LOAD,
+            new LeaderMethods.LoadSamples(
+                loadId, context.environment().getRandom().nextLong(), samples),
+            PREPARATION_TIMEOUT.multipliedBy(3),
+            PREPARATION_POLL_INTERVAL)
+        .thenCompose(position ->
+            Futures.waitAtMost(
+                context.loop(), context.replica().waitForApplied(position), CONTROL_TIMEOUT));
+  }
+
+  CompletableFuture<Long> publishLoad(
+      long loadId,
+      List<Receipt> receipts,
+      @Nullable RetractionCheck check,
+      @Nullable IdempotencyKey key,
+      String user) {
+    return new LoadSealer(
+            staging,
+            context.getState().getRangeMap(),
+            loadId,
+            receipts,
+            check != null && check.isReplacement())
+        .sealLoad()
+        .thenCompose(spans -> {
+          LogRecord.Publish record =
+              new LogRecord.Publish(getTransactionId(loadId, key), loadId, spans);
+          return context
+              .getCopies()
+              .announceLoad(record)
+              .thenCompose(_ ->
+                  committer.commit(
+                      new Committer.Request(
+                          record,
+                          key == null ? null : key.binding(),
+                          user,
+                          check == null ? 0 : check.baseSnapshot(),
+                          check == null ? null : check.scope(),
+                          (after, through) -> findCollisions(record, after, through)),
+                      PUBLISH_TIMEOUT));
+        });
+  }
+
+  /**
+   * Returns the timestamp of a closed load, or fails with {@code CANCELLED} if it has none. The
+   * leader refuses if it may have forgotten an outcome after {@code earliestPosition}.
+   */
+  CompletableFuture<Long> findOutcome(
+      long loadId, @Nullable IdempotencyKey key, long earliestPosition) {
+    // Publishing a closed load changes nothing.
+    LogRecord.Publish record =
+        new LogRecord.Publish(getTransactionId(loadId, key), loadId, List.of());
+    return context
+        .leader()
+        .call(
+            LeaderMethods.SUBMIT,
+            new Submission(
+                record,
+                key == null ? null : key.binding(),
+                Attribution.NO_USER,
+                earliestPosition,
+                0,
+                null),
+            CONTROL_TIMEOUT)
+        .thenApply(committer::getTimestamp);
+  }
+
+  /** Without a client key, the load itself identifies the commit. */
+  private static TransactionId getTransactionId(long loadId, @Nullable IdempotencyKey key) {
+    return TransactionId.ofIdempotencyKey(key != null ? key.value() : "\0load " + loadId);
+  }
+
+  /** Aborts the load, unless it is published. */
+  CompletableFuture<Void> abortLoad(long loadId) {
+    return context
+        .leader()
+        .call(LeaderMethods.ABORT_LOAD, loadId, CONTROL_TIMEOUT)
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<List<Key>> findCollisions(
+      LogRecord.Publish publish, long afterTimestamp, long throughTimestamp) {
+    CollisionQuery query = new CollisionQuery(publish.loadId(), afterTimestamp);
+    return Futures.collect(
+            publish.spans().stream()
+                .filter(staged -> staged.span().keyspace() == Keyspace.SPO)
+                .map(staged -> findCollision(staged, query, throughTimestamp, 0))
+                .toList())
+        .thenApply(
+            results -> results.stream().flatMap(changes -> changes.keys().stream()).toList());
+  }
+
+  /** Asks the nodes that have all segments of the span, in turn, until one answers. */
+  private CompletableFuture<CollisionFinder.Changes> findCollision(
+      LogRecord.StagedSpan staged, CollisionQuery query, long snapshot, int attemptCount) {
+    List<Peer> peers =
+        context.getState().getNodes().stream()
+            .filter(node -> staged.nodeIds().contains(node.getNodeId()))
+            .filter(node -> !context.leaderTracker().isSuspected(node.getNodeId()))
+            .map(NodeInfo::peer)
+            .toList();
+    if (attemptCount >= COLLISION_ATTEMPTS_PER_NODE * peers.size()) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.UNAVAILABLE, "no replica can validate load " + query.loadId()));
+    }
+    Peer peer = peers.get(attemptCount % peers.size());
+    return collisionRead
+        .readFrom(peer, snapshot, List.of(staged.span()), query, PREPARATION_TIMEOUT)
+        .exceptionallyCompose(error ->
+            StoreException.from(error).getCode() == StoreException.Code.SNAPSHOT_COLLECTED
+                ? CompletableFuture.failedFuture(error)
+                : findCollision(staged, query, snapshot, attemptCount + 1));
+  }
+
+  private CollisionFinder.Changes findLocalCollision(
+      LocalRead read, List<Span> spans, CollisionQuery query) {
+    Span span = spans.getFirst();
+    Key key =
+        context
+            .replica()
+            .findCollision(
+                query.loadId(), span.interval(), query.afterTimestamp(), read.getTimestamp());
+    // The store was read after the view was opened, so its coverage is checked again.
+    context.getState().checkReadable(query.afterTimestamp());
+    if (!context.replica().getServedSpans().contains(span)) {
+      throw new StoreException(StoreException.Code.WRONG_NODE, "the range moved during the read");
+    }
+    return new CollisionFinder.Changes(key == null ? List.of() : List.of(key));
+  }
+}

@@ -1,0 +1,226 @@
+package org.nunatak.gateway.bulk;
+
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.RangeMap;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.StagedSegments;
+
+/**
+ * One attempt to seal a load on its replicas. It asks them what they have and first copies the
+ * segments that one has missed from another, so a load outlasts any sequence of failures that
+ * leaves one copy of each segment.
+ */
+final class LoadSealer {
+  /** The segments of the load that overlap a range. */
+  private record RangeSegments(Range range, List<Receipt> receipts) {}
+
+  /** What a node has. Each set is changed only by the sequence of copies to its node. */
+  private record Inventory(StagedSegments listed, LongSet segmentIds) {
+    Inventory(StagedSegments listed) {
+      this(listed, new LongAVLTreeSet(listed.segmentIds()));
+    }
+  }
+
+  private final StagingClient staging;
+  private final RangeMap rangeMap;
+  private final long loadId;
+  private final List<Receipt> receipts;
+  private final boolean isReplacement;
+  private final Map<Span, RangeSegments> segmentsByRange = new TreeMap<>(Span.START_ORDER);
+  private final Map<Long, Inventory> inventoriesByNode = new ConcurrentSkipListMap<>();
+  private final LongSet segmentIds = new LongAVLTreeSet();
+
+  LoadSealer(
+      StagingClient staging,
+      RangeMap rangeMap,
+      long loadId,
+      List<Receipt> receipts,
+      boolean isReplacement) {
+    this.isReplacement = isReplacement;
+    this.staging = staging;
+    this.loadId = loadId;
+    this.receipts = receipts;
+    this.rangeMap = rangeMap;
+  }
+
+  private void groupReceipts() {
+    for (Receipt receipt : receipts) {
+      segmentIds.add(receipt.segmentId());
+      for (Range range : rangeMap.findRanges(receipt.span())) {
+        segmentsByRange
+            .computeIfAbsent(range.span(), _ -> new RangeSegments(range, new ArrayList<>()))
+            .receipts
+            .add(receipt);
+      }
+    }
+  }
+
+  /** Returns, for each range that the load changes, the nodes that have sealed all its segments. */
+  CompletableFuture<List<LogRecord.StagedSpan>> sealLoad() {
+    // A large load has too many receipts to process on a thread that serves requests.
+    Executor executor = staging.getBackgroundExecutor();
+    return CompletableFuture.runAsync(this::groupReceipts, executor)
+        .thenCompose(_ -> listAllSegments())
+        .thenComposeAsync(
+            _ ->
+                Futures.collect(
+                    inventoriesByNode.keySet().stream().map(this::copyMissingSegments).toList()),
+            executor)
+        // A sealed node gives away no segments, so none is sealed while others may need them.
+        .thenComposeAsync(_ -> isStagedOnMajorities() ? sealNodes() : forgetNodes(), executor)
+        .thenApplyAsync(
+            _ ->
+                segmentsByRange.values().stream()
+                    .map(segments ->
+                        new LogRecord.StagedSpan(
+                            segments.range.span(), findCompleteNodes(segments)))
+                    .toList(),
+            executor);
+  }
+
+  private CompletableFuture<List<Void>> listAllSegments() {
+    Set<Long> nodeIds = new TreeSet<>();
+    receipts.forEach(receipt -> nodeIds.addAll(receipt.nodeIds()));
+    segmentsByRange.values().forEach(segments -> nodeIds.addAll(segments.range.getReplicas()));
+    return Futures.collect(nodeIds.stream().map(this::listSegments).toList());
+  }
+
+  private CompletableFuture<Void> listSegments(long nodeId) {
+    return staging
+        .listSegments(nodeId, loadId)
+        .thenAccept(response ->
+            response.ifPresent(listed -> inventoriesByNode.put(nodeId, new Inventory(listed))));
+  }
+
+  /** Copies one segment at a time, and stops at the first that {@code nodeId} does not get. */
+  private CompletableFuture<Boolean> copyMissingSegments(long nodeId) {
+    Inventory inventory = inventoriesByNode.get(nodeId);
+    if (inventory == null || inventory.listed.isSealed()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    List<Receipt> missingReceipts =
+        segmentsByRange.values().stream()
+            .filter(segments -> segments.range.isStoredOn(nodeId))
+            .flatMap(segments -> segments.receipts.stream())
+            .filter(receipt -> !inventory.segmentIds.contains(receipt.segmentId()))
+            .distinct()
+            .toList();
+    CompletableFuture<Boolean> isCopied = CompletableFuture.completedFuture(true);
+    for (Receipt receipt : missingReceipts) {
+      List<Long> sourceIds = findSources(receipt.segmentId());
+      if (!sourceIds.isEmpty()) {
+        isCopied =
+            isCopied.thenCompose(mayContinue ->
+                mayContinue
+                    ? copySegment(receipt, sourceIds, nodeId)
+                        .thenApply(
+                            isStored -> isStored && inventory.segmentIds.add(receipt.segmentId()))
+                    : CompletableFuture.completedFuture(false));
+      }
+    }
+    return isCopied;
+  }
+
+  private List<Long> findSources(long segmentId) {
+    return inventoriesByNode.entrySet().stream()
+        .filter(entry ->
+            !entry.getValue().listed.isSealed() && entry.getValue().listed.hasSegment(segmentId))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> copySegment(
+      Receipt receipt, List<Long> sourceIds, long targetId) {
+    if (sourceIds.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return staging
+        .readSegment(
+            sourceIds.getFirst(), new ReplicaMethods.SegmentName(loadId, receipt.segmentId()))
+        .thenCompose(data ->
+            data.isEmpty()
+                ? copySegment(receipt, sourceIds.subList(1, sourceIds.size()), targetId)
+                : staging.stageSegment(
+                    targetId,
+                    new ReplicaMethods.Segment(
+                        loadId,
+                        receipt.segmentId(),
+                        receipt.span().keyspace().getOrder(),
+                        data.get())));
+  }
+
+  private boolean isStagedOnMajorities() {
+    return segmentsByRange.values().stream()
+        .allMatch(segments -> segments.range.hasMajority(findCompleteNodes(segments)::contains));
+  }
+
+  private List<Long> findCompleteNodes(RangeSegments segments) {
+    return inventoriesByNode.entrySet().stream()
+        .filter(entry ->
+            segments.receipts.stream()
+                .allMatch(receipt -> entry.getValue().segmentIds.contains(receipt.segmentId())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Keeps only the inventories of the nodes that seal the load. */
+  private CompletableFuture<Void> sealNodes() {
+    List<CompletableFuture<Void>> seals = new ArrayList<>();
+    inventoriesByNode.forEach((nodeId, inventory) -> {
+      // Abandoned attempts have left segments without a receipt, which must not be published.
+      long[] sealedIds = inventory.segmentIds.longStream().filter(segmentIds::contains).toArray();
+      if (sealedIds.length > 0) {
+        seals.add(
+            staging
+                .sealLoad(
+                    nodeId,
+                    new ReplicaMethods.Seal(
+                        loadId, sealedIds, isReplacement ? describeReplacement(inventory) : null))
+                .thenAccept(isSealed -> {
+                  if (!isSealed) {
+                    inventoriesByNode.remove(nodeId);
+                  }
+                }));
+      }
+    });
+    return Futures.collect(seals).thenAccept(_ -> {});
+  }
+
+  /** Depends only on the node's segments, so that every attempt describes it alike. */
+  private Replacement describeReplacement(Inventory inventory) {
+    List<Span> heldSpans = new ArrayList<>();
+    List<Span> missingSpans = new ArrayList<>();
+    for (Receipt receipt : receipts) {
+      (inventory.segmentIds.contains(receipt.segmentId()) ? heldSpans : missingSpans)
+          .add(receipt.span());
+    }
+    return new Replacement(
+        SpanSet.of(heldSpans).intersect(SpanSet.of(missingSpans)).stream()
+            .map(
+                span -> new Replacement.IncompleteKeys(span.keyspace().getOrder(), span.interval()))
+            .toList());
+  }
+
+  /** The leader then refuses the publication, or answers that it has already happened. */
+  private CompletableFuture<Void> forgetNodes() {
+    inventoriesByNode.clear();
+    return CompletableFuture.completedFuture(null);
+  }
+}

@@ -1,0 +1,104 @@
+package org.nunatak.gateway.bulk;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.staging.StagedSegments;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends staging requests to replicas. It does not wait for a node that the leader suspects, since
+ * {@link LoadSealer} later copies what that node has missed.
+ */
+final class StagingClient {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StagingClient.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A node that misses the seal copies its whole ranges afterwards, so a pause is waited out. */
+  private static final RetryPolicy SEAL_RETRY_POLICY =
+      RetryPolicy.BULK.withOutageTimeout(Duration.ofSeconds(5));
+
+  private final GatewayContext context;
+
+  StagingClient(GatewayContext context) {
+    this.context = context;
+  }
+
+  Executor getBackgroundExecutor() {
+    return context.environment().getBackgroundExecutor();
+  }
+
+  /** Returns whether the node has stored the segment. Fails if the load is not open. */
+  CompletableFuture<Boolean> stageSegment(long nodeId, ReplicaMethods.Segment segment) {
+    return callNode(nodeId, ReplicaMethods.STAGE_SEGMENT, segment)
+        .thenApply(_ -> true)
+        .exceptionally(error -> {
+          StoreException failure = StoreException.from(error);
+          if (failure.getCode() == StoreException.Code.CANCELLED) {
+            throw failure;
+          }
+          logFailure(nodeId, ReplicaMethods.STAGE_SEGMENT, failure);
+          return false;
+        });
+  }
+
+  CompletableFuture<Optional<StagedSegments>> listSegments(long nodeId, long loadId) {
+    return tryCall(nodeId, ReplicaMethods.LIST_SEGMENTS, loadId);
+  }
+
+  CompletableFuture<Optional<byte[]>> readSegment(long nodeId, ReplicaMethods.SegmentName name) {
+    return tryCall(nodeId, ReplicaMethods.READ_SEGMENT, name);
+  }
+
+  /** Returns whether the node has sealed the load. */
+  CompletableFuture<Boolean> sealLoad(long nodeId, ReplicaMethods.Seal seal) {
+    CompletableFuture<Boolean> poll =
+        context
+            .retrier()
+            .retryAsync(SEAL_RETRY_POLICY, () -> callNode(nodeId, ReplicaMethods.SEAL_LOAD, seal));
+    return toOptional(nodeId, ReplicaMethods.SEAL_LOAD, poll)
+        .thenCompose(isSealed ->
+            isSealed.orElse(true)
+                ? CompletableFuture.completedFuture(isSealed.isPresent())
+                : sealLoad(nodeId, seal));
+  }
+
+  private <Q, R> CompletableFuture<Optional<R>> tryCall(
+      long nodeId, RpcMethod<Q, R> method, Q request) {
+    return toOptional(nodeId, method, callNode(nodeId, method, request));
+  }
+
+  private <R> CompletableFuture<Optional<R>> toOptional(
+      long nodeId, RpcMethod<?, R> method, CompletableFuture<R> response) {
+    return response
+        .thenApply(Optional::of)
+        .exceptionally(error -> {
+          logFailure(nodeId, method, StoreException.from(error));
+          return Optional.empty();
+        });
+  }
+
+  private void logFailure(long nodeId, RpcMethod<?, ?> method, StoreException failure) {
+    if (!failure.isTransient()) {
+      LOGGER.warn("node {} failed {}: {}", nodeId, method.name(), failure.getMessage());
+    }
+  }
+
+  private <Q, R> CompletableFuture<R> callNode(long nodeId, RpcMethod<Q, R> method, Q request) {
+    NodeInfo node = context.getState().findNode(nodeId);
+    if (node == null || node.state() == NodeInfo.State.LOST) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.UNAVAILABLE, "node %d is unreachable".formatted(nodeId)));
+    }
+    return context.peers().callUnlessSuspected(node.peer(), method, request, CALL_TIMEOUT);
+  }
+}

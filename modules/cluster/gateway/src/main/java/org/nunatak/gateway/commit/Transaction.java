@@ -1,0 +1,39 @@
+package org.nunatak.gateway.commit;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.term.TermBatch;
+
+/**
+ * The changes of one update request, as quads of term IDs. A quad in both arrays is checked for a
+ * collision like any retraction, and then added.
+ *
+ * @param idempotencyKey the client's key, under which the first outcome is returned again
+ * @param baseSnapshot the snapshot since which the retracted statements must be unchanged, or
+ *     {@link #CURRENT_SNAPSHOT}; unused if there are none
+ * @param terms the terms for which the quads hold {@link Placeholders}; they may repeat
+ */
+public record Transaction(
+    @Nullable IdempotencyKey idempotencyKey,
+    String user,
+    long baseSnapshot,
+    long[] adds,
+    long[] retractions,
+    TermBatch terms) {
+
+  /** The most quads in a transaction. Larger changes go through {@code BulkCommits}. */
+  public static final int QUAD_LIMIT = 50_000;
+
+  /**
+   * The base of a transaction that has read nothing. No commit that was acknowledged before it
+   * began can abort it.
+   */
+  public static final long CURRENT_SNAPSHOT = -1;
+
+  /** Creates a transaction without a user or placeholders. */
+  public Transaction(
+      @Nullable IdempotencyKey idempotencyKey, long baseSnapshot, long[] adds, long[] retractions) {
+    this(idempotencyKey, Attribution.NO_USER, baseSnapshot, adds, retractions, TermBatch.EMPTY);
+  }
+}

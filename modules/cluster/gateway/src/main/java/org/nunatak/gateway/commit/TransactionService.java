@@ -1,0 +1,210 @@
+package org.nunatak.gateway.commit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.dictionary.ClusterTermResolver;
+import org.nunatak.gateway.dictionary.NewTermFinder;
+import org.nunatak.gateway.dictionary.PartialEncoding;
+import org.nunatak.gateway.dictionary.TermEncoder;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.RequestBinding;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.CommitTimer;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+
+/**
+ * Commits transactions that travel in the log. Most take one request to the leader, which carries
+ * their new terms and needs no snapshot (journal/one-trip-commits.md).
+ */
+public final class TransactionService {
+
+  private final GatewayContext context;
+  private final SnapshotService snapshots;
+  private final TermEncoder encoder;
+  private final NewTermFinder newTermFinder;
+  private final CollisionFinder collisionFinder;
+  private final Committer committer;
+  private final CommitWindow window;
+
+  public TransactionService(
+      GatewayContext context,
+      RangeReader reader,
+      SnapshotService snapshots,
+      ClusterTermResolver resolver,
+      Committer committer) {
+    this.context = context;
+    this.snapshots = snapshots;
+    this.committer = committer;
+    encoder = resolver.getEncoder();
+    newTermFinder = encoder.getNewTermFinder();
+    collisionFinder = new CollisionFinder(context, reader);
+    window =
+        new CommitWindow(context.loop()::getNanoTime, () -> context.getState().getNodes().size());
+    expirePermits();
+  }
+
+  public CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
+    int quadCount =
+        (transaction.adds().length + transaction.retractions().length) / IndexOrder.COLUMN_COUNT;
+    checkArgument(
+        quadCount <= Transaction.QUAD_LIMIT,
+        "the transaction has %s quads, more than %s",
+        quadCount,
+        Transaction.QUAD_LIMIT);
+    long startNanos = context.loop().getNanoTime();
+    CommitWindow.Permit permit = window.requestPermit(timeout);
+    // A later grant comes on the control thread, which must not read the lexicon.
+    Executor executor =
+        permit.grant.isDone() ? Runnable::run : context.environment().getIoExecutor();
+    return permit
+        .grant
+        .thenComposeAsync(_ -> startCommit(transaction, startNanos, timeout), executor)
+        .whenComplete((_, failure) -> window.releasePermit(permit, failure == null));
+  }
+
+  private void expirePermits() {
+    context.loop().schedule(CommitWindow.TARGET_DELAY, this::expirePermits);
+    window.expirePermits();
+  }
+
+  private CompletableFuture<Long> startCommit(
+      Transaction transaction, long startNanos, Duration timeout) {
+    return encoder
+        .encodeKnownTerms(transaction.terms())
+        .thenCompose(
+            encoding -> new RunningCommit(transaction, encoding, startNanos, timeout).start());
+  }
+
+  /** The attempts of one transaction. */
+  private final class RunningCommit {
+    private final TransactionId id;
+    private final @Nullable RequestBinding binding;
+    private final String user;
+    private final long baseSnapshot;
+
+    /** The terms for which {@link #adds} and {@link #retractions} hold placeholders. */
+    private final TermBatch unknownTerms;
+
+    private final long[] adds;
+    private final long[] retractions;
+    private final long startNanos;
+    private final Duration timeout;
+
+    RunningCommit(
+        Transaction transaction, PartialEncoding encoding, long startNanos, Duration timeout) {
+      IdempotencyKey key = transaction.idempotencyKey();
+      id = context.createTransactionId(key);
+      binding = key == null ? null : key.binding();
+      user = transaction.user();
+      baseSnapshot = transaction.baseSnapshot();
+      unknownTerms = encoding.unknownTerms();
+      adds = Placeholders.resolve(transaction.adds(), encoding.ids());
+      retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
+      this.startNanos = startNanos;
+      this.timeout = timeout;
+    }
+
+    CompletableFuture<Long> start() {
+      CommitTimer timer = context.environment().getCommitTimer();
+      return newTermFinder
+          .findCommitTerms(unknownTerms)
+          .thenCompose(lookup -> {
+            long submissionNanos = context.loop().getNanoTime();
+            timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
+            return submitRecord(lookup)
+                .whenComplete((_, _) ->
+                    timer.recordPhase(
+                        CommitTimer.Phase.SUBMISSION,
+                        context.loop().getNanoTime() - submissionNanos));
+          });
+    }
+
+    private CompletableFuture<Long> repeatLookup(long position) {
+      newTermFinder.recordRefusal(position);
+      return lookUpTerms(position).thenCompose(this::submitRecord);
+    }
+
+    private CompletableFuture<Long> submitRecord(NewTermFinder.Result lookup) {
+      // Retractions that are unchanged since any committed position are so since later ones too.
+      long validatedPosition =
+          baseSnapshot == Transaction.CURRENT_SNAPSHOT
+              ? Math.max(
+                  context.leaderTracker().getKnownSnapshot(),
+                  context.replica().getAppliedPosition())
+              : baseSnapshot;
+      return context
+          .leader()
+          .submit(
+              createRecord(lookup.ids()),
+              binding,
+              user,
+              validatedPosition,
+              lookup.newTerms(),
+              getRemainingTime())
+          .thenCompose(result ->
+              switch (result) {
+                case Submission.LookupRequired(long position) -> repeatLookup(position);
+                case Submission.ValidationRequired(long position) ->
+                    lookUpTerms(position)
+                        .thenCompose(found -> {
+                          checkState(
+                              found.newTerms() == null,
+                              "a term that was minted by position %s has no ID",
+                              position);
+                          return validateRecord(createRecord(found.ids()), position);
+                        });
+                default -> CompletableFuture.completedFuture(committer.getTimestamp(result));
+              });
+    }
+
+    /** Only an abort needs the current snapshot, which excludes all earlier acknowledgements. */
+    private CompletableFuture<Long> validateRecord(LogRecord.Commit record, long position) {
+      if (baseSnapshot != Transaction.CURRENT_SNAPSHOT) {
+        return validateRecord(record, baseSnapshot, position);
+      }
+      return snapshots
+          .openSnapshot(getRemainingTime())
+          .thenCompose(snapshot ->
+              validateRecord(record, snapshot.getTimestamp(), position)
+                  .whenComplete((_, _) -> snapshot.close()));
+    }
+
+    private CompletableFuture<Long> validateRecord(
+        LogRecord.Commit record, long afterTimestamp, long position) {
+      Committer.Validator validator =
+          (after, through) ->
+              collisionFinder.findCollisions(record.retractions(), after, through, timeout);
+      return committer.validateAndCommit(
+          new Committer.Request(record, binding, user, afterTimestamp, null, validator),
+          position,
+          getRemainingTime());
+    }
+
+    private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
+      return context
+          .waitForAppliedOrTimeout(position)
+          .thenCompose(_ -> newTermFinder.findNewTerms(unknownTerms, position, SearchStarts.NONE));
+    }
+
+    private LogRecord.Commit createRecord(long[] ids) {
+      return new LogRecord.Commit(id, adds, retractions).resolvePlaceholders(ids);
+    }
+
+    private Duration getRemainingTime() {
+      return timeout.minusNanos(context.loop().getNanoTime() - startNanos);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Submits transactions, and validates their retractions. */
+package org.nunatak.gateway.commit;

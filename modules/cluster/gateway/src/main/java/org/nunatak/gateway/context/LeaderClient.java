@@ -1,0 +1,301 @@
+package org.nunatak.gateway.context;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Backoff;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.RelayMethods;
+import org.nunatak.protocol.RequestBinding;
+import org.nunatak.protocol.Retrier;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.Submission;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+
+/** Sends requests to the current leader, and again after a change of leader. Thread-safe. */
+public final class LeaderClient {
+  private static final Duration SCAN_INTERVAL = Duration.ofMillis(10);
+
+  /** How long a request that may have been ordered waits for a leader that can say so. */
+  private static final Duration UNCERTAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a request that the leader refuses is repeated. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
+
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final int TIMEOUT_FACTOR_LIMIT = 4;
+  private static final long NO_TERM = -1;
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final LeaderTracker leaderTracker;
+  private final Retrier retrier;
+
+  // Guarded by this, like the fields of each call.
+  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+  private boolean isScanScheduled;
+
+  public LeaderClient(
+      EventLoop loop, Transport transport, LeaderTracker leaderTracker, Retrier retrier) {
+    this.retrier = retrier;
+    this.loop = loop;
+    this.transport = transport;
+    this.leaderTracker = leaderTracker;
+    leaderTracker.addListener(_ -> scanCalls());
+  }
+
+  /** Sends a request that is harmless to repeat. */
+  public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return call(method, request, timeout, ATTEMPT_TIMEOUT);
+  }
+
+  /** Like the other form, for a request that the leader may hold for {@code attemptTimeout}. */
+  public <Q, R> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration timeout, Duration attemptTimeout) {
+    return start(new Call<>(method, null, _ -> request, false, timeout, attemptTimeout));
+  }
+
+  /** Submits a record. Fails with {@code UNAVAILABLE} only if it certainly was not ordered. */
+  public CompletableFuture<Submission.Result> submit(
+      LogRecord.Outcome record,
+      @Nullable RequestBinding binding,
+      String user,
+      long validatedPosition,
+      Submission.@Nullable Condition condition,
+      Duration timeout) {
+    boolean isBulk = condition instanceof Submission.StagedOn;
+    return start(
+        new Call<>(
+            isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
+            isBulk || !leaderTracker.relaysCommits() ? null : RelayMethods.FORWARD_SUBMISSION,
+            firstPosition ->
+                new Submission(record, binding, user, firstPosition, validatedPosition, condition),
+            true,
+            timeout,
+            ATTEMPT_TIMEOUT));
+  }
+
+  public static StoreException createPartitionedException() {
+    return new StoreException(
+        StoreException.Code.UNAVAILABLE, "this node cannot reach a majority of the cluster");
+  }
+
+  private <R> CompletableFuture<R> start(Call<?, R> call) {
+    synchronized (this) {
+      calls.add(call);
+      scheduleScan();
+    }
+    call.advance();
+    return call.future;
+  }
+
+  private synchronized void scheduleScan() {
+    if (!isScanScheduled && !calls.isEmpty()) {
+      isScanScheduled = true;
+      loop.schedule(
+          SCAN_INTERVAL,
+          () -> {
+            synchronized (this) {
+              isScanScheduled = false;
+            }
+            scanCalls();
+            scheduleScan();
+          });
+    }
+  }
+
+  private void scanCalls() {
+    List<Call<?, ?>> current;
+    synchronized (this) {
+      current = List.copyOf(calls);
+    }
+    current.forEach(Call::advance);
+  }
+
+  private final class Call<Q, R> {
+    final CompletableFuture<R> future = new CompletableFuture<>();
+    private final RpcMethod<Q, R> method;
+    private final @Nullable RpcMethod<Q, R> relayMethod;
+    private final LongFunction<Q> createRequest;
+    private final boolean isSubmission;
+    private final Deadline deadline;
+    private final Duration attemptTimeout;
+    private final long startNanos = loop.getNanoTime();
+
+    /** The attempts that are in flight or whose outcome is unknown. */
+    private int uncertainAttemptCount;
+
+    private int attemptNumber;
+    private long firstAttemptPosition;
+
+    /** The term of the leader that has the current attempt. A node may lead again after a crash. */
+    private long awaitedTerm = NO_TERM;
+
+    /** The relay that has the current attempt. Only the first attempt of a commit may use one. */
+    private @Nullable Peer awaitedRelay;
+
+    /** The delays after attempts failed in {@link #failedTerm}. A new leader is asked at once. */
+    private @Nullable Backoff backoff;
+
+    private long failedTerm = NO_TERM;
+    private long nextAttemptNanos;
+
+    private String lastProblem = "no leader is reachable";
+
+    Call(
+        RpcMethod<Q, R> method,
+        @Nullable RpcMethod<Q, R> relayMethod,
+        LongFunction<Q> createRequest,
+        boolean isSubmission,
+        Duration timeout,
+        Duration attemptTimeout) {
+      this.method = method;
+      this.relayMethod = relayMethod;
+      this.createRequest = createRequest;
+      this.isSubmission = isSubmission;
+      deadline = new Deadline(timeout, loop::getNanoTime);
+      this.attemptTimeout = attemptTimeout;
+    }
+
+    /** Gives up, starts an attempt, or keeps waiting for the current one. */
+    void advance() {
+      // In this order, a change of leader in between causes one more attempt instead of a wait.
+      long term = leaderTracker.getTerm();
+      Peer leader = leaderTracker.getLeader();
+      Peer responsiveRelay = relayMethod == null ? null : leaderTracker.getResponsiveRelay();
+      Peer relay;
+      StoreException failure;
+      int number;
+      long position;
+      Duration currentTimeout;
+      synchronized (LeaderClient.this) {
+        failure = findReasonToStop();
+        boolean isAwaited =
+            term == awaitedTerm && (awaitedRelay == null || awaitedRelay.equals(responsiveRelay));
+        boolean isDelayed = term == failedTerm && loop.getNanoTime() - nextAttemptNanos < 0;
+        if (!calls.contains(this)
+            || (failure == null && (leader == null || isAwaited || isDelayed))) {
+          return;
+        }
+        if (failure != null) {
+          calls.remove(this);
+        }
+        if (uncertainAttemptCount++ == 0) {
+          firstAttemptPosition = leaderTracker.getCommittedPosition();
+        }
+        awaitedTerm = term;
+        number = ++attemptNumber;
+        relay = number == 1 ? responsiveRelay : null;
+        awaitedRelay = relay;
+        position = firstAttemptPosition;
+        // Repeating a request at a fixed rate would keep an overloaded leader overloaded.
+        currentTimeout =
+            attemptTimeout.multipliedBy(Math.min(uncertainAttemptCount, TIMEOUT_FACTOR_LIMIT));
+      }
+      if (failure != null) {
+        future.completeExceptionally(failure);
+      } else {
+        transport
+            .call(
+                relay == null ? requireNonNull(leader) : relay,
+                relay == null ? method : requireNonNull(relayMethod),
+                createRequest.apply(position),
+                currentTimeout)
+            .whenComplete((response, error) -> handleResponse(number, response, error));
+      }
+    }
+
+    private @Nullable StoreException findReasonToStop() {
+
+      boolean isLeaderless =
+          mayBeOrdered()
+              ? leaderTracker.getSilenceNanos() > UNCERTAIN_TIMEOUT.toNanos()
+              : leaderTracker.isPartitioned();
+      if (!isLeaderless && !deadline.hasPassed()) {
+        return null;
+      }
+      if (mayBeOrdered()) {
+        return createUnknownOutcomeException();
+      }
+      return isLeaderless
+          ? createPartitionedException()
+          : new StoreException(StoreException.Code.TIMEOUT, "the deadline passed: " + lastProblem);
+    }
+
+    private void handleResponse(int number, R response, @Nullable Throwable error) {
+      if (error == null) {
+        synchronized (LeaderClient.this) {
+          calls.remove(this);
+        }
+        future.complete(response);
+        return;
+      }
+      StoreException failure = StoreException.from(error);
+      boolean isFinal;
+      synchronized (LeaderClient.this) {
+        lastProblem = String.valueOf(failure.getMessage());
+        if (number == attemptNumber) {
+          delayNextAttempt();
+        }
+        isFinal =
+            switch (failure.getCode()) {
+              case TIMEOUT -> false;
+              case WRONG_NODE -> {
+                uncertainAttemptCount--;
+                yield false;
+              }
+              case UNAVAILABLE -> {
+                uncertainAttemptCount--;
+                yield hasElapsed(mayBeOrdered() ? UNCERTAIN_TIMEOUT : REFUSAL_TIMEOUT);
+              }
+              default -> true;
+            };
+        if (failure.getCode() == StoreException.Code.UNAVAILABLE && mayBeOrdered()) {
+          failure = createUnknownOutcomeException();
+        }
+        if (isFinal) {
+
+          calls.remove(this);
+        }
+      }
+      if (isFinal) {
+        future.completeExceptionally(failure);
+      }
+    }
+
+    private void delayNextAttempt() {
+      if (backoff == null || failedTerm != awaitedTerm) {
+        backoff = retrier.startBackoff(RetryPolicy.INTERACTIVE);
+      }
+      failedTerm = awaitedTerm;
+      awaitedTerm = NO_TERM;
+      nextAttemptNanos = loop.getNanoTime() + backoff.reserveRetry().toNanos();
+    }
+
+    private boolean mayBeOrdered() {
+      return isSubmission && uncertainAttemptCount > 0;
+    }
+
+    private StoreException createUnknownOutcomeException() {
+      return new StoreException(
+          StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + lastProblem);
+    }
+
+    private boolean hasElapsed(Duration duration) {
+      return Duration.ofNanos(loop.getNanoTime() - startNanos).compareTo(duration) > 0;
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package org.nunatak.gateway.dictionary;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.PrefixSearch;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.Submission.NewTerms;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.replica.Replica;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/** Looks terms up, and describes the absent ones so that the leader can predict their IDs. */
+public final class NewTermFinder {
+  /**
+   * The outcome of a lookup.
+   *
+   * @param ids for each term, its ID or its placeholder in {@code newTerms}
+   * @param newTerms null if all terms exist
+   */
+  public record Result(long[] ids, @Nullable NewTerms newTerms) {}
+
+  /**
+   * A replica's answer as of {@code position} or later.
+   *
+   * @param values for each term, its ID or else the complement of the term count of its shard
+   */
+  record Lookup(long position, long[] values) {}
+
+  private final GatewayContext context;
+  private final MintedTermReader reader;
+  private final ShardTails tails;
+  private final ShardedRead<TermBatch, Lookup> lookupRead;
+
+  NewTermFinder(
+      GatewayContext context, RangeReader rangeReader, MintedTermReader reader, long tailBytes) {
+    this.context = context;
+    tails = new ShardTails(context, rangeReader, tailBytes);
+    this.reader = reader;
+    lookupRead =
+        new ShardedRead<>(
+            context,
+            rangeReader,
+            RpcMethod.of("lexicon.findNewTerms", TermBatch.class, Lookup.class),
+            (read, _, terms) ->
+                new Lookup(
+                    read.getTimestamp(), lookUpTerms(read.getLexicon(), terms, SearchStarts.NONE)));
+  }
+
+  /**
+   * Looks up the distinct minted {@code terms} of a commit, at a position that may be seconds old.
+   * The leader knows the terms that commits have minted since.
+   */
+  public CompletableFuture<Result> findCommitTerms(TermBatch terms) {
+    return findNewTerms(terms, RangeReader.ANY_SNAPSHOT, SearchStarts.NONE, true);
+  }
+
+  /** Records that the leader has refused a lookup, and asked for one at {@code position}. */
+  public void recordRefusal(long position) {
+    tails.expireBefore(position);
+  }
+
+  /**
+   * Looks up the distinct minted {@code terms} at {@code position} or later: in the local lexicon,
+   * whose search {@code starts} shortens, then in the cache, and then on the replicas.
+   */
+  public CompletableFuture<Result> findNewTerms(
+      TermBatch terms, long position, SearchStarts starts) {
+    return findNewTerms(terms, position, starts, false);
+  }
+
+  private CompletableFuture<Result> findNewTerms(
+      TermBatch terms, long position, SearchStarts starts, boolean usesTails) {
+    if (terms.getCount() == 0) {
+      return CompletableFuture.completedFuture(new Result(new long[0], null));
+    }
+    Replica replica = context.replica();
+    long appliedPosition = replica.getAppliedPosition();
+    SpanSet served = replica.getServedSpans();
+    long[] values = lookUpTerms(replica.getLexicon(), terms, starts);
+    // Even a shard that is not served holds only true mappings, so a hit needs no check.
+    SpanSet authoritative =
+        appliedPosition >= position && served == replica.getServedSpans() ? served : SpanSet.EMPTY;
+    if (authoritative.containsAll(Keyspace.LEXICON)) {
+      return CompletableFuture.completedFuture(
+          createResult(terms, new Lookup(appliedPosition, values)));
+    }
+    PrefixSearch prefixes = usesTails ? context.getCopies().searchPrefixes(terms) : null;
+    LongAccumulator lookupPosition = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    IntArrayList indexes = new IntArrayList();
+    IntArrayList shards = new IntArrayList();
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] > 0) {
+        continue;
+      }
+      int shard = TermShards.getShard(terms, index);
+      if (authoritative.containsShard(shard)) {
+        lookupPosition.accumulate(appliedPosition);
+        continue;
+      }
+      values[index] = reader.findCachedId(terms, index);
+      if (values[index] != TermIds.UNBOUND) {
+        continue;
+      }
+      if (prefixes != null) {
+        values[index] = findInCopies(terms, index, prefixes, lookupPosition::accumulate);
+      }
+      if (values[index] == TermIds.UNBOUND) {
+        indexes.add(index);
+        shards.add(shard);
+      }
+    }
+    CompletableFuture<Void> remoteLookup =
+        indexes.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : lookupRead.read(
+                indexes.toIntArray(),
+                shards.toIntArray(),
+                position,
+                selected -> TermShards.select(terms, selected),
+                (selected, part) -> {
+                  lookupPosition.accumulate(part.position());
+                  for (int element = 0; element < selected.length; element++) {
+                    values[selected[element]] = part.values()[element];
+                    if (part.values()[element] > 0) {
+                      reader.cacheId(terms, selected[element], part.values()[element]);
+                    }
+                  }
+                });
+    return remoteLookup.thenApply(
+        _ -> createResult(terms, new Lookup(lookupPosition.get(), values)));
+  }
+
+  /**
+   * Returns the {@link Lookup} value of the term at {@code index}, or 0 if only a replica can tell.
+   * For an absent term, {@code positionConsumer} receives the position at which it was absent.
+   */
+  private long findInCopies(
+      TermBatch terms, int index, PrefixSearch prefixes, LongConsumer positionConsumer) {
+    int shard = TermShards.getShard(terms, index);
+    ShardTail tail = tails.requestTail(shard);
+    if (prefixes.ids()[index] != TermIds.UNBOUND
+        || tail == null
+        || !tail.completesPrefix(prefixes.termCountByShard()[shard])) {
+      return prefixes.ids()[index];
+    }
+    long counter = tail.findIndex(ShardTail.computeHash(terms, index));
+    if (counter == ShardTail.NO_INDEX) {
+      positionConsumer.accept(tail.position());
+      return ~tail.endIndex();
+    }
+    long id = TermIds.createMintedId(terms.data()[terms.getStart(index)], counter, shard);
+    TermBatchBuilder recentTerm =
+        new TermBatchBuilder(1, terms.getEnd(index) - terms.getStart(index));
+    context.getCopies().copyRecentTerm(id, recentTerm);
+    recentTerm.finishTerm();
+    return terms.isEqual(index, recentTerm.buildView(), 0) ? id : TermIds.UNBOUND;
+  }
+
+  private static long[] lookUpTerms(Lexicon lexicon, TermBatch terms, SearchStarts starts) {
+    long[] values = lexicon.findIds(terms, starts);
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] == TermIds.UNBOUND) {
+        values[index] = ~lexicon.getTermCount(TermShards.getShard(terms, index));
+      }
+    }
+    return values;
+  }
+
+  private static Result createResult(TermBatch terms, Lookup lookup) {
+    long[] ids = lookup.values().clone();
+    IntArrayList absentIndexes = new IntArrayList(ids.length);
+    LongArrayList termCounts = new LongArrayList(ids.length);
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] < 0) {
+        termCounts.add(~ids[index]);
+        ids[index] = Placeholders.create(absentIndexes.size());
+        absentIndexes.add(index);
+      }
+    }
+    return new Result(
+        ids,
+        absentIndexes.isEmpty()
+            ? null
+            : new NewTerms(
+                TermShards.select(terms, absentIndexes.toIntArray()),
+                termCounts.toLongArray(),
+                lookup.position()));
+  }
+}

@@ -1,0 +1,181 @@
+package org.nunatak.gateway.dictionary;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.nunatak.gateway.cache.HotTermCache;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.IriTemplates;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/** Gives terms their IDs: inline, from a template, or minted. */
+public final class TermEncoder {
+  /** Most larger batches have too many unknown terms, and would be looked up twice. */
+  private static final int KNOWN_TERM_LIMIT = 1_024;
+
+  private final GatewayContext context;
+  private final MintedTermReader reader;
+  private final NewTermFinder finder;
+  private final TermMinter minter;
+  private final HotTermCache hotTerms = new HotTermCache();
+
+  TermEncoder(GatewayContext context, MintedTermReader reader, NewTermFinder finder) {
+    this.context = context;
+    this.finder = finder;
+    this.reader = reader;
+    minter = new TermMinter(context);
+  }
+
+  public NewTermFinder getNewTermFinder() {
+    return finder;
+  }
+
+  CompletableFuture<long[]> findIds(TermBatch terms, long snapshot) {
+    return encodeTerms(terms, minted -> reader.findIds(minted, snapshot));
+  }
+
+  CompletableFuture<long[]> internTerms(TermBatch terms) {
+    return encodeTerms(terms, this::internMintedTerms);
+  }
+
+  /** Interns {@code terms} only if the unknown ones are too many, or need a template. */
+  public CompletableFuture<PartialEncoding> encodeKnownTerms(TermBatch terms) {
+    if (terms.getCount() > KNOWN_TERM_LIMIT) {
+      return internCompletely(terms);
+    }
+    return encodeTerms(
+            terms,
+            minted ->
+                CompletableFuture.completedFuture(hotTerms.findIds(minted, reader::findKnownIds)))
+        .thenCompose(ids -> addPlaceholders(terms, ids));
+  }
+
+  private CompletableFuture<PartialEncoding> addPlaceholders(TermBatch terms, long[] ids) {
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == TermIds.UNBOUND
+          && IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index))
+              >= 0) {
+        return internCompletely(terms);
+      }
+    }
+    PartialEncoding encoding = PartialEncoding.addPlaceholders(terms, ids);
+    TermBatch unknownTerms = encoding.unknownTerms();
+    return TermMinter.isSmall(unknownTerms)
+            && unknownTerms.getCount() <= ShardedRead.SMALL_BATCH_SIZE
+        ? CompletableFuture.completedFuture(encoding)
+        : internCompletely(terms);
+  }
+
+  private CompletableFuture<PartialEncoding> internCompletely(TermBatch terms) {
+    return internTerms(terms).thenApply(ids -> new PartialEncoding(ids, TermBatch.EMPTY));
+  }
+
+  private static CompletableFuture<long[]> encodeTerms(
+      TermBatch terms, Function<TermBatch, CompletableFuture<long[]>> resolveMinted) {
+    byte[] data = terms.data();
+    long[] ids = new long[terms.getCount()];
+    int[] numberStarts = new int[ids.length];
+    IntArrayList indexes = new IntArrayList(ids.length);
+    TermBatchBuilder minted = new TermBatchBuilder(ids.length, terms.getStart(ids.length));
+    for (int index = 0; index < ids.length; index++) {
+      int start = terms.getStart(index);
+      int end = terms.getEnd(index);
+      ids[index] = InlineLiterals.encode(data, start, end);
+      if (ids[index] == TermIds.UNBOUND) {
+        indexes.add(index);
+        numberStarts[index] = IriTemplates.findNumberStart(data, start, end);
+        if (numberStarts[index] >= 0) {
+          IriTemplates.addTemplate(minted, data, start, numberStarts[index], end);
+        } else {
+          minted.addTerm(data, start, end);
+        }
+      }
+    }
+    if (indexes.isEmpty()) {
+      return CompletableFuture.completedFuture(ids);
+    }
+    return resolveMinted
+        .apply(minted.buildView())
+        .thenCompose(mintedIds -> {
+          IntArrayList untemplated = new IntArrayList();
+          for (int element = 0; element < mintedIds.length; element++) {
+            int index = indexes.getInt(element);
+            long id = mintedIds[element];
+            if (numberStarts[index] >= 0 && id != TermIds.UNBOUND) {
+              id = IriTemplates.createId(id, data, numberStarts[index], terms.getEnd(index));
+              if (id == TermIds.UNBOUND) {
+                untemplated.add(index);
+              }
+            }
+            ids[index] = id;
+          }
+          return untemplated.isEmpty()
+              ? CompletableFuture.completedFuture(ids)
+              : resolveInto(ids, terms, untemplated.toIntArray(), resolveMinted);
+        });
+  }
+
+  private CompletableFuture<long[]> internMintedTerms(TermBatch terms) {
+    PartialEncoding distinct = PartialEncoding.addPlaceholders(terms, new long[terms.getCount()]);
+    return internDistinctTerms(distinct.unknownTerms(), RangeReader.ANY_SNAPSHOT, SearchStarts.NONE)
+        .thenApply(ids -> Placeholders.resolve(distinct.ids(), ids));
+  }
+
+  /**
+   * Looks {@code terms} up at {@code position} or later, and mints the absent ones. The next lookup
+   * finds them all, unless the leader changed or a fingerprint collided.
+   */
+  private CompletableFuture<long[]> internDistinctTerms(
+      TermBatch terms, long position, SearchStarts knownStarts) {
+    // Long work must not run on the network thread or the apply loop that completes a wait.
+    Executor executor =
+        terms.getCount() > ShardedRead.SMALL_BATCH_SIZE
+            ? context.environment().getIoExecutor()
+            : Runnable::run;
+    Supplier<SearchStarts> shardEnds = context.replica().getLexicon().recordShardEnds();
+    return finder
+        .findNewTerms(terms, position, knownStarts)
+        .thenCompose(found -> {
+          Submission.NewTerms newTerms = found.newTerms();
+          if (newTerms == null) {
+            return CompletableFuture.completedFuture(found.ids());
+          }
+          SearchStarts starts = shardEnds.get();
+          return CompletableFuture.completedFuture(newTerms)
+              .thenComposeAsync(_ -> minter.mintTerms(newTerms, starts), executor)
+              .thenCompose(mintPosition ->
+                  context
+                      .waitForAppliedOrTimeout(mintPosition)
+                      .thenComposeAsync(
+                          _ -> internDistinctTerms(newTerms.terms(), mintPosition, starts),
+                          executor))
+              .thenApply(ids -> Placeholders.resolve(found.ids(), ids));
+        });
+  }
+
+  /** Resolves the terms at {@code indexes} and stores their IDs in {@code ids}. */
+  private static CompletableFuture<long[]> resolveInto(
+      long[] ids,
+      TermBatch terms,
+      int[] indexes,
+      Function<TermBatch, CompletableFuture<long[]>> resolve) {
+    return resolve
+        .apply(TermShards.select(terms, indexes))
+        .thenApply(resolvedIds -> {
+          for (int element = 0; element < indexes.length; element++) {
+            ids[indexes[element]] = resolvedIds[element];
+          }
+          return ids;
+        });
+  }
+}

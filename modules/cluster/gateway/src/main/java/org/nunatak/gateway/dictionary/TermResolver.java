@@ -1,0 +1,20 @@
+package org.nunatak.gateway.dictionary;
+
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.term.TermBatch;
+
+/** The non-blocking form of {@link TermDictionary}, with the same contracts. Thread-safe. */
+public interface TermResolver {
+  CompletableFuture<long[]> findIds(TermBatch terms, long snapshot);
+
+  /**
+   * Lets a later {@link #findIds} answer the present ones of {@code terms} at once. Never fails.
+   */
+  CompletableFuture<Void> prefetchIds(TermBatch terms);
+
+  CompletableFuture<long[]> internTerms(TermBatch terms);
+
+  CompletableFuture<TermBatch> getTerms(long[] ids, int count);
+
+  RowTerms getRowTerms();
+}

@@ -1,0 +1,62 @@
+package org.nunatak.gateway.read;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.nunatak.protocol.Span;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+
+/**
+ * Reads spans from their replicas at a snapshot, with one message per node. It chooses replicas,
+ * hedges, fails over and verifies that the replies cover every span exactly once. Thread-safe.
+ */
+public interface RangeReader {
+  /** The snapshot of a lexicon read that any filled replica may answer. */
+  long ANY_SNAPSHOT = -1;
+
+  /** Answers a read on a replica. It may run more than once, so it must have no side effects. */
+  @FunctionalInterface
+  interface Handler<Q, R> {
+    /**
+     * Answers for exactly {@code spans}, all of which {@code read} serves. A {@link StoreException}
+     * reaches the caller, except that {@code WRONG_NODE} and {@code UNAVAILABLE} fail over.
+     */
+    R handle(LocalRead read, List<Span> spans, Q request);
+  }
+
+  /** One node's reply and the spans that it covers. */
+  record Part<R>(List<Span> spans, R response) {}
+
+  /** A registered kind of read. Futures fail with a {@link StoreException}. */
+  interface Operation<Q, R> {
+    /**
+     * Reads {@code spans}, which are sorted and disjoint. They are cut at range boundaries and
+     * grouped by node; {@code createRequest} builds the request for one sorted group, on any thread
+     * and again for each retry. Parts are returned in no particular order.
+     */
+    CompletableFuture<List<Part<R>>> read(
+        long snapshot, List<Span> spans, Function<List<Span>, Q> createRequest, Duration timeout);
+
+    /** Reads {@code spans} from one given replica, with no failover. */
+    CompletableFuture<R> readFrom(
+        Peer replica, long snapshot, List<Span> spans, Q request, Duration timeout);
+  }
+
+  /**
+   * Registers a kind of read; every node must do so at startup. A read that is not {@link
+   * RpcMethod#isBulk} is expected to be short and is hedged after a few milliseconds; a bulk one is
+   * repeated elsewhere only if its node fails or does not answer a ping.
+   */
+  <Q, R> Operation<Q, R> register(RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler);
+
+  /**
+   * Like {@link #register}, for a read that the copies of another node in this node's cell may
+   * answer too. For lexicon spans, the handler must then refuse an ID that the node lacks.
+   */
+  <Q, R> Operation<Q, R> registerWithCopies(
+      RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler);
+}

@@ -1,0 +1,172 @@
+package org.nunatak.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.replica.Replica;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.StoreException;
+
+/** Both ends of one kind of read between two nodes, including the coverage check. */
+final class ReadEndpoint<Q, R> {
+  /** How long a replica waits to reach the snapshot before it refers the caller elsewhere. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(100);
+
+  private final GatewayContext context;
+  private final RpcMethod<Q, R> method;
+  private final RpcMethod<ReadEnvelope, ReadEnvelope> wireMethod;
+  private final Executor executor;
+  private final boolean usesCopies;
+  private final RangeReader.Handler<Q, R> handler;
+
+  ReadEndpoint(
+      GatewayContext context,
+      RpcMethod<Q, R> method,
+      Executor executor,
+      RangeReader.Handler<Q, R> handler,
+      boolean usesCopies) {
+    this.usesCopies = usesCopies;
+    this.context = context;
+    this.method = method;
+    this.executor = executor;
+    this.handler = handler;
+    Codec<ReadEnvelope> codec = Codecs.of(ReadEnvelope.class);
+    wireMethod = new RpcMethod<>(method.name(), codec, codec, method.isBulk());
+  }
+
+  void registerHandler() {
+    context.transport().register(wireMethod, Runnable::run, this::handleRequest);
+  }
+
+  /** Returns whether read copies may answer. */
+  boolean usesCopies() {
+    return usesCopies;
+  }
+
+  String getName() {
+    return method.name();
+  }
+
+  boolean isBulk() {
+    return method.isBulk();
+  }
+
+  CompletableFuture<R> read(
+      Peer peer, long snapshot, List<Span> spans, Q request, Duration timeout) {
+    if (peer.nodeId() == context.self().nodeId()) {
+      return serve(snapshot, spans, read -> handler.handle(read, spans, request));
+    }
+    ReadEnvelope envelope =
+        new ReadEnvelope(
+            snapshot, ReadEnvelope.packSpans(spans), method.requestCodec().encode(request));
+    return context
+        .transport()
+        .call(peer, wireMethod, envelope, timeout)
+        .thenApply(reply -> {
+          if (!Arrays.equals(reply.packedSpans(), envelope.packedSpans())) {
+            throw new IllegalStateException(
+                "node %d covered %s instead of %s"
+                    .formatted(peer.nodeId(), reply.unpackSpans(), spans));
+          }
+          return method.responseCodec().decode(reply.payload());
+        });
+  }
+
+  private CompletableFuture<ReadEnvelope> handleRequest(ReadEnvelope request) {
+    List<Span> spans = request.unpackSpans();
+    return serve(
+        request.snapshot(),
+        spans,
+        read -> {
+          R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
+          return new ReadEnvelope(
+              request.snapshot(), request.packedSpans(), method.responseCodec().encode(response));
+        });
+  }
+
+  private <T> CompletableFuture<T> serve(
+      long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
+    if (usesCopies && !context.replica().getServedSpans().containsAll(spans)) {
+      return context
+          .waitForLocalData(snapshot)
+          .thenApplyAsync(_ -> readCopies(snapshot, spans, readData), executor);
+    }
+    if (snapshot <= context.replica().getAppliedPosition()) {
+      return submitRead(snapshot, spans, readData);
+    }
+    return Futures.waitAtMost(
+            context.loop(), context.replica().waitForApplied(snapshot), CATCH_UP_TIMEOUT)
+        .thenCompose(_ -> submitRead(snapshot, spans, readData));
+  }
+
+  private <T> CompletableFuture<T> submitRead(
+      long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
+    try {
+      return CompletableFuture.supplyAsync(() -> readCovered(snapshot, spans, readData), executor);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Code.UNAVAILABLE, "the node is overloaded"));
+    }
+  }
+
+  private <T> T readCovered(long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
+    Replica replica = context.replica();
+    // The lexicon is never collected, so any position from the snapshot on can answer for it.
+    boolean isLexicon = !spans.isEmpty() && Iterables.all(spans, Span::isLexicon);
+    long dropCount = replica.getLexicon().getDropCount();
+    try (LocalRead read =
+        isLexicon || snapshot == RangeReader.ANY_SNAPSHOT
+            ? replica.openLatestRead()
+            : replica.openRead(snapshot)) {
+      checkServed(read.getTimestamp() >= snapshot ? read.getServedSpans() : SpanSet.EMPTY, spans);
+      T result = readData.apply(read);
+      if (isLexicon) {
+        // Unlike a store view, the lexicon does not keep a shard that is dropped during the read.
+        checkServed(
+            replica.getLexicon().getDropCount() == dropCount
+                ? replica.getServedSpans()
+                : SpanSet.EMPTY,
+            spans);
+      }
+      return result;
+    }
+  }
+
+  private <T> T readCopies(long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
+    if (spans.getFirst().isLexicon()) {
+      checkServed(context.getCopies().getLocalShards(), spans);
+      return readCovered(snapshot, List.of(), readData);
+    }
+    context.getState().checkReadable(snapshot);
+    LocalRead opened = context.getCopies().openRead(snapshot);
+    try (LocalRead read = opened) {
+      checkServed(read == null ? SpanSet.EMPTY : read.getServedSpans(), spans);
+      return readData.apply(requireNonNull(read));
+    }
+  }
+
+  private static void checkServed(SpanSet served, List<Span> spans) {
+    for (Span span : spans) {
+      if (!served.contains(span)) {
+        throw new StoreException(
+            StoreException.Code.WRONG_NODE,
+            "the node does not serve a %s range at the snapshot".formatted(span.keyspace()));
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.nunatak.gateway.read;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.PeerHealth;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Assigns spans to replicas: the local one, else a node that the read already uses, else the one
+ * with the lowest {@link PeerHealth#getReadCost}, preferably in the same zone. Thread-safe.
+ */
+final class ReplicaChooser {
+  /** How many more unanswered requests a node may have before a further message is worthwhile. */
+  private static final int REUSE_BONUS = 4;
+
+  /** Keeps reads on a third of the connections, where they share packets, and within the zone. */
+  private static final int ZONE_BONUS = 2;
+
+  /** A member of the cell holds more than a replica does, so later spans are likely to reuse it. */
+  private static final int CELL_BONUS = ZONE_BONUS + 1;
+
+  /** A node's replicas, or its copies of statements, which one read cannot combine with them. */
+  record Target(Peer peer, boolean isCopy) {}
+
+  private record Candidate(Target target, int bonus) {}
+
+  private final GatewayContext context;
+  private final PeerHealth health;
+  private final AtomicLong choiceCount = new AtomicLong();
+
+  ReplicaChooser(GatewayContext context) {
+    this.context = context;
+    health = context.peers().getHealth();
+  }
+
+  /**
+   * Cuts {@code spans} at range boundaries and groups them by node.
+   *
+   * @throws StoreException if every replica of some range is in {@code excludedNodeIds}
+   */
+  Map<Target, List<Span>> assignSpans(
+      List<Span> spans, long snapshot, Set<Long> excludedNodeIds, boolean usesCopies) {
+    List<ReadCopies.CellMember> members =
+        usesCopies ? context.getCopies().getCellMembers() : List.of();
+    ClusterState state = context.getState();
+    boolean isLocalUsable =
+        snapshot <= context.replica().getAppliedPosition()
+            && !excludedNodeIds.contains(context.self().nodeId());
+    SpanSet localSpans = isLocalUsable ? context.replica().getServedSpans() : SpanSet.EMPTY;
+    long seed = choiceCount.incrementAndGet();
+    Map<Target, List<Span>> spansByTarget = new LinkedHashMap<>();
+    for (Span span : spans) {
+      for (Range range : state.getRangeMap().findRanges(span)) {
+        Span part = span.intersect(range.span());
+        Target target =
+            localSpans.contains(part)
+                ? new Target(context.self(), false)
+                : chooseTarget(
+                    listCandidates(range, part, state, members),
+                    range,
+                    excludedNodeIds,
+                    spansByTarget.keySet(),
+                    seed);
+        spansByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(part);
+      }
+    }
+    return spansByTarget;
+  }
+
+  private List<Candidate> listCandidates(
+      Range range, Span part, ClusterState state, List<ReadCopies.CellMember> members) {
+    List<Candidate> candidates = new ArrayList<>();
+    NodeInfo self = state.findNode(context.self().nodeId());
+    // Read replicas must share the load of a hot range evenly, whatever their zones.
+    String preferredZone = self != null && range.nonVoters().isEmpty() ? self.zone() : null;
+    for (long nodeId : range.getFilledReplicas()) {
+      NodeInfo node = state.findNode(nodeId);
+      if (node != null) {
+        candidates.add(
+            new Candidate(
+                new Target(node.peer(), false),
+                node.zone().equals(preferredZone) ? ZONE_BONUS : 0));
+      }
+    }
+    for (ReadCopies.CellMember member : members) {
+      if (member.served().contains(part)) {
+        candidates.add(
+            new Candidate(new Target(member.node().peer(), !part.isLexicon()), CELL_BONUS));
+      }
+    }
+    return candidates;
+  }
+
+  private Target chooseTarget(
+      List<Candidate> candidates,
+      Range range,
+      Set<Long> excludedNodeIds,
+      Set<Target> usedTargets,
+      long seed) {
+    Target best = null;
+    double bestCost = Double.MAX_VALUE;
+    for (Candidate candidate : candidates) {
+      long nodeId = candidate.target().peer().nodeId();
+      double tieBreaker = (HashCommon.murmurHash3(seed ^ nodeId) >>> 11) * 0x1p-53;
+      // This node never counts as connected, and is a candidate only if it cannot answer at once.
+      double cost =
+          health.getReadCost(nodeId)
+              + tieBreaker
+              - candidate.bonus()
+              - (usedTargets.contains(candidate.target()) ? REUSE_BONUS : 0);
+      if (cost < bestCost && !excludedNodeIds.contains(nodeId)) {
+        best = candidate.target();
+        bestCost = cost;
+      }
+    }
+    if (best == null) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "no replica of a %s range is reachable and up to date"
+              .formatted(range.span().keyspace()));
+    }
+    return best;
+  }
+}

@@ -1,0 +1,55 @@
+package org.nunatak.gateway.read;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.Span;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+
+/** The {@link RangeReader} of a node. */
+public final class RoutingRangeReader implements RangeReader {
+  private final GatewayContext context;
+  private final ReplicaChooser chooser;
+
+  public RoutingRangeReader(GatewayContext context) {
+    this.context = context;
+    chooser = new ReplicaChooser(context);
+  }
+
+  @Override
+  public <Q, R> Operation<Q, R> register(
+      RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler) {
+    return createOperation(new ReadEndpoint<>(context, method, executor, handler, false));
+  }
+
+  @Override
+  public <Q, R> Operation<Q, R> registerWithCopies(
+      RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler) {
+    return createOperation(new ReadEndpoint<>(context, method, executor, handler, true));
+  }
+
+  private <Q, R> Operation<Q, R> createOperation(ReadEndpoint<Q, R> endpoint) {
+    endpoint.registerHandler();
+    return new Operation<>() {
+      @Override
+      public CompletableFuture<List<Part<R>>> read(
+          long snapshot,
+          List<Span> spans,
+          Function<List<Span>, Q> createRequest,
+          Duration timeout) {
+        return new RoutedRead<>(context, chooser, endpoint, snapshot, createRequest, timeout)
+            .read(spans);
+      }
+
+      @Override
+      public CompletableFuture<R> readFrom(
+          Peer replica, long snapshot, List<Span> spans, Q request, Duration timeout) {
+        return endpoint.read(replica, snapshot, spans, request, timeout);
+      }
+    };
+  }
+}

@@ -1,0 +1,170 @@
+package org.nunatak.gateway.snapshot;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Pacing;
+import org.nunatak.protocol.RelayMethods;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Empty;
+
+/**
+ * Obtains the timestamps of current snapshots, one request for all waiting readers. A request that
+ * is already in flight may predate an acknowledged commit, so it is never shared. Thread-safe.
+ *
+ * <p>While this node stays within its share of the voters' capacity, a reader costs one round trip
+ * and does not wait for earlier requests. A busier node batches: in a small cluster by sending one
+ * request at a time, and in a large one by pacing its requests and sending them to its relay.
+ */
+final class SnapshotTimestamps {
+  /** All nodes together send about 8,000 unbatched requests per second at most. */
+  private static final long COST_NANOS_PER_NODE = 120_000;
+
+  /** The number of readers by which a node may exceed its share. */
+  private static final int BURST_READER_COUNT = 8;
+
+  private static final int IN_FLIGHT_LIMIT = 4;
+  private static final Duration RELAY_TIMEOUT = Duration.ofMillis(40);
+
+  /** About as long as the leader takes to replace a failed relay. */
+  private static final Duration RELAY_AVOIDANCE_DURATION = Duration.ofMillis(400);
+
+  private final GatewayContext context;
+  private volatile SnapshotRequest.Result lastResult = SnapshotRequest.Result.NONE;
+
+  // Guarded by this.
+  private @Nullable CompletableFuture<Long> nextTimestamp;
+  private boolean isNextForwarded;
+  private int inFlightCount;
+  private boolean isPacing;
+  private boolean isBusy;
+  private long lastStartNanos;
+  private long relayRetryNanos;
+
+  /** The time at which this node's share will have paid for the readers so far. */
+  private long nextPermitNanos;
+
+  SnapshotTimestamps(GatewayContext context) {
+    this.context = context;
+    lastStartNanos = context.loop().getNanoTime();
+    relayRetryNanos = lastStartNanos;
+    nextPermitNanos = lastStartNanos;
+    context.transport().register(RelayMethods.GET_SNAPSHOT, Runnable::run, _ -> addReader(true));
+  }
+
+  /** Returns a future, possibly shared, of a timestamp that is requested after this call. */
+  CompletableFuture<Long> requestTimestamp() {
+    return addReader(false);
+  }
+
+  private CompletableFuture<Long> addReader(boolean isForwarded) {
+    long costNanos = COST_NANOS_PER_NODE * context.getState().getNodes().size();
+    long nowNanos = context.loop().getNanoTime();
+    CompletableFuture<Long> timestamp;
+    synchronized (this) {
+      long backlogNanos =
+          Math.clamp(nextPermitNanos - nowNanos, 0, 2 * BURST_READER_COUNT * costNanos);
+      nextPermitNanos = nowNanos + backlogNanos + costNanos;
+      isBusy = backlogNanos > BURST_READER_COUNT * costNanos;
+      isNextForwarded |= isForwarded;
+      if (nextTimestamp == null) {
+        nextTimestamp = new CompletableFuture<>();
+      }
+      timestamp = nextTimestamp;
+    }
+    sendNextRequest();
+    return timestamp;
+  }
+
+  private void sendNextRequest() {
+    CompletableFuture<Long> timestamp;
+    Peer relay;
+    synchronized (this) {
+      if (nextTimestamp == null || isPacing) {
+        return;
+      }
+      long nowNanos = context.loop().getNanoTime();
+      int relayCount = context.leaderTracker().getRelayCount();
+      boolean isBypassing = nowNanos - relayRetryNanos < 0;
+      if (inFlightCount >= (isBusy && (relayCount == 0 || isBypassing) ? 1 : IN_FLIGHT_LIMIT)) {
+        return;
+      }
+      Duration delay = getInterval(relayCount, isBypassing).minusNanos(nowNanos - lastStartNanos);
+      if (isBusy && delay.isPositive()) {
+        isPacing = true;
+        context.loop().schedule(delay, this::endPacing);
+        return;
+      }
+      // Forwarding at most once rules out a cycle of nodes that disagree about the relays.
+      relay = isBusy && !isBypassing && !isNextForwarded ? findRemoteRelay() : null;
+      timestamp = nextTimestamp;
+      nextTimestamp = null;
+      isNextForwarded = false;
+      lastStartNanos = nowNanos;
+      inFlightCount++;
+    }
+    Futures.forward(relay == null ? askVoters() : askRelay(relay), timestamp);
+  }
+
+  private Duration getInterval(int relayCount, boolean isBypassing) {
+    return isBypassing
+        ? Pacing.getBypassInterval(relayCount, context.getState())
+        : Pacing.getInterval(relayCount);
+  }
+
+  private @Nullable Peer findRemoteRelay() {
+    Peer relay = context.leaderTracker().getRelay();
+    return relay == null || relay.nodeId() == context.self().nodeId() ? null : relay;
+  }
+
+  private CompletableFuture<Long> askVoters() {
+    return SnapshotRequest.start(context, lastResult)
+        .whenComplete((result, failure) -> {
+          if (failure == null) {
+            lastResult = result;
+            context.leaderTracker().observeSnapshot(result.snapshot());
+          }
+          endRequest();
+        })
+        .thenApply(SnapshotRequest.Result::snapshot);
+  }
+
+  private CompletableFuture<Long> askRelay(Peer relay) {
+    return context
+        .transport()
+        .call(relay, RelayMethods.GET_SNAPSHOT, Empty.INSTANCE, RELAY_TIMEOUT)
+        .handle((timestamp, failure) -> {
+          CompletableFuture<Long> result;
+          if (failure == null) {
+            context.leaderTracker().observeSnapshot(timestamp);
+            result = CompletableFuture.completedFuture(timestamp);
+          } else {
+            avoidRelay();
+            result = addReader(true);
+          }
+          endRequest();
+          return result;
+        })
+        .thenCompose(result -> result);
+  }
+
+  private synchronized void avoidRelay() {
+    relayRetryNanos = context.loop().getNanoTime() + RELAY_AVOIDANCE_DURATION.toNanos();
+  }
+
+  private void endPacing() {
+    synchronized (this) {
+      isPacing = false;
+    }
+    sendNextRequest();
+  }
+
+  private void endRequest() {
+    synchronized (this) {
+      inFlightCount--;
+    }
+    sendNextRequest();
+  }
+}

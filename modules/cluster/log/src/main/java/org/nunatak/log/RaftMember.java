@@ -1,0 +1,292 @@
+package org.nunatak.log;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DivergenceException;
+import org.nunatak.runtime.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes messages and ticks to the current role of one member, and changes that role. */
+final class RaftMember implements Election.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
+  private static final long NO_SUCCESSOR = Peer.ANY_NODE;
+
+  private final LogStore store;
+  private final RaftTransport raftTransport;
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final Runnable stepDownListener;
+  private final RollbackGuard guard;
+  private final Election election;
+  private final long selfNodeId;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+  private long incarnation;
+  private long leaderSilentTicks;
+  private boolean hasLeaderResigned;
+
+  RaftMember(
+      LogStore store,
+      RaftTransport raftTransport,
+      EventLoop loop,
+      RandomGenerator random,
+      Runnable stepDownListener) {
+    this.store = store;
+    this.raftTransport = raftTransport;
+    this.loop = loop;
+    this.random = random;
+    this.stepDownListener = stepDownListener;
+    selfNodeId = raftTransport.getSelf().nodeId();
+    incarnation = random.nextLong(1, Long.MAX_VALUE);
+    guard = new RollbackGuard(store, raftTransport, incarnation);
+    election = new Election(store, raftTransport, random, guard, this);
+  }
+
+  void start() {
+    guard.requestStatuses();
+    if (store.getOutline().getVoters().peers().size() == 1) {
+      election.startElection();
+    } else {
+      election.postpone(Timing.ELECTION_RETRY_TICKS);
+    }
+  }
+
+  /** Returns whether a rollback of the term has been ruled out. Thread-safe. */
+  boolean isAdmitted() {
+    return guard.isAdmitted();
+  }
+
+  boolean hasRecoveredEntries() {
+    return guard.hasRecoveredEntries();
+  }
+
+  /** Returns the leader role, if this member has it. */
+  @Nullable Leader getLeaderRole() {
+    return leader;
+  }
+
+  @Nullable Peer getLeader() {
+    if (leader != null) {
+      return raftTransport.getSelf();
+    }
+    return follower != null && leaderSilentTicks < Timing.ELECTION_TICKS
+        ? follower.getLeader()
+        : null;
+  }
+
+  /** Returns whether this member needs ticks. A passive node does not. */
+  boolean isActive() {
+    return follower != null
+        || guard.isPolling()
+        || !store.getOutline().getVoters().peers().isEmpty();
+  }
+
+  void handleTick() {
+    guard.handleTick();
+    if (leader == null) {
+      election.handleTick();
+      if (++leaderSilentTicks % Timing.REMOVAL_CHECK_TICKS == 0) {
+        raftTransport.sendToOthers(
+            store.getOutline().getVoters(),
+            new Message.StatusRequest(incarnation, store.getKnownCommitId()));
+      }
+    } else if (!leader.hasQuorum()) {
+      resign(NO_SUCCESSOR);
+    } else if (!leader.isOutgoing() || !tryTransferLeadership()) {
+      requireNonNull(leader).handleTick();
+    }
+  }
+
+  void handleSync() {
+    if (leader != null) {
+      leader.advanceCommitPosition();
+    } else if (follower != null) {
+      follower.handleSync();
+    }
+  }
+
+  void handleEnvelope(Message.Envelope envelope) {
+    Peer sender = envelope.sender();
+    Message message = envelope.message();
+    if (message instanceof Message.StatusRequest request) {
+      handleStatusRequest(sender, request);
+    } else if (message instanceof Message.Status status) {
+      handleStatus(sender, envelope.term(), status);
+    } else if (!guard.isAdmitted()) {
+      guard.requestStatus(sender);
+    } else if (message instanceof Message.VoteRequest request
+        && request.isPreVote()
+        && mayHaveLiveLeader(request.leaderSilentTicks())) {
+      // A member that cannot reach the leader, or was removed, must not disturb the others.
+      LOGGER.debug("Ignoring a pre-vote request from {}", sender);
+    } else if (envelope.term() < store.getTerm()) {
+      raftTransport.send(sender, new Message.TermNotice());
+    } else {
+      if (envelope.term() > store.getTerm()) {
+        enterTerm(envelope.term());
+      }
+      handleCurrentMessage(sender, message);
+    }
+  }
+
+  @Override
+  public void onCandidacy() {
+    follower = null;
+  }
+
+  @Override
+  public void onElected() {
+    LOGGER.info("Leading the log in term {}", store.getTerm());
+    leader = new Leader(store, raftTransport, loop);
+    leader.start();
+  }
+
+  @Override
+  public long getLeaderSilentTicks() {
+    return follower == null || hasLeaderResigned ? Long.MAX_VALUE : leaderSilentTicks;
+  }
+
+  /** Resigns in favour of an up-to-date voter, and returns whether there was one. */
+  boolean tryTransferLeadership() {
+    Peer successor = leader == null ? null : leader.findSuccessor();
+    if (successor != null) {
+      resign(successor.nodeId());
+    }
+    return successor != null;
+  }
+
+  /** Gives up the leadership, if this member has it. */
+  void stepDown() {
+    Leader formerLeader = leader;
+    if (formerLeader != null) {
+      LOGGER.info("No longer leading the log, in term {}", store.getTerm());
+      leader = null;
+      leaderSilentTicks = Timing.ELECTION_TICKS;
+      formerLeader.stop();
+      stepDownListener.run();
+    }
+  }
+
+  private void handleCurrentMessage(Peer sender, Message message) {
+    switch (message) {
+      case Message.Append append -> followLeader(sender).handleAppend(append);
+      case Message.Heartbeat heartbeat -> followLeader(sender).handleHeartbeat(heartbeat);
+      case Message.Acknowledgement acknowledgement when leader != null ->
+          requireNonNull(leader).handleAcknowledgement(sender.nodeId(), acknowledgement);
+      case Message.Rejection rejection when leader != null ->
+          requireNonNull(leader).handleRejection(sender.nodeId(), rejection);
+      case Message.VoteRequest request -> election.handleVoteRequest(sender, request);
+      case Message.Vote vote -> election.handleVote(sender.nodeId(), vote);
+      case Message.Resignation resignation -> handleResignation(resignation.successorNodeId());
+      default -> {}
+    }
+  }
+
+  private boolean mayHaveLiveLeader(long candidateSilentTicks) {
+    long ownSilentTicks = getLeaderSilentTicks();
+    // The failure of a leader silences it for all voters at once. The longer silence of a voter
+    // that returns from a partition says nothing about a leader that the other has just heard.
+    boolean isUnconfirmed =
+        Math.abs(ownSilentTicks - candidateSilentTicks) > Timing.LEASE_TICKS
+            && Math.min(ownSilentTicks, candidateSilentTicks) < Timing.CONFIRMED_SILENCE_TICKS;
+    return leader != null || ownSilentTicks < Timing.LEASE_TICKS || isUnconfirmed;
+  }
+
+  private void enterTerm(long term) {
+    store.setVote(term, DurableState.NO_VOTE);
+    follower = null;
+    election.abandonCandidacy();
+    stepDown();
+  }
+
+  private Follower followLeader(Peer sender) {
+    if (follower == null && leader == null) {
+      follower = new Follower(store, raftTransport, sender, incarnation);
+    }
+    checkState(
+        follower != null && follower.getLeader().nodeId() == sender.nodeId(),
+        "node %s is a second leader in term %s",
+        sender.nodeId(),
+        store.getTerm());
+    leaderSilentTicks = 0;
+    hasLeaderResigned = false;
+    election.handleLeaderContact();
+    return requireNonNull(follower);
+  }
+
+  private void resign(long successorNodeId) {
+    raftTransport.sendToOthers(
+        store.getOutline().getVoters(), new Message.Resignation(successorNodeId));
+    election.postpone(Timing.ELECTION_TICKS);
+    stepDown();
+  }
+
+  private void handleResignation(long successorNodeId) {
+    hasLeaderResigned = true;
+    leaderSilentTicks = Math.max(leaderSilentTicks, Timing.ELECTION_TICKS);
+    election.postpone(successorNodeId == NO_SUCCESSOR ? 0 : Timing.ELECTION_RETRY_TICKS);
+    if (successorNodeId == selfNodeId) {
+      election.startElection();
+    }
+  }
+
+  private void handleStatusRequest(Peer sender, Message.StatusRequest request) {
+    if (leader != null) {
+      // The reported commit position must cover all that the sender's old acknowledgements commit.
+      leader.handleIncarnation(sender.nodeId(), request.incarnation());
+    }
+    LogOutline outline = store.getOutline();
+    long commitPosition = store.getCommitPosition();
+    raftTransport.send(
+        sender,
+        new Message.Status(
+            request.incarnation(),
+            leader != null,
+            store.isVerified(),
+            outline.contradictsId(request.commitId(), commitPosition),
+            store.getState().voteFloor(),
+            outline.getLastId(),
+            outline.getVoters(),
+            outline.getId(commitPosition),
+            outline.getVotersAt(commitPosition)));
+  }
+
+  private void handleStatus(Peer sender, long term, Message.Status status) {
+    if (status.incarnation() != incarnation) {
+      return;
+    }
+    if (status.hasConflict() && status.isLeader() && term >= store.getTerm()) {
+      // The leader sends no entries to a voter that it has removed, and this one would release its.
+      throw new DivergenceException(
+          "the log of the leader %s lacks this log's committed entry %d"
+              .formatted(sender, store.getKnownCommitPosition()));
+    }
+    guard.handleStatus(sender.nodeId(), term, status);
+    if (leader == null
+        && leaderSilentTicks >= Timing.REMOVAL_CHECK_TICKS
+        && provesRemoval(status)) {
+      LOGGER.info("No longer a log voter; releasing the local entries");
+      // Candidates with outdated voters may still ask this node, so it remembers where it stood.
+      store.raiseVoteFloor(status.commitId());
+      store.resetEntries(LogBase.EMPTY);
+      guard.stopPolling();
+      follower = null;
+      incarnation = random.nextLong(1, Long.MAX_VALUE);
+      election.abandonCandidacy();
+    }
+  }
+
+  private boolean provesRemoval(Message.Status status) {
+    return guard.isAdmitted()
+        && status.commitId().position() > 0
+        && store.getOutline().getLastPosition() > 0
+        && !status.commitId().isBefore(store.getOutline().getLastId())
+        && !status.committedVoters().containsNode(selfNodeId)
+        && !status.voters().containsNode(selfNodeId);
+  }
+}

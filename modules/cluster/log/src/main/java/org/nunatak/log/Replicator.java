@@ -1,0 +1,216 @@
+package org.nunatak.log;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.nunatak.rpc.Peer;
+
+/**
+ * The leader's side of replication to one follower or learner. Appends are pipelined once the
+ * follower's log is known to attach; until then, one is in flight at a time.
+ */
+final class Replicator {
+  private static final int MAX_IN_FLIGHT_APPENDS = 8;
+
+  private final LogStore store;
+  private final RaftTransport raftTransport;
+  private final Peer peer;
+
+  /** The last positions of the appends that the follower has not synced. */
+  private final Deque<Long> inFlightPositions = new ArrayDeque<>();
+
+  private long epoch;
+
+  /** Acknowledgements of earlier epochs come from an earlier incarnation of the follower. */
+  private long firstValidEpoch;
+
+  private long incarnation;
+  private long nextPosition;
+  private long receivedPosition;
+  private long syncedPosition;
+  private long sentCommitPosition;
+
+  private boolean isAttached;
+  private boolean isLoading;
+  private boolean isReplaying;
+  private boolean isStopped;
+  private int silentTicks;
+  private int stalledTicks;
+  private int resendTicks = Timing.RESEND_TICKS;
+
+  /** Creates a replicator whose epochs exceed those of any earlier one for the same follower. */
+  Replicator(
+      LogStore store, RaftTransport raftTransport, Peer peer, long firstEpoch, long nextPosition) {
+    this.store = store;
+    this.raftTransport = raftTransport;
+    this.peer = peer;
+    this.nextPosition = nextPosition;
+    epoch = firstEpoch;
+    firstValidEpoch = firstEpoch;
+  }
+
+  Peer getPeer() {
+    return peer;
+  }
+
+  boolean isReplaying() {
+    return isReplaying;
+  }
+
+  long getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  /** Returns whether the follower has failed to respond for long enough to end a leadership. */
+  boolean isSilent() {
+    return silentTicks >= Timing.QUORUM_TICKS;
+  }
+
+  /** Returns whether the follower has just responded. Unlike silence, this needs evidence. */
+  boolean isResponsive() {
+    return incarnation != 0 && silentTicks <= Timing.RESEND_TICKS;
+  }
+
+  /** Returns whether the follower has just responded and all entries are on their way to it. */
+  boolean isCurrent() {
+    return isAttached && isResponsive() && nextPosition > store.getOutline().getLastPosition();
+  }
+
+  /** Sends the entries that the window allows. */
+  void sendAppends() {
+    LogOutline outline = store.getOutline();
+    while (canSendAppend() && nextPosition <= getLastPosition()) {
+      nextPosition = Math.max(nextPosition, outline.getBasePosition() + 1);
+      List<Entry> entries = store.readCachedBatch(nextPosition, getLastPosition());
+      if (entries == null) {
+        loadAndSendBatch();
+      } else {
+        raftTransport.send(peer, recordAppend(entries));
+      }
+    }
+  }
+
+  /** Sends the commit position if it has advanced since the last message. */
+  void sendCommitPosition() {
+    if (isAttached && sentCommitPosition < Math.min(store.getCommitPosition(), nextPosition - 1)) {
+      sendHeartbeat(false);
+    }
+  }
+
+  void sendHeartbeat(boolean needsAcknowledgement) {
+    sentCommitPosition = store.getCommitPosition();
+    raftTransport.send(
+        peer, new Message.Heartbeat(epoch, needsAcknowledgement, sentCommitPosition));
+  }
+
+  void handleTick() {
+    silentTicks = Math.min(silentTicks + 1, Timing.QUORUM_TICKS);
+    boolean isWaiting =
+        !inFlightPositions.isEmpty() && receivedPosition < inFlightPositions.getLast();
+    stalledTicks = isWaiting ? Math.min(stalledTicks + 1, Timing.MAX_RETRY_TICKS) : 0;
+  }
+
+  void handleAcknowledgement(Message.Acknowledgement acknowledgement) {
+    if (acknowledgement.epoch() < firstValidEpoch) {
+      return;
+    }
+    if (incarnation != 0 && incarnation != acknowledgement.incarnation()) {
+      forgetProgress();
+      return;
+    }
+    incarnation = acknowledgement.incarnation();
+    silentTicks = 0;
+    isReplaying = acknowledgement.isReplaying();
+
+    syncedPosition = Math.max(syncedPosition, acknowledgement.syncedPosition());
+    while (!inFlightPositions.isEmpty() && inFlightPositions.getFirst() <= syncedPosition) {
+      inFlightPositions.removeFirst();
+    }
+    if (acknowledgement.receivedPosition() > receivedPosition) {
+      receivedPosition = acknowledgement.receivedPosition();
+      nextPosition = Math.max(nextPosition, receivedPosition + 1);
+      isAttached = true;
+      stalledTicks = 0;
+      resendTicks = Timing.RESEND_TICKS;
+    } else if (stalledTicks >= resendTicks) {
+      resendTicks = Math.min(resendTicks * 2, Timing.MAX_RETRY_TICKS);
+      rewindTo(receivedPosition > 0 ? receivedPosition + 1 : getLastPosition());
+    }
+  }
+
+  void handleRejection(Message.Rejection rejection) {
+    if (rejection.epoch() == epoch) {
+      resendTicks = Timing.RESEND_TICKS;
+      rewindTo(Math.max(receivedPosition + 1, rejection.nextPosition()));
+    }
+  }
+
+  /** Discards what the follower has acknowledged, unless {@code newIncarnation} acknowledged it. */
+  void handleIncarnation(long newIncarnation) {
+    if (incarnation != newIncarnation) {
+      forgetProgress();
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void forgetProgress() {
+    rewindTo(getLastPosition());
+    firstValidEpoch = epoch;
+    incarnation = 0;
+    receivedPosition = 0;
+    syncedPosition = 0;
+    resendTicks = Timing.RESEND_TICKS;
+  }
+
+  private void rewindTo(long position) {
+    epoch++;
+    nextPosition = position;
+    inFlightPositions.clear();
+    isAttached = false;
+    stalledTicks = 0;
+  }
+
+  private long getLastPosition() {
+    return store.getWrittenPosition();
+  }
+
+  private boolean canSendAppend() {
+    return !isLoading && inFlightPositions.size() < (isAttached ? MAX_IN_FLIGHT_APPENDS : 1);
+  }
+
+  /**
+   * Entries from disk travel on the bulk channel, which may reorder them with the other appends.
+   */
+  private void loadAndSendBatch() {
+    isLoading = true;
+    long position = nextPosition;
+    store.loadBatch(
+        position,
+        getLastPosition(),
+        entries -> {
+          isLoading = false;
+          if (isStopped) {
+            return;
+          }
+          if (position == nextPosition && position > store.getOutline().getBasePosition()) {
+            raftTransport.sendBulk(peer, recordAppend(entries));
+          }
+          sendAppends();
+          sendCommitPosition();
+        });
+  }
+
+  private Message.Append recordAppend(List<Entry> entries) {
+    LogOutline outline = store.getOutline();
+    EntryId previousId = outline.getId(nextPosition - 1);
+    LogBase base =
+        previousId.position() == outline.getBasePosition() ? store.getState().base() : null;
+    nextPosition += entries.size();
+    inFlightPositions.add(nextPosition - 1);
+    sentCommitPosition = store.getCommitPosition();
+    return new Message.Append(epoch, previousId, base, entries, sentCommitPosition);
+  }
+}

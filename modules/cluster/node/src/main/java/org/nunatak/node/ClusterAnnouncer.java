@@ -1,0 +1,97 @@
+package org.nunatak.node;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.EventLoop;
+
+/**
+ * Announces the cluster at the addresses where an emptied node may start, so that it joins instead
+ * of creating a second cluster. To bound the calls, only log voters do so; a node without a leader
+ * announces the cluster through its search for one. Runs on the control loop.
+ */
+final class ClusterAnnouncer {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+  private final EventLoop loop;
+  private final Discovery discovery;
+  private final LeaderTracker leaderTracker;
+  private final Supplier<ClusterState> stateSupplier;
+  private final long nodeId;
+  private final List<Peer> seeds;
+  private final Map<Peer, Long> nodeIdsBySeed = new HashMap<>();
+  private final Set<Peer> pendingPeers = new HashSet<>();
+
+  ClusterAnnouncer(
+      EventLoop loop,
+      Discovery discovery,
+      LeaderTracker leaderTracker,
+      Supplier<ClusterState> stateSupplier,
+      long nodeId,
+      List<Peer> seeds) {
+    this.loop = loop;
+    this.discovery = discovery;
+    this.leaderTracker = leaderTracker;
+    this.stateSupplier = stateSupplier;
+    this.nodeId = nodeId;
+    this.seeds = seeds;
+  }
+
+  /**
+   * Calls the members that the leader misses, and the first seed unless a member listens there:
+   * that node creates a cluster if it is empty, even after the leader has removed it.
+   */
+  void tick() {
+    loop.schedule(TICK_INTERVAL, this::tick);
+    ClusterState state = stateSupplier.get();
+    if (!state.getLogVoters().contains(nodeId)) {
+      return;
+    }
+    state.getNodes().stream()
+        .filter(node -> node.state() == NodeInfo.State.ACTIVE && node.getNodeId() != nodeId)
+        .map(NodeInfo::peer)
+        .filter(peer -> leaderTracker.isSuspected(peer.nodeId()))
+        .forEach(this::callPeer);
+    // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
+    List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
+    if (firstSeeds.stream()
+        .map(nodeIdsBySeed::get)
+        .noneMatch(
+            id -> id != null && (state.findNode(id) != null || state.isDecommissioned(id)))) {
+      firstSeeds.forEach(this::callPeer);
+    }
+  }
+
+  private boolean isFirstEntry(Peer seed) {
+    Peer first = seeds.getFirst();
+    return seed.equals(first)
+        || (seed.host().equals(first.host())
+            && seed.port() == first.port() + NodeSettings.INTERNAL_PORT_OFFSET);
+  }
+
+  private void callPeer(Peer peer) {
+    if (pendingPeers.add(peer)) {
+      discovery
+          .askPeers(List.of(peer))
+          .thenAcceptAsync(answers -> handleAnswers(peer, answers), loop);
+    }
+  }
+
+  private void handleAnswers(Peer peer, List<Discovery.Announcement> answers) {
+    pendingPeers.remove(peer);
+    for (Discovery.Announcement answer : answers) {
+      Peer sender = answer.self();
+      if (sender != null && seeds.contains(peer)) {
+        nodeIdsBySeed.put(peer, sender.nodeId());
+      }
+    }
+  }
+}

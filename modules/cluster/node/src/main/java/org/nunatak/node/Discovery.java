@@ -1,0 +1,152 @@
+package org.nunatak.node;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Lets a node that has no leader ask other nodes for their cluster and its leader. Both sides learn
+ * the other's current address, and the caller also those that the callee has learned.
+ */
+final class Discovery {
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
+
+  /**
+   * What a node tells about itself.
+   *
+   * @param clusterId 0 if the node has not joined a cluster
+   * @param hasData whether the node has files of any identity
+   * @param self present if the node has joined a cluster
+   */
+  record Announcement(
+      long clusterId, boolean hasData, @Nullable Peer self, @Nullable Peer leader) {}
+
+  /** An announcement, and voters and moved nodes that have announced themselves to its sender. */
+  record Answer(Announcement announcement, List<Peer> discoveredPeers) {}
+
+  /**
+   * An announcement to an address.
+   *
+   * @param isToMember whether the sender has the address on record as that of a member
+   */
+  record Request(Announcement announcement, boolean isToMember) {}
+
+  private static final RpcMethod<Request, Answer> DISCOVER =
+      RpcMethod.of("node.discover", Request.class, Answer.class);
+
+  private final RedirectingTransport transport;
+  private final Map<Peer, String> resultsBySeed = new ConcurrentHashMap<>();
+  private volatile Supplier<Announcement> announcementSupplier;
+  private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
+
+  private volatile Consumer<Request> requestListener = _ -> {};
+
+  Discovery(RedirectingTransport transport, boolean hasData) {
+    this.transport = transport;
+    announcementSupplier = () -> new Announcement(0, hasData, null, null);
+    transport.register(DISCOVER, Runnable::run, this::answer);
+  }
+
+  void setSuppliers(Supplier<Announcement> announcement, Supplier<ClusterState> state) {
+    announcementSupplier = announcement;
+    stateSupplier = state;
+  }
+
+  /** Sets the listener for the requests of other nodes, which is called on any thread. */
+  void setRequestListener(Consumer<Request> listener) {
+    requestListener = listener;
+  }
+
+  /**
+   * Asks whichever nodes listen at the addresses of {@code peers}, and returns what they announce.
+   * A peer with a node ID is a member of this node's cluster, and one without is a seed.
+   */
+  CompletableFuture<List<Announcement>> askPeers(List<Peer> peers) {
+    List<CompletableFuture<Optional<Announcement>>> answers = new ArrayList<>();
+    for (Peer peer : peers) {
+      Request request = new Request(announcementSupplier.get(), peer.nodeId() != Peer.ANY_NODE);
+      answers.add(
+          transport
+              .call(peer.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
+              .thenApply(this::learnFrom)
+              .handle((announcement, failure) -> {
+                if (peer.nodeId() == Peer.ANY_NODE) {
+                  resultsBySeed.put(
+                      peer,
+                      failure == null
+                          ? "%s:%d has no cluster".formatted(peer.host(), peer.port())
+                          : String.valueOf(StoreException.from(failure).getMessage()));
+                }
+                return Optional.ofNullable(announcement);
+              }));
+    }
+    return Futures.collect(answers)
+        .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Says, for a node that has found no cluster, what the last call to each seed returned. */
+  String describeSeeds(List<Peer> seeds) {
+    return seeds.stream()
+        .map(resultsBySeed::get)
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining("; "));
+  }
+
+  void forgetAddresses() {
+    transport.clearDiscoveredPeers();
+  }
+
+  private CompletableFuture<Answer> answer(Request request) {
+    addSender(request.announcement());
+    requestListener.accept(request);
+    ClusterState state = stateSupplier.get();
+    List<Peer> peers =
+        transport.getDiscoveredPeers().stream()
+            .filter(peer -> mayBeNeededForElection(peer, state))
+            .toList();
+    return CompletableFuture.completedFuture(new Answer(announcementSupplier.get(), peers));
+  }
+
+  /** Without a leader all nodes ask at once, so an answer must not list all of them. */
+  private static boolean mayBeNeededForElection(Peer peer, ClusterState state) {
+    NodeInfo recorded = state.findNode(peer.nodeId());
+    return recorded == null
+        || !recorded.peer().equals(peer)
+        || state.getLogVoters().contains(peer.nodeId());
+  }
+
+  private Announcement learnFrom(Answer answer) {
+    if (!isForeign(answer.announcement())) {
+      answer.discoveredPeers().forEach(transport::addDiscoveredPeer);
+    }
+    addSender(answer.announcement());
+    return answer.announcement();
+  }
+
+  private void addSender(Announcement announcement) {
+    Peer sender = announcement.self();
+    if (sender != null && !isForeign(announcement)) {
+      transport.addDiscoveredPeer(sender);
+    }
+  }
+
+  private boolean isForeign(Announcement announcement) {
+    long clusterId = announcementSupplier.get().clusterId();
+    return clusterId != 0 && announcement.clusterId() != clusterId;
+  }
+}

@@ -1,0 +1,47 @@
+package org.nunatak.node;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.ClusterSummary;
+import org.nunatak.replica.DamageStatistics;
+import org.nunatak.storage.StoreMaintenance;
+
+/** A running cluster member. Thread-safe. */
+public interface Node extends AutoCloseable {
+  Gateway getGateway();
+
+  StoreMaintenance getStoreMaintenance();
+
+  /** Verifies all statement and lexicon files once per {@code interval}. */
+  void setScrubInterval(Duration interval);
+
+  DamageStatistics getDamageStatistics();
+
+  /** Slows background work while {@code signal} holds. */
+  void setPressureSignal(BooleanSupplier signal);
+
+  /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
+  boolean isReady();
+
+  /** Asks the leader for the status of the cluster. */
+  CompletableFuture<ClusterStatus> getClusterStatus();
+
+  /** Asks the leader for a summary, whose size does not grow with the cluster. */
+  CompletableFuture<ClusterSummary> getClusterSummary();
+
+  /** Starts to move everything off a member. It is removed from the cluster afterwards. */
+  CompletableFuture<Void> decommission(long nodeId);
+
+  /** Completes when this node has been removed after a decommission, and should exit. */
+  CompletableFuture<Void> getDecommissionFuture();
+
+  /** Hands over the leadership and takes a checkpoint, so that a restart is quick and unnoticed. */
+  CompletableFuture<Void> prepareShutdown();
+
+  /** Releases the files. Call it after the environment's threads have stopped. */
+  @Override
+  void close();
+}

@@ -1,0 +1,51 @@
+package org.nunatak.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.NodeInfo;
+
+/** Chooses the log voters: five, or three in a smaller cluster, spread over the zones. */
+final class LogVoterPolicy {
+  private static final int LARGE_VOTER_COUNT = 5;
+  private static final int SMALL_VOTER_COUNT = 3;
+
+  private LogVoterPolicy() {}
+
+  static List<Long> chooseVoters(ClusterObservation observation, ClusterSettings settings) {
+    Set<Long> currentVoters = Set.copyOf(observation.getState().getLogVoters());
+    List<NodeInfo> candidates = new ArrayList<>();
+    List<Long> leavingVoters = new ArrayList<>();
+    for (NodeInfo node : observation.getState().getNodes()) {
+      NodeRole role = NodeRole.classifyNode(node, observation, settings);
+      boolean isVoter = currentVoters.contains(node.getNodeId());
+      if (role == NodeRole.ELIGIBLE || (isVoter && role == NodeRole.SUSPECTED)) {
+        candidates.add(node);
+      } else if (isVoter) {
+        leavingVoters.add(node.getNodeId());
+      }
+    }
+    int voterCount = candidates.size() >= LARGE_VOTER_COUNT ? LARGE_VOTER_COUNT : SMALL_VOTER_COUNT;
+    Map<String, Integer> countsByZone = new HashMap<>();
+    Comparator<NodeInfo> preference =
+        Comparator.comparingInt((NodeInfo node) -> countsByZone.getOrDefault(node.zone(), 0))
+            .thenComparing(node -> node.getNodeId() != observation.getLeaderId())
+            .thenComparing(node -> !currentVoters.contains(node.getNodeId()))
+            .thenComparing(node -> !observation.isReachable(node.getNodeId()));
+    List<Long> voters = new ArrayList<>();
+    while (voters.size() < voterCount && !candidates.isEmpty()) {
+      NodeInfo chosen = Collections.min(candidates, preference);
+      candidates.remove(chosen);
+      countsByZone.merge(chosen.zone(), 1, Integer::sum);
+      voters.add(chosen.getNodeId());
+    }
+    // Without a replacement, a failed voter stays: it may return, and fewer voters are no safer.
+    leavingVoters.stream().limit(voterCount - voters.size()).forEach(voters::add);
+    return voters.stream().sorted().toList();
+  }
+}

@@ -1,0 +1,146 @@
+package org.nunatak.protocol;
+
+import com.google.common.collect.Lists;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/** The cluster metadata at one log position: a deterministic function of the log. Immutable. */
+public final class ClusterState {
+  /** The state before the first record, which has no nodes and no ranges. */
+  public static final ClusterState EMPTY =
+      of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0));
+
+  private final ClusterMetadata metadata;
+  private final RangeMap rangeMap;
+  private final List<NodeInfo> members;
+  private final Map<Long, NodeInfo> nodesById = new HashMap<>();
+
+  private ClusterState(ClusterMetadata metadata, RangeMap rangeMap) {
+    this.metadata = metadata;
+    this.rangeMap = rangeMap;
+    members = metadata.listMembers();
+    members.forEach(node -> nodesById.put(node.getNodeId(), node));
+  }
+
+  public static ClusterState of(ClusterMetadata metadata) {
+    return new ClusterState(metadata, new RangeMap(metadata.ranges()));
+  }
+
+  /** Returns the state after {@code record}, which is this state unless it changes metadata. */
+  public ClusterState apply(LogRecord record, long position) {
+    List<NodeInfo> nodes = metadata.nodes();
+    List<Long> logVoters = metadata.logVoters();
+    List<OpenLoad> loads = metadata.loads();
+    RangeMap ranges = rangeMap;
+    long watermark = metadata.watermark();
+    switch (record) {
+      case LogRecord.Commit _,
+          LogRecord.Abort _,
+          LogRecord.Intern _,
+          LogRecord.SkipStagedTerms _,
+          LogRecord.InternStaged _ -> {
+        return this;
+      }
+      case LogRecord.Checkpoint checkpoint -> {
+        return checkpoint.metadata().equals(metadata) ? this : of(checkpoint.metadata());
+      }
+      case LogRecord.PutNode(NodeInfo node) -> nodes = put(nodes, node, NodeInfo::getNodeId);
+      case LogRecord.RemoveNode(long nodeId) -> nodes = remove(nodes, nodeId, NodeInfo::getNodeId);
+      case LogRecord.SetLogVoters(List<Long> nodeIds) -> logVoters = nodeIds;
+      case LogRecord.ReplaceRanges(List<Range> changed) ->
+          ranges =
+              ranges.replaceRanges(Lists.transform(changed, range -> range.withEpoch(position)));
+      case LogRecord.BeginLoad _ ->
+          loads = put(loads, new OpenLoad(position, false), OpenLoad::loadId);
+      case LogRecord.BeginStaging(long loadId) ->
+          loads = put(loads, new OpenLoad(loadId, true), OpenLoad::loadId);
+      case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
+      case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
+      case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
+    }
+    return new ClusterState(
+        new ClusterMetadata(
+            getReplicationFactor(), nodes, logVoters, ranges.getRanges(), loads, watermark),
+        ranges);
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  public RangeMap getRangeMap() {
+    return rangeMap;
+  }
+
+  public int getReplicationFactor() {
+    return metadata.replicationFactor();
+  }
+
+  /** Returns the members in the order in which they joined. */
+  public List<NodeInfo> getNodes() {
+    return members;
+  }
+
+  public @Nullable NodeInfo findNode(long nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  /** Returns whether the node has left the cluster after a decommission. */
+  public boolean isDecommissioned(long nodeId) {
+    return findNode(nodeId) == null
+        && metadata.nodes().stream().anyMatch(node -> node.getNodeId() == nodeId);
+  }
+
+  /** Returns the number of members on the host of {@code nodeId}, or 0 if that is no member. */
+  public int countColocatedNodes(long nodeId) {
+    NodeInfo self = findNode(nodeId);
+    return self == null
+        ? 0
+        : (int)
+            getNodes().stream()
+                .filter(node -> node.peer().host().equals(self.peer().host()))
+                .count();
+  }
+
+  public List<Long> getLogVoters() {
+    return metadata.logVoters();
+  }
+
+  public List<OpenLoad> getLoads() {
+    return metadata.loads();
+  }
+
+  public boolean isLoadOpen(long loadId) {
+    return metadata.loads().stream().anyMatch(load -> load.loadId() == loadId);
+  }
+
+  public long getWatermark() {
+    return metadata.watermark();
+  }
+
+  /** Throws {@code SNAPSHOT_COLLECTED} if {@code snapshot} is below the watermark. */
+  public void checkReadable(long snapshot) {
+    if (snapshot < getWatermark()) {
+      throw new StoreException(
+          StoreException.Code.SNAPSHOT_COLLECTED,
+          "snapshot %d has been garbage collected; the oldest readable one is %d"
+              .formatted(snapshot, getWatermark()));
+    }
+  }
+
+  private static <T> List<T> put(List<T> values, T value, ToLongFunction<T> getId) {
+    Map<Long, T> valuesById = new LinkedHashMap<>();
+    values.forEach(existing -> valuesById.put(getId.applyAsLong(existing), existing));
+    valuesById.put(getId.applyAsLong(value), value);
+    return List.copyOf(valuesById.values());
+  }
+
+  private static <T> List<T> remove(List<T> values, long id, ToLongFunction<T> getId) {
+    return values.stream().filter(value -> getId.applyAsLong(value) != id).toList();
+  }
+}

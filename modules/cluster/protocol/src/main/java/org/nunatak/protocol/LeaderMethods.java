@@ -1,0 +1,98 @@
+package org.nunatak.protocol;
+
+import java.util.List;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+
+/** The messages that the leader handles. Other nodes refuse them with {@code WRONG_NODE}. */
+public final class LeaderMethods {
+  /** The arguments of {@link #PREPARE_LOAD}. Repetitions have the same {@code requestId}. */
+  public record LoadSamples(long loadId, long requestId, List<KeySample> samples) {}
+
+  /** The arguments of {@link #FIND_OUTCOME}. */
+  public record OutcomeQuery(TransactionId id, RequestBinding binding) {}
+
+  /** The arguments of {@link #READ_HISTORY}: the committed positions in (after, through]. */
+  public record HistoryQuery(long afterPosition, long throughPosition) {}
+
+  /** The attribution of the record at {@code position}. */
+  public record HistoryEntry(long position, Attribution attribution) {}
+
+  /** The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order. */
+  public record HistoryPage(List<HistoryEntry> entries, long lastPosition) {}
+
+  /** The arguments of {@link #FIND_SNAPSHOT}. */
+  public record TimeQuery(long epochMillis, long currentSnapshot) {}
+
+  /** The reports that a relay has received since its last message. */
+  public record GroupProgress(List<ProgressReport> reports) {}
+
+  public static final RpcMethod<Submission, Submission.Result> SUBMIT =
+      RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);
+
+  public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
+      RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);
+
+  /** Like {@link #SUBMIT}, for a reference to staged terms, whose fingerprints are large. */
+  public static final RpcMethod<Submission, Submission.Result> SUBMIT_BULK =
+      RpcMethod.ofBulk("leader.submitBulk", Submission.class, Submission.Result.class);
+
+  /** Orders those terms that are certainly new, and returns the position for the next lookup. */
+  public static final RpcMethod<Submission.NewTerms, Long> INTERN =
+      RpcMethod.ofControl("leader.intern", Submission.NewTerms.class, Long.class);
+
+  /**
+   * Like {@link #INTERN}, for batches that must not crowd out commits and the log's own messages.
+   */
+  public static final RpcMethod<Submission.NewTerms, Long> INTERN_BULK =
+      RpcMethod.ofBulk("leader.internBulk", Submission.NewTerms.class, Long.class);
+
+  /** The answer to {@link #INTERN_BULK} while too many large batches wait. */
+  public static final long NOT_ORDERED = -1;
+
+  /** Returns the ID of a new load. */
+  public static final RpcMethod<Empty, Long> BEGIN_LOAD =
+      RpcMethod.ofControl("leader.beginLoad", Empty.class, Long.class);
+
+  public static final RpcMethod<Long, Empty> KEEP_LOAD_ALIVE =
+      RpcMethod.ofControl("leader.keepLoadAlive", Long.class, Empty.class);
+
+  /** Returns the position from which the range map is ready for the load. */
+  public static final RpcMethod<LoadSamples, Long> PREPARE_LOAD =
+      RpcMethod.ofControl("leader.prepareLoad", LoadSamples.class, Long.class);
+
+  public static final RpcMethod<Long, Empty> ABORT_LOAD =
+      RpcMethod.ofControl("leader.abortLoad", Long.class, Empty.class);
+
+  /** Adds a member, or updates its address and zone. Returns false for a decommissioned node. */
+  public static final RpcMethod<JoinRequest, Boolean> JOIN =
+      RpcMethod.ofControl("leader.join", JoinRequest.class, Boolean.class);
+
+  public static final RpcMethod<HistoryQuery, HistoryPage> READ_HISTORY =
+      RpcMethod.ofBulk("leader.readHistory", HistoryQuery.class, HistoryPage.class);
+
+  /** Returns the newest snapshot that has no commit with a later time. */
+  public static final RpcMethod<TimeQuery, Long> FIND_SNAPSHOT =
+      RpcMethod.ofControl("leader.findSnapshot", TimeQuery.class, Long.class);
+
+  public static final RpcMethod<Long, Empty> DECOMMISSION =
+      RpcMethod.ofControl("leader.decommission", Long.class, Empty.class);
+
+  public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
+      RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);
+
+  /** Takes the ID of the node whose status the summary includes. */
+  public static final RpcMethod<Long, ClusterSummary> GET_SUMMARY =
+      RpcMethod.ofControl("leader.summary", Long.class, ClusterSummary.class);
+
+  public static final RpcMethod<ProgressReport, Empty> REPORT_PROGRESS =
+      RpcMethod.ofControl("leader.progress", ProgressReport.class, Empty.class);
+
+  public static final RpcMethod<GroupProgress, Empty> REPORT_GROUP_PROGRESS =
+      RpcMethod.ofControl("leader.groupProgress", GroupProgress.class, Empty.class);
+
+  public static final RpcMethod<NodeStatistics, Empty> REPORT_STATISTICS =
+      RpcMethod.ofControl("leader.statistics", NodeStatistics.class, Empty.class);
+
+  private LeaderMethods() {}
+}

@@ -1,0 +1,143 @@
+package org.nunatak.protocol;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
+
+/** Follows the leader's heartbeats. Thread-safe. */
+public final class LeaderTracker {
+  public static final RpcMethod<Heartbeat, Empty> HEARTBEAT =
+      RpcMethod.ofControl("node.heartbeat", Heartbeat.class, Empty.class);
+
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+  /** The silence after which a leader is no longer addressed. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofMillis(600);
+
+  /** One missed heartbeat. */
+  private static final Duration RELAY_TIMEOUT = Duration.ofMillis(150);
+
+  /** Longer than an election, so that only a side without a majority refuses requests. */
+  private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(3);
+
+  private final EventLoop loop;
+  private final PeerHealth peerHealth;
+  private final List<Consumer<Heartbeat>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong knownSnapshot = new AtomicLong();
+  private volatile @Nullable Heartbeat lastHeartbeat;
+  private volatile long lastHeartbeatNanos;
+
+  public LeaderTracker(EventLoop loop, Transport transport) {
+    this(loop, transport, new PeerHealth(loop::getNanoTime));
+  }
+
+  /** Passes the leader's suspicions to {@code peerHealth}. */
+  public LeaderTracker(EventLoop loop, Transport transport, PeerHealth peerHealth) {
+    this.loop = loop;
+    this.peerHealth = peerHealth;
+    lastHeartbeatNanos = loop.getNanoTime();
+    transport.register(HEARTBEAT, loop, this::handleHeartbeat);
+  }
+
+  /** Calls {@code listener} on the event loop with each heartbeat of the current leader. */
+  public void addListener(Consumer<Heartbeat> listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns the leader, or null if none has been heard from recently. */
+  public @Nullable Peer getLeader() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null || getSilenceNanos() > LEADER_TIMEOUT.toNanos()
+        ? null
+        : heartbeat.leader();
+  }
+
+  /** Returns the term in the last heartbeat, or 0. */
+  public long getTerm() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? 0 : heartbeat.term();
+  }
+
+  /** Returns the relay of this node, which may be this node, or null if it has none. */
+  public @Nullable Peer getRelay() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null || isPartitioned() ? null : heartbeat.relay();
+  }
+
+  /** Returns the relay of this node if it forwarded the last heartbeat and none is overdue. */
+  public @Nullable Peer getResponsiveRelay() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null
+            && heartbeat.isRelayed()
+            && getSilenceNanos() <= RELAY_TIMEOUT.toNanos()
+        ? heartbeat.relay()
+        : null;
+  }
+
+  /** Returns {@link Heartbeat#relaysCommits} of the last heartbeat. */
+  public boolean relaysCommits() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null && heartbeat.relaysCommits();
+  }
+
+  public int getRelayCount() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? 0 : heartbeat.relayCount();
+  }
+
+  /** Returns the time since the last heartbeat, or since this node started. */
+  public long getSilenceNanos() {
+    return loop.getNanoTime() - lastHeartbeatNanos;
+  }
+
+  /** Returns the committed position in the last heartbeat, or 0. */
+  public long getCommittedPosition() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? 0 : heartbeat.committedPosition();
+  }
+
+  /** Returns whether this node has had no leader for longer than an election takes. */
+  public boolean isPartitioned() {
+    return getSilenceNanos() > PARTITION_TIMEOUT.toNanos();
+  }
+
+  public PeerHealth getPeerHealth() {
+    return peerHealth;
+  }
+
+  /** See {@link PeerHealth#isSuspected}. */
+  public boolean isSuspected(long nodeId) {
+    return peerHealth.isSuspected(nodeId);
+  }
+
+  /** Returns a timestamp that no snapshot issued from now on is below. */
+  public long getKnownSnapshot() {
+    return knownSnapshot.get();
+  }
+
+  /** Records a timestamp that a leader has issued or acknowledged. */
+  public void observeSnapshot(long timestamp) {
+    knownSnapshot.accumulateAndGet(timestamp, Math::max);
+  }
+
+  private CompletableFuture<Empty> handleHeartbeat(Heartbeat heartbeat) {
+    // A new leader commits an entry first, so a deposed one has the lower position.
+    if (getLeader() == null || heartbeat.committedPosition() >= getCommittedPosition()) {
+      observeSnapshot(heartbeat.snapshot());
+      lastHeartbeatNanos = loop.getNanoTime();
+      lastHeartbeat = heartbeat;
+      peerHealth.setSuspectedNodes(heartbeat.suspectedNodeIds(), PARTITION_TIMEOUT);
+      listeners.forEach(listener -> listener.accept(heartbeat));
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+}

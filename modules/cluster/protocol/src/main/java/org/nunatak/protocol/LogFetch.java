@@ -1,0 +1,83 @@
+package org.nunatak.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.RpcMethod;
+
+/**
+ * A request for the log after a position, filtered to one node. The server holds it briefly if
+ * there is nothing to return.
+ *
+ * @param afterHash the log hash at {@code afterPosition}
+ * @param filterVersion the position at which the node's spans last changed, or {@link #UNFILTERED}
+ * @param filter those spans; omitted while the server is expected to remember them
+ */
+public record LogFetch(
+    long nodeId,
+    long afterPosition,
+    long afterHash,
+    long filterVersion,
+    @Nullable List<Span> filter) {
+
+  public static final RpcMethod<LogFetch, Response> METHOD =
+      RpcMethod.ofControl("log.fetch", LogFetch.class, Response.class);
+
+  /** The filter version that asks for the changes of all keys, and needs no filter. */
+  public static final long UNFILTERED = -1;
+
+  public boolean isUnfiltered() {
+    return filterVersion == UNFILTERED;
+  }
+
+  /** Returns the request that follows this one at the same server. */
+  public LogFetch continueAfter(long position, long hash) {
+    return new LogFetch(nodeId, position, hash, filterVersion, null);
+  }
+
+  /** The answer to a fetch. */
+  public sealed interface Response {}
+
+  /** An answer that advances the node to {@link #position}, where the log has {@link #hash}. */
+  public sealed interface Advance extends Response {
+    long position();
+
+    long hash();
+  }
+
+  /** An encoded {@link LogRecord}, reduced to what passes the filter. */
+  public record Entry(long position, byte[] payload) {}
+
+  /**
+   * Everything that passes the filter up to {@code position}.
+   *
+   * @param changesRanges whether the last entry may change the node's spans; a batch ends there
+   *     because the filter changes with them
+   */
+  public record Batch(List<Entry> entries, long position, long hash, boolean changesRanges)
+      implements Advance {}
+
+  /** The node is new or behind the retained log, and must copy its data as of {@code position}. */
+  public record Reset(ClusterMetadata metadata, long position, long hash) implements Advance {}
+
+  /** The server has nothing after the position yet. */
+  public record Idle() implements Response {}
+
+  /** The request must be repeated with its filter. */
+  public record FilterRequired() implements Response {}
+
+  /** The node has applied an entry that differs from the server's. */
+  public record Diverged(long expectedHash) implements Response {}
+
+  /** The server cannot serve the position, so the node must fetch from another one. */
+  public record Unavailable() implements Response {}
+
+  /** An unfiltered entry, with the log hash at its position. */
+  public record HashedEntry(long position, long hash, byte[] payload) {}
+
+  /**
+   * One or more consecutive entries for a relay.
+   *
+   * @param isContinuation false if the entries replace those that the relay has
+   */
+  public record Tail(List<HashedEntry> entries, boolean isContinuation) implements Response {}
+}

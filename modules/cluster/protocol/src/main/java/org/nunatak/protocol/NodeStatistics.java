@@ -1,0 +1,25 @@
+package org.nunatak.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.storage.key.Key;
+
+/** The size and load of one node's filled replicas, reported about once a second. */
+public record NodeStatistics(
+    long nodeId, long usableDiskBytes, double stolenCpuFraction, List<RangeStatistics> ranges) {
+  /**
+   * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
+   *
+   * @param rowCount estimates the statements; 0 for the lexicon
+   * @param middleKey a key that halves the stored rows, if there are enough
+   * @param readWorkPerSecond the read work on this node since the previous report
+   * @param readSamples keys sampled in proportion to that work, sorted
+   */
+  public record RangeStatistics(
+      Span span,
+      long byteCount,
+      long rowCount,
+      @Nullable Key middleKey,
+      double readWorkPerSecond,
+      List<Key> readSamples) {}
+}

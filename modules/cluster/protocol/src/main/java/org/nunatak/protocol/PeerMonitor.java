@@ -1,0 +1,147 @@
+package org.nunatak.protocol;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Sends the pings of {@link PeerHealth}. It also opens the control and interactive connections to
+ * each node that joins or returns, so that a failover waits for no handshake. Thread-safe.
+ */
+public final class PeerMonitor {
+  /** Returns the receiver's median round trip to the log voters in nanoseconds, or 0. */
+  private static final RpcMethod<Empty, Long> PING =
+      RpcMethod.of("node.ping", Empty.class, Long.class);
+
+  private static final RpcMethod<Empty, Empty> CONTROL_PING =
+      RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(300);
+  private static final Duration MIN_PING_INTERVAL = Duration.ofMillis(40);
+
+  /** Bounds the handshakes of this node and, since each has its own turn, of one that returns. */
+  private static final int CONNECTED_NODES_PER_TICK = 2;
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final LeaderTracker leaderTracker;
+  private final PeerHealth health;
+  private final long selfId;
+  private final Supplier<ClusterState> stateSupplier;
+  private long nextNodeNumber;
+  private volatile long voterRoundTripNanos;
+
+  public PeerMonitor(
+      EventLoop loop,
+      Transport transport,
+      LeaderTracker leaderTracker,
+      long selfId,
+      Supplier<ClusterState> stateSupplier) {
+    this.loop = loop;
+    this.transport = transport;
+    this.leaderTracker = leaderTracker;
+    this.selfId = selfId;
+    this.stateSupplier = stateSupplier;
+    health = leaderTracker.getPeerHealth();
+    nextNodeNumber = selfId;
+    transport.register(
+        PING, Runnable::run, _ -> CompletableFuture.completedFuture(voterRoundTripNanos));
+    transport.register(CONTROL_PING, Runnable::run, CompletableFuture::completedFuture);
+    loop.schedule(TICK_INTERVAL, this::tick);
+  }
+
+  public PeerHealth getHealth() {
+    return health;
+  }
+
+  /** Pings a peer for which a request waits, so that it becomes unresponsive if it has failed. */
+  public void probePeer(Peer peer) {
+    if (health.getPeer(peer.nodeId()).isPingDue(MIN_PING_INTERVAL)) {
+      sendPing(peer);
+    }
+  }
+
+  /** Like {@link Transport#call}, but fails as soon as the leader suspects {@code peer}. */
+  public <Q, R> CompletableFuture<R> callUnlessSuspected(
+      Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return health.isSuspected(peer.nodeId())
+        ? failAsUnreachable(peer, StoreException.Code.UNAVAILABLE)
+        : awaitUnlessSuspected(peer, transport.call(peer, method, request, timeout));
+  }
+
+  private <R> CompletableFuture<R> awaitUnlessSuspected(Peer peer, CompletableFuture<R> response) {
+    return Futures.waitAtMost(loop, response, TICK_INTERVAL)
+        .thenCompose(_ -> {
+          if (response.isDone()) {
+            return response;
+          }
+          return health.isSuspected(peer.nodeId())
+              ? failAsUnreachable(peer, StoreException.Code.TIMEOUT)
+              : awaitUnlessSuspected(peer, response);
+        });
+  }
+
+  private static <R> CompletableFuture<R> failAsUnreachable(Peer peer, StoreException.Code code) {
+    return CompletableFuture.failedFuture(
+        new StoreException(code, "node %d is unreachable".formatted(peer.nodeId())));
+  }
+
+  private void tick() {
+    loop.schedule(TICK_INTERVAL, this::tick);
+    ClusterState state = stateSupplier.get();
+    List<NodeInfo> nodes = state.getNodes();
+    List<Long> voterIds = state.getLogVoters().contains(selfId) ? state.getLogVoters() : List.of();
+    voterRoundTripNanos = health.getMedianRoundTripNanos(voterIds);
+    boolean isPartitioned = leaderTracker.isPartitioned();
+    for (NodeInfo node : nodes) {
+      long nodeId = node.getNodeId();
+      PeerState peer = health.getPeer(nodeId);
+      if (isPartitioned || health.isSuspected(nodeId)) {
+        peer.setConnected(false);
+      }
+      boolean isWatched =
+          peer.getSilenceNanos() > 0 || health.isWatched(nodeId) || voterIds.contains(nodeId);
+      if (isWatched && isPingable(nodeId) && peer.isPingDue(WATCH_INTERVAL)) {
+        sendPing(node.peer());
+      }
+    }
+    for (int count = 0;
+        !isPartitioned && count < Math.min(CONNECTED_NODES_PER_TICK, nodes.size());
+        count++) {
+      openConnections(nodes.get(Math.floorMod(nextNodeNumber++, nodes.size())).peer());
+    }
+  }
+
+  private boolean isPingable(long nodeId) {
+    return nodeId != selfId && !health.isSuspected(nodeId);
+  }
+
+  private void openConnections(Peer peer) {
+    PeerState state = health.getPeer(peer.nodeId());
+    if (!state.isConnected() && isPingable(peer.nodeId())) {
+      // Not sendPing: the duration of a handshake is neither silence nor a round trip.
+      CompletableFuture.allOf(
+              transport.call(peer, PING, Empty.INSTANCE, PING_TIMEOUT),
+              transport.call(peer, CONTROL_PING, Empty.INSTANCE, PING_TIMEOUT))
+          .thenRun(() -> state.setConnected(true));
+    }
+  }
+
+  private void sendPing(Peer peer) {
+    PeerState state = health.getPeer(peer.nodeId());
+    long sendNanos = loop.getNanoTime();
+    state.recordPing();
+    transport
+        .call(peer, PING, Empty.INSTANCE, PING_TIMEOUT)
+        .thenAccept(peerRoundTripNanos -> state.recordPingResponse(sendNanos, peerRoundTripNanos));
+  }
+}

@@ -1,0 +1,131 @@
+package org.nunatak.protocol;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+
+/** What one node has observed of one peer. Thread-safe. */
+public final class PeerState {
+  static final int ROUND_TRIP_SAMPLE_COUNT = 9;
+  private static final long FAILURE_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int READ_AVERAGE_LENGTH = 4;
+
+  /** The read latency of a peer that is not used fades at this rate, so that it is tried again. */
+  private static final long READ_LATENCY_HALF_LIFE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final LongSupplier nanoClock;
+  private final long[] roundTripNanos = new long[ROUND_TRIP_SAMPLE_COUNT];
+  private long roundTripCount;
+  private long lastSampleNanos;
+  private int pendingRequestCount;
+  private long readLatencyNanos;
+  private long readLatencyTimeNanos;
+  private long lastAnswerNanos;
+  private long failureExpiryNanos;
+  private boolean isPingUnanswered;
+  private long firstPingNanos;
+  private long lastPingNanos;
+  private volatile long voterRoundTripNanos;
+  private volatile boolean isConnected;
+
+  PeerState(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    long nowNanos = nanoClock.getAsLong();
+    readLatencyTimeNanos = nowNanos;
+    lastAnswerNanos = nowNanos;
+    failureExpiryNanos = nowNanos;
+    lastPingNanos = nowNanos;
+  }
+
+  /** Must be followed by {@link #recordResponse} or {@link #recordFailure}. */
+  public synchronized void recordRequest() {
+    pendingRequestCount++;
+  }
+
+  public synchronized void recordResponse() {
+    pendingRequestCount--;
+    recordAnswer();
+  }
+
+  public synchronized void recordFailure(boolean isCausedByPeer) {
+    pendingRequestCount--;
+    if (isCausedByPeer) {
+      failureExpiryNanos = nanoClock.getAsLong() + FAILURE_MEMORY_NANOS;
+    }
+  }
+
+  public synchronized boolean hasAnsweredSince(long timeNanos) {
+    return lastAnswerNanos - timeNanos > 0;
+  }
+
+  /** Returns the age of the first ping since the peer's last answer of any kind, or 0. */
+  public synchronized long getSilenceNanos() {
+    return isPingUnanswered ? nanoClock.getAsLong() - firstPingNanos : 0;
+  }
+
+  synchronized void recordPing() {
+    lastPingNanos = nanoClock.getAsLong();
+    if (!isPingUnanswered) {
+      isPingUnanswered = true;
+      firstPingNanos = lastPingNanos;
+    }
+  }
+
+  synchronized boolean isPingDue(Duration interval) {
+    return nanoClock.getAsLong() - lastPingNanos >= interval.toNanos();
+  }
+
+  synchronized void recordPingResponse(long sendNanos, long peerVoterRoundTripNanos) {
+    recordAnswer();
+    // One pause delays many pings, and must count once, or it would look like lasting slowness.
+    if (roundTripCount == 0 || sendNanos - lastSampleNanos >= 0) {
+      lastSampleNanos = lastAnswerNanos;
+      roundTripNanos[(int) (roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT)] =
+          lastAnswerNanos - sendNanos;
+    }
+    voterRoundTripNanos = peerVoterRoundTripNanos;
+  }
+
+  /** Returns the median of the last pings, which is 0 until half of them have been answered. */
+  synchronized long getRoundTripNanos() {
+    return Arrays.stream(roundTripNanos).sorted().toArray()[ROUND_TRIP_SAMPLE_COUNT / 2];
+  }
+
+  /** Returns the peer's own median round trip to the log voters, or 0. */
+  long getVoterRoundTripNanos() {
+    return voterRoundTripNanos;
+  }
+
+  synchronized void recordReadLatency(long latencyNanos) {
+    readLatencyNanos += (latencyNanos - readLatencyNanos) / READ_AVERAGE_LENGTH;
+    readLatencyTimeNanos = nanoClock.getAsLong();
+  }
+
+  synchronized long getReadLatencyNanos(long nowNanos) {
+    return readLatencyNanos
+        >> Math.clamp(
+            (nowNanos - readLatencyTimeNanos) / READ_LATENCY_HALF_LIFE_NANOS, 0, Long.SIZE - 1);
+  }
+
+  synchronized int getPendingRequestCount() {
+    return pendingRequestCount;
+  }
+
+  synchronized boolean hasRecentFailure(long nowNanos) {
+    return nowNanos - failureExpiryNanos < 0;
+  }
+
+  /** Returns whether the connections have worked since the peer joined or was last suspected. */
+  boolean isConnected() {
+    return isConnected;
+  }
+
+  void setConnected(boolean isConnected) {
+    this.isConnected = isConnected;
+  }
+
+  private void recordAnswer() {
+    lastAnswerNanos = nanoClock.getAsLong();
+    isPingUnanswered = false;
+  }
+}

@@ -1,0 +1,46 @@
+package org.nunatak.protocol;
+
+import java.util.List;
+
+/**
+ * What a node has applied and made durable.
+ *
+ * @param bootId a random ID of this run of the process
+ * @param sequenceNumber orders the reports of one run
+ * @param appliedHash the log hash at {@code appliedPosition}
+ * @param durablePosition all of this node's data up to here is fsynced, apart from {@code gaps}
+ * @param resumePosition after a crash the node needs the log from this position on
+ * @param oldestPinnedSnapshot the oldest snapshot in use, or {@code Long.MAX_VALUE}
+ */
+public record ProgressReport(
+    long nodeId,
+    long bootId,
+    long sequenceNumber,
+    long appliedPosition,
+    long appliedHash,
+    long durablePosition,
+    long resumePosition,
+    List<Gap> gaps,
+    long oldestPinnedSnapshot) {
+
+  /** Returns whether this report replaces {@code previous}, which is of the same node. */
+  public boolean supersedes(ProgressReport previous) {
+    return bootId != previous.bootId || sequenceNumber > previous.sequenceNumber;
+  }
+
+  /** Returns whether the node has fsynced all of its data in {@code span} up to the position. */
+  public boolean isDurable(Span span, long position) {
+    return position <= findDurablePosition(span);
+  }
+
+  /** Returns the position up to which the node has fsynced all of its data in {@code span}. */
+  public long findDurablePosition(Span span) {
+    long position = durablePosition;
+    for (Gap gap : gaps) {
+      if (gap.affects(span, position)) {
+        position = gap.afterTimestamp();
+      }
+    }
+    return position;
+  }
+}

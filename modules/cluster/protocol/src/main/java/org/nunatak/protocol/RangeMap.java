@@ -1,0 +1,121 @@
+package org.nunatak.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermIds;
+
+/** The ranges of all keyspaces, which cover every key exactly once. Immutable. */
+public final class RangeMap {
+  private final List<Range> ranges;
+  private final Key[] starts;
+  private final long lastEpoch;
+  private final int[] firstIndexByKeyspace = new int[Keyspace.values().length + 1];
+
+  /** Indexes {@code ranges}, which are sorted by keyspace and start key. */
+  public RangeMap(List<Range> ranges) {
+    this.ranges = List.copyOf(ranges);
+    lastEpoch = ranges.stream().mapToLong(Range::epoch).max().orElse(0);
+    starts = ranges.stream().map(range -> range.span().getStart()).toArray(Key[]::new);
+    for (int index = 0; index < starts.length; index++) {
+      firstIndexByKeyspace[ranges.get(index).span().keyspace().ordinal() + 1] = index + 1;
+    }
+  }
+
+  /** Returns the position of the last change, which identifies this map among those of one log. */
+  public long getLastEpoch() {
+    return lastEpoch;
+  }
+
+  public List<Range> getRanges() {
+    return ranges;
+  }
+
+  public List<Range> getRanges(Keyspace keyspace) {
+    return ranges.subList(
+        firstIndexByKeyspace[keyspace.ordinal()], firstIndexByKeyspace[keyspace.ordinal() + 1]);
+  }
+
+  /** Returns the index in {@link #getRanges()} of the range that holds {@code key}. */
+  public int findIndex(Keyspace keyspace, Key key) {
+    if (starts.length == 0) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "this node is still joining the cluster");
+    }
+    int index =
+        Arrays.binarySearch(
+            starts,
+            firstIndexByKeyspace[keyspace.ordinal()],
+            firstIndexByKeyspace[keyspace.ordinal() + 1],
+            key);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  public Range findRange(Keyspace keyspace, Key key) {
+    return ranges.get(findIndex(keyspace, key));
+  }
+
+  /** Returns the ranges that overlap {@code span}, in key order. */
+  public List<Range> findRanges(Span span) {
+    int first = findIndex(span.keyspace(), span.getStart());
+    int end = first;
+    while (end < ranges.size() && ranges.get(end).span().overlaps(span)) {
+      end++;
+    }
+    return ranges.subList(first, end);
+  }
+
+  /** Returns the ranges that hold any of {@code shards}, in key order. */
+  public List<Range> findLexiconRanges(IntStream shards) {
+    BitSet distinctShards = new BitSet(TermIds.SHARD_COUNT);
+    shards.forEach(distinctShards::set);
+    List<Range> found = new ArrayList<>();
+    for (int shard = distinctShards.nextSetBit(0); shard >= 0; ) {
+      found.add(findRange(Keyspace.LEXICON, Span.getShardKey(shard)));
+      shard = distinctShards.nextSetBit(found.getLast().span().getEndShard());
+    }
+    return found;
+  }
+
+  /** Returns the keys that the node stores in any role. */
+  public SpanSet getStoredSpans(long nodeId) {
+    return SpanSet.of(
+        ranges.stream().filter(range -> range.isStoredOn(nodeId)).map(Range::span).toList());
+  }
+
+  /** Returns the map in which {@code replacements} displace the ranges that they overlap. */
+  public RangeMap replaceRanges(List<Range> replacements) {
+    List<Range> result = new ArrayList<>(ranges.size() + replacements.size());
+    int keptFrom = 0;
+    for (Range replacement :
+        replacements.stream()
+            .sorted(Comparator.comparing(Range::span, Span.START_ORDER))
+            .toList()) {
+      Span span = replacement.span();
+      int first = findIndex(span.keyspace(), span.getStart());
+      result.addAll(ranges.subList(keptFrom, Math.max(keptFrom, first)));
+      result.add(replacement);
+      keptFrom = first + findRanges(span).size();
+    }
+    result.addAll(ranges.subList(keptFrom, ranges.size()));
+    for (int index = 1; index < result.size(); index++) {
+      Span previous = result.get(index - 1).span();
+      Span span = result.get(index).span();
+      checkArgument(
+          previous.keyspace() == span.keyspace()
+              ? previous.getEnd().equals(span.getStart())
+              : previous.getEnd().equals(Key.MAX) && span.getStart().equals(Key.MIN),
+          "range %s does not adjoin range %s",
+          previous,
+          span);
+    }
+    return new RangeMap(result);
+  }
+}

@@ -1,0 +1,92 @@
+package org.nunatak.protocol;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermBatch;
+
+/**
+ * A request to order a record at most once.
+ *
+ * @param binding present if the record has the ID of an idempotency key
+ * @param firstAttemptPosition a position that precedes every earlier attempt with the same ID
+ * @param validatedPosition the position up to which the record's retractions collide with nothing,
+ *     or at which its terms were staged
+ * @param condition present for a load with retractions, for staged terms and for new terms
+ */
+public record Submission(
+    LogRecord.Outcome record,
+    @Nullable RequestBinding binding,
+    String user,
+    long firstAttemptPosition,
+    long validatedPosition,
+    @Nullable Condition condition) {
+
+  /** What the sequencer needs, beyond the record, to decide whether it is still valid. */
+  public sealed interface Condition {}
+
+  /**
+   * Distinct terms that a lookup did not find. A commit holds {@link Placeholders} for them.
+   *
+   * @param shardTermCounts for each term, the size of its shard at {@code lookupPosition} or later
+   * @param lookupPosition a committed position at which all the terms were absent
+   */
+  public record NewTerms(TermBatch terms, long[] shardTermCounts, long lookupPosition)
+      implements Condition {
+    /** Returns the part with the terms at the distinct {@code indexes}. */
+    public NewTerms select(int[] indexes) {
+      return indexes.length == terms.getCount()
+          ? this
+          : new NewTerms(
+              TermShards.select(terms, indexes),
+              Arrays.stream(indexes).mapToLong(index -> shardTermCounts[index]).toArray(),
+              lookupPosition);
+    }
+  }
+
+  /**
+   * {@link NewTerms} that are staged on their replicas.
+   *
+   * @param spans the nodes that have fsynced each span of the batch
+   * @param fingerprints the sorted results of {@link TermShards#computeFingerprint}
+   * @param termCountByShard the size at {@code lookupPosition} or later of each shard of the batch
+   */
+  public record StagedOn(
+      List<LogRecord.StagedSpan> spans,
+      long[] fingerprints,
+      long[] termCountByShard,
+      long lookupPosition)
+      implements Condition {}
+
+  /**
+   * The statements that a load retracts.
+   *
+   * @param pauseMillis how long commits in the scope wait if the sender has to validate again
+   */
+  public record Fence(ChangeScope scope, long pauseMillis) implements Condition {}
+
+  /** The sequencer's answer. */
+  public sealed interface Result {}
+
+  /**
+   * The first outcome for the ID is the record at {@code timestamp}, which is now durable.
+   *
+   * @param binding what the log has with that record
+   */
+  public record Committed(long timestamp, @Nullable RequestBinding binding) implements Result {}
+
+  /** The first outcome for the ID is an abort. */
+  public record Aborted(String message) implements Result {}
+
+  /** There is no outcome for the ID. Only a lookup gets this answer. */
+  public record Absent() implements Result {}
+
+  /** The record was not ordered. Its new terms must be looked up at the committed position. */
+  public record LookupRequired(long position) implements Result {}
+
+  /**
+   * The record was not ordered. The sender must validate up to the committed {@code position}
+   * first.
+   */
+  public record ValidationRequired(long position) implements Result {}
+}

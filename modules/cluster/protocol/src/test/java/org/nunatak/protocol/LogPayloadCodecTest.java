@@ -1,0 +1,46 @@
+package org.nunatak.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.term.TermIds;
+
+class LogPayloadCodecTest {
+  private static final TransactionId ID = TransactionId.ofIdempotencyKey("key");
+
+  @Test
+  void decodesTheQuadsThatItEncoded() {
+    RandomGenerator random = new SplittableRandom(1);
+    for (int quadCount = 0; quadCount < 100; quadCount++) {
+      long[] ids = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()};
+      long[] quads =
+          random.ints(4L * quadCount, 0, ids.length).mapToLong(index -> ids[index]).toArray();
+      LogPayload payload = createPayload(quads, Arrays.copyOf(quads, quadCount / 2 * 4));
+
+      assertThat(LogPayload.CODEC.decode(LogPayload.CODEC.encode(payload)))
+          .usingRecursiveComparison()
+          .isEqualTo(payload);
+    }
+  }
+
+  @Test
+  void packsQuadsInTheStoredFormat() {
+    long id = TermIds.createId(1, 2);
+    byte[] bytes =
+        LogPayload.CODEC.encode(createPayload(new long[] {id, 1, id, 0, id, 1, 0, 0}, new long[0]));
+
+    StoredPayload.PackedCommit packed =
+        (StoredPayload.PackedCommit) Codecs.of(StoredPayload.class).decode(bytes);
+
+    assertThat(packed.adds()).containsExactly(8, 0x81, 1, 0x40, 0x81, 1, 0, 0, 0, 0x81, 1, 0);
+  }
+
+  private static LogPayload createPayload(long[] adds, long[] retractions) {
+    return new LogPayload.AttributedRecord(
+        new LogRecord.Commit(ID, adds, retractions), null, new Attribution(1, "user"));
+  }
+}

@@ -1,0 +1,156 @@
+package org.nunatak.readcopy;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.lexicon.TermFile;
+import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.OpenLoad;
+import org.nunatak.protocol.Span;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.StoreView;
+import org.nunatak.storage.read.TransferChunk;
+
+/** Both ends of the reads that fill read copies. Replicas answer them on one background thread. */
+final class CopySources {
+  /** Asks for the versions in (afterTimestamp, throughTimestamp] at the start of one span. */
+  record VersionRequest(long afterTimestamp, long throughTimestamp, int byteLimit) {}
+
+  /** A chunk that is exact from {@code watermark} on. */
+  record Versions(TransferChunk chunk, long watermark) {}
+
+  record LoadRowRequest(long loadId, Span span, int byteLimit) {}
+
+  record SpanSize(Span span, long byteCount) {}
+
+  record Sizes(List<SpanSize> pieces) {}
+
+  /** The lexicon files of one run of a node's process, within which their numbers are unique. */
+  record TermFiles(long bootId, List<TermFile> files) {}
+
+  record TermFileRequest(long bootId, long number, long offset, int byteCount) {}
+
+  static final RpcMethod<LoadRowRequest, TransferChunk> READ_LOAD_ROWS =
+      RpcMethod.ofBulk("copy.readLoadRows", LoadRowRequest.class, TransferChunk.class);
+  static final RpcMethod<Empty, TermFiles> LIST_TERM_FILES =
+      RpcMethod.ofBulk("copy.listTermFiles", Empty.class, TermFiles.class);
+  static final RpcMethod<TermFileRequest, byte[]> READ_TERM_FILE =
+      RpcMethod.ofBulk("copy.readTermFile", TermFileRequest.class, byte[].class);
+
+  final RangeReader.Operation<VersionRequest, Versions> versions;
+
+  /** Measures spans, and cuts those of statements into pieces of about the requested size. */
+  final RangeReader.Operation<Long, Sizes> sizes;
+
+  final LoadRowSource loadRows;
+
+  private final CopyContext context;
+  private final long bootId;
+
+  /** The newest load whose terms have been written to files for the copies. */
+  private final AtomicLong flushedLoadId = new AtomicLong();
+
+  CopySources(CopyContext context, RangeReader reader) {
+    this.context = context;
+    loadRows = new LoadRowSource(context);
+    bootId = context.environment().getRandom().nextLong();
+    Executor executor =
+        MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());
+    versions =
+        reader.register(
+            RpcMethod.ofBulk("copy.readVersions", VersionRequest.class, Versions.class),
+            executor,
+            this::readVersions);
+    sizes =
+        reader.register(
+            RpcMethod.ofBulk("copy.measureSpans", Long.class, Sizes.class),
+            executor,
+            CopySources::measureSpans);
+    Transport transport = context.transport();
+    transport.register(
+        READ_LOAD_ROWS,
+        executor,
+        request -> CompletableFuture.completedFuture(readLoadRows(request)));
+    transport.register(
+        LIST_TERM_FILES, executor, _ -> CompletableFuture.completedFuture(listTermFiles()));
+    transport.register(
+        READ_TERM_FILE,
+        executor,
+        request -> CompletableFuture.completedFuture(readTermFile(request)));
+  }
+
+  private Versions readVersions(LocalRead read, List<Span> spans, VersionRequest request) {
+    Gap gap = new Gap(spans.getFirst(), request.afterTimestamp(), request.throughTimestamp());
+    return new Versions(
+        gap.exportChunk(read.getView(), request.byteLimit()), context.getState().getWatermark());
+  }
+
+  private TransferChunk readLoadRows(LoadRowRequest request) {
+    Span span = request.span();
+    return context
+        .replica()
+        .exportLoadRows(
+            request.loadId(), span.keyspace().getOrder(), span.interval(), request.byteLimit());
+  }
+
+  private static Sizes measureSpans(LocalRead read, List<Span> spans, long pieceBytes) {
+    List<SpanSize> pieces = new ArrayList<>();
+    for (Span span : spans) {
+      if (span.isLexicon()) {
+        pieces.add(
+            new SpanSize(span, span.getShards().mapToLong(read.getLexicon()::getByteCount).sum()));
+      } else {
+        cutSpan(read.getView(), span, pieceBytes, pieces);
+      }
+    }
+    return new Sizes(pieces);
+  }
+
+  private static void cutSpan(StoreView view, Span span, long pieceBytes, List<SpanSize> pieces) {
+    IndexOrder order = span.keyspace().getOrder();
+    long byteCount = view.estimateByteCount(order, span.interval());
+    TreeSet<Key> ends = new TreeSet<>(List.of(span.getEnd()));
+    if (byteCount >= 2 * pieceBytes) {
+      ends.addAll(
+          view.sampleKeys(order, span.interval(), Math.toIntExact(byteCount / pieceBytes - 1)));
+      ends.remove(span.getStart());
+    }
+    Key start = span.getStart();
+    for (Key end : ends) {
+      pieces.add(new SpanSize(Span.of(span.keyspace(), start, end), byteCount / ends.size()));
+      start = end;
+    }
+  }
+
+  /** A load has minted its terms when it stages, and copies get them only from files. */
+  private TermFiles listTermFiles() {
+    for (OpenLoad load : context.getState().getLoads()) {
+      if (load.isStaging()
+          && flushedLoadId.getAndAccumulate(load.loadId(), Math::max) < load.loadId()) {
+        context.replica().checkpoint();
+      }
+    }
+    return new TermFiles(bootId, context.replica().getLexicon().listFiles());
+  }
+
+  private byte[] readTermFile(TermFileRequest request) {
+    if (request.bootId() != bootId) {
+      throw new StoreException(StoreException.Code.WRONG_NODE, "the node has restarted");
+    }
+    return context
+        .replica()
+        .getLexicon()
+        .readFile(request.number(), request.offset(), request.byteCount());
+  }
+}

@@ -1,0 +1,158 @@
+package org.nunatak.replica;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.Span;
+import org.nunatak.rpc.Peer;
+
+/**
+ * Decides which gaps are copied from which peers, and when each copy fetches its next chunk. Copies
+ * are throttled unless they are urgent. Confined to the apply loop.
+ */
+final class GapFiller {
+  private static final int MAX_COPY_COUNT = 4;
+
+  private final ReplicaContext context;
+  private final RangeCopy.Shared shared;
+
+  /** In the order of their last fetches, so that they take turns at the throttle. */
+  private final List<RangeCopy> copies = new ArrayList<>();
+
+  /** After a failure no copy starts until the next tick. */
+  private boolean hasRecentFailure;
+
+  GapFiller(ReplicaContext context, CopyLimits limits, BooleanSupplier isUnderPressure) {
+    this.context = context;
+    shared =
+        new RangeCopy.Shared(
+            context,
+            limits,
+            new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond(), isUnderPressure),
+            this::advanceCopies);
+  }
+
+  /** Resumes copying after a failure, backpressure or the throttle's delay. */
+  void tick() {
+    hasRecentFailure = false;
+    copies.removeIf(RangeCopy::hasEnded);
+    advanceCopies();
+  }
+
+  /** Ends the running copies, because data that they have stored is about to be dropped. */
+  void cancelCopies() {
+    copies.forEach(RangeCopy::cancel);
+  }
+
+  /** Returns whether each range in {@code span} has a peer that it could be copied from now. */
+  boolean hasSources(Span span) {
+    return context.getState().cluster().getRangeMap().findRanges(span).stream()
+        .noneMatch(range -> listSources(range).isEmpty());
+  }
+
+  private void advanceCopies() {
+    hasRecentFailure |= copies.stream().anyMatch(RangeCopy::hasFailed);
+    copies.removeIf(RangeCopy::hasEnded);
+    if (context.getState().coverage().gaps().isEmpty() || context.writer().isFull()) {
+      return;
+    }
+    if (!hasRecentFailure) {
+      startCopies();
+    }
+    // The most pressing gap may be waiting for any of the running copies to end.
+    CopyPriority nodePriority =
+        context.getState().coverage().gaps().stream()
+            .map(this::findPriority)
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+    for (RangeCopy copy : List.copyOf(copies)) {
+      CopyPriority priority = copy.isCatchingUp() ? CopyPriority.URGENT : nodePriority;
+      if (copy.canFetchChunk() && shared.throttle().getDelayNanos(priority) == 0) {
+        copies.remove(copy);
+        copies.add(copy);
+        copy.fetchChunk(priority);
+      }
+    }
+  }
+
+  /**
+   * Starts urgent copies first, and otherwise random ones, so that no failing one blocks others.
+   */
+  private void startCopies() {
+    if (copies.size() >= MAX_COPY_COUNT) {
+      return;
+    }
+    List<Gap> parts = new ArrayList<>();
+    for (Gap gap : context.getState().coverage().gaps()) {
+      findRanges(gap).forEach(range -> parts.add(gap.withSpan(gap.span().intersect(range.span()))));
+    }
+    Collections.shuffle(parts, context.environment().getRandom());
+    // Only one lexicon copy runs at a time, so those start early.
+    parts.sort(
+        Comparator.<Gap, CopyPriority>comparing(this::findPriority)
+            .thenComparing(part -> !part.span().isLexicon()));
+    for (Gap part : parts) {
+      Peer source = canStartCopy(part.span()) ? chooseSource(findRanges(part).getFirst()) : null;
+      if (source != null) {
+        copies.add(
+            part.span().isLexicon()
+                ? new LexiconCopy(shared, part, source)
+                : new StatementCopy(shared, part, source));
+      }
+    }
+  }
+
+  private boolean canStartCopy(Span span) {
+    return copies.size() < MAX_COPY_COUNT
+        && copies.stream()
+            .map(copy -> copy.part.span())
+            .noneMatch(other -> other.overlaps(span) || (other.isLexicon() && span.isLexicon()));
+  }
+
+  private CopyPriority findPriority(Gap gap) {
+    return Collections.min(Lists.transform(findRanges(gap), this::findRangePriority));
+  }
+
+  private CopyPriority findRangePriority(Range range) {
+    LongPredicate isReachable = nodeId -> !context.leaderTracker().isSuspected(nodeId);
+    // A voter with a gap cannot tell whether the other voters have gaps too.
+    if (range.voters().contains(context.self().nodeId()) || !range.hasMajority(isReachable)) {
+      return CopyPriority.URGENT;
+    }
+    return range.voters().stream().filter(isReachable::test).count() < range.targetVoters().size()
+        ? CopyPriority.REPAIR
+        : CopyPriority.MOVE;
+  }
+
+  private List<Range> findRanges(Gap gap) {
+    return context.getState().cluster().getRangeMap().findRanges(gap.span());
+  }
+
+  private @Nullable Peer chooseSource(Range range) {
+    List<Peer> sources = listSources(range);
+    return sources.isEmpty()
+        ? null
+        : sources.get(context.environment().getRandom().nextInt(sources.size()));
+  }
+
+  private List<Peer> listSources(Range range) {
+    List<Peer> sources = new ArrayList<>();
+    for (long nodeId : range.getFilledReplicas()) {
+      NodeInfo node = context.getState().cluster().findNode(nodeId);
+      if (node != null
+          && nodeId != context.self().nodeId()
+          && !context.leaderTracker().isSuspected(nodeId)) {
+        sources.add(node.peer());
+      }
+    }
+    return sources;
+  }
+}

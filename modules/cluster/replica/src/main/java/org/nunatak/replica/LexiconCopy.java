@@ -1,0 +1,112 @@
+package org.nunatak.replica;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.Gap;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+
+/**
+ * Copies lexicon shards. A shard is a sequence, so it is copied to a position and then continued
+ * from the log. The applier records the log's terms for one such copy at a time.
+ */
+final class LexiconCopy extends RangeCopy {
+  private final Lexicon lexicon;
+
+  /** Interned one per task, so that the log's records are applied in between. */
+  private final Deque<TermBatch> fetchedBatches = new ArrayDeque<>();
+
+  private long[] nextIndexes;
+  private int lastBatchCount;
+
+  /** The number of terms in the source's shards at the first response. */
+  private long initialTermCount = Long.MAX_VALUE;
+
+  /** Whether the fetched terms and the recorded ones are together complete. */
+  private boolean isFetchedCompletely;
+
+  LexiconCopy(Shared shared, Gap part, Peer source) {
+    super(shared, part, source);
+    lexicon = context.storage().lexicon;
+    nextIndexes = part.span().getShards().mapToLong(lexicon::getTermCount).toArray();
+  }
+
+  @Override
+  void fetchChunk(CopyPriority priority) {
+    ReplicaMethods.ChunkLimit limit =
+        new ReplicaMethods.ChunkLimit(shared.limits().termChunkBytes(), priority);
+    applier.startTermRecording();
+    callSource(
+        ReplicaMethods.COPY_TERMS,
+        new ReplicaMethods.TermCopy(part.span(), nextIndexes, applier.getState().position(), limit),
+        limit,
+        this::addTerms);
+  }
+
+  /** A load can mint terms faster than the throttle permits, so those are not throttled. */
+  @Override
+  boolean isCatchingUp() {
+    return Arrays.stream(nextIndexes).sum() >= initialTermCount;
+  }
+
+  @Override
+  boolean hasCapacityForChunk() {
+    return !isFetchedCompletely && fetchedBatches.size() <= lastBatchCount;
+  }
+
+  @Override
+  boolean isStoring() {
+    return !fetchedBatches.isEmpty();
+  }
+
+  @Override
+  void handleFailure(StoreException failure) {
+    applier.stopTermRecording();
+  }
+
+  private void addTerms(ReplicaMethods.CopiedTerms copied) {
+    nextIndexes = copied.nextIndexes();
+    initialTermCount = Math.min(initialTermCount, copied.termCount());
+    isFetchedCompletely = copied.isComplete();
+    if (!isFetchedCompletely) {
+      applier.stopTermRecording();
+    }
+    boolean isIdle = fetchedBatches.isEmpty();
+    lastBatchCount = copied.batches().size();
+    fetchedBatches.addAll(copied.batches());
+    if (isIdle) {
+      internNextBatch();
+    }
+  }
+
+  private void internNextBatch() {
+    if (!isOpen()) {
+      fetchedBatches.clear();
+    } else if (!fetchedBatches.isEmpty()) {
+      lexicon.intern(fetchedBatches.removeFirst());
+    }
+    if (!fetchedBatches.isEmpty()) {
+      context
+          .loop()
+          .execute(() -> {
+            internNextBatch();
+            shared.progressListener().run();
+          });
+    } else if (isFetchedCompletely) {
+      closeGap();
+    }
+  }
+
+  private void closeGap() {
+    isFetchedCompletely = false;
+    List<TermBatch> laterBatches = applier.stopTermRecording();
+    if (laterBatches != null && isOpen()) {
+      applier.closeLexiconGap(part.span(), laterBatches);
+      context.writer().addUnsavedGap(part);
+    }
+  }
+}

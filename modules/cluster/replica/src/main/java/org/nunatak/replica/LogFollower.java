@@ -1,0 +1,108 @@
+package org.nunatak.replica;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogSubscription;
+import org.nunatak.protocol.LogSubscription.Source;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DivergenceException;
+
+/** Applies this node's part of the log, from its relay or a voter. Confined to the apply loop. */
+final class LogFollower implements LogSubscription.Subscriber {
+  private final ReplicaContext context;
+  private final Runnable relayChangeListener;
+
+  private SpanSet filter = SpanSet.EMPTY;
+  private long filterVersion;
+
+  /** The source that is expected to remember {@link #filter}. */
+  private @Nullable Source filterHolder;
+
+  private volatile @Nullable Peer relay;
+  private @Nullable LogListener listener;
+
+  LogFollower(ReplicaContext context, Runnable relayChangeListener) {
+    this.context = context;
+    this.relayChangeListener = relayChangeListener;
+  }
+
+  /** Returns the relay of the last request, or null if that went to a voter. Thread-safe. */
+  @Nullable Peer getRelay() {
+    return relay;
+  }
+
+  /** Requests the whole log for {@code newListener}, or only this node's part if that is null. */
+  void setListener(@Nullable LogListener newListener) {
+    listener = newListener;
+    if (newListener != null) {
+      newListener.handleLog(0, context.getState().position(), null);
+    }
+  }
+
+  @Override
+  public ClusterState getClusterState() {
+    return context.getState().cluster();
+  }
+
+  @Override
+  public boolean isReady() {
+    return !context.writer().isFull();
+  }
+
+  @Override
+  public boolean isAt(long position, long hash) {
+    AppliedState state = context.getState();
+    return state.position() == position && state.hash() == hash;
+  }
+
+  @Override
+  public LogFetch createRequest(Source source) {
+    AppliedState state = context.getState();
+    if (filter != state.coverage().stored()) {
+      filter = state.coverage().stored();
+      filterVersion = state.position();
+      filterHolder = null;
+    }
+    Peer newRelay = source.isRelay() ? source.peer() : null;
+    if (!Objects.equals(relay, newRelay)) {
+      relay = newRelay;
+      relayChangeListener.run();
+    }
+    if (listener != null) {
+      filterHolder = null;
+      return new LogFetch(
+          context.self().nodeId(), state.position(), state.hash(), LogFetch.UNFILTERED, null);
+    }
+    List<Span> spans = source.equals(filterHolder) ? null : filter.getSpans();
+    filterHolder = source;
+    return new LogFetch(
+        context.self().nodeId(), state.position(), state.hash(), filterVersion, spans);
+  }
+
+  @Override
+  public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
+    switch (response) {
+      case LogFetch.Advance advance -> {
+        if (listener != null) {
+          listener.handleLog(
+              context.getState().position(),
+              advance.position(),
+              isUnfiltered && advance instanceof LogFetch.Batch batch ? batch.entries() : null);
+        }
+        context.writer().apply(advance);
+      }
+      case LogFetch.FilterRequired _ -> filterHolder = null;
+      case LogFetch.Diverged(long expectedHash) ->
+          throw new DivergenceException(
+              "the log has hash %016x at position %d, but this node applied hash %016x"
+                  .formatted(
+                      expectedHash, context.getState().position(), context.getState().hash()));
+      default -> {}
+    }
+  }
+}

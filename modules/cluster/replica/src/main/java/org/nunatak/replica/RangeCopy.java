@@ -1,0 +1,110 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Gap;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The copy of one part of a gap from one peer. It fetches a chunk while it stores the previous one.
+ * Confined to the apply loop.
+ */
+abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** What the copies of one node share. {@code progressListener} runs after each state change. */
+  record Shared(
+      ReplicaContext context,
+      CopyLimits limits,
+      CopyThrottle throttle,
+      Runnable progressListener) {}
+
+  final Gap part;
+  final ReplicaContext context;
+  final RecordApplier applier;
+  final Shared shared;
+  private final Peer source;
+  private boolean isFetching;
+  private boolean hasFailed;
+  private boolean isCancelled;
+
+  RangeCopy(Shared shared, Gap part, Peer source) {
+    this.shared = shared;
+    this.part = part;
+    this.source = source;
+    context = shared.context();
+    applier = context.storage().applier;
+  }
+
+  /** Returns whether {@link #fetchChunk} may be called, apart from the throttle. */
+  final boolean canFetchChunk() {
+    return !isFetching && !hasFailed && isOpen() && hasCapacityForChunk();
+  }
+
+  /** Returns whether the part is filled, dropped or abandoned, and no work on it is pending. */
+  final boolean hasEnded() {
+    return !isFetching && !isStoring() && (hasFailed || !isOpen());
+  }
+
+  final boolean hasFailed() {
+    return hasFailed;
+  }
+
+  abstract void fetchChunk(CopyPriority priority);
+
+  /** Returns whether the copy would never end at a limited rate. */
+  abstract boolean isCatchingUp();
+
+  abstract boolean hasCapacityForChunk();
+
+  abstract boolean isStoring();
+
+  /** Called when the source fails or refuses, after which the copy ends. */
+  abstract void handleFailure(StoreException failure);
+
+  final boolean isOpen() {
+    return !isCancelled && applier.getState().coverage().isOpen(part);
+  }
+
+  /** Ends the copy without closing its gap. */
+  final void cancel() {
+    isCancelled = true;
+  }
+
+  /** Fetches a chunk, and passes it to {@code chunkHandler} if the part is still open. */
+  final <T, R extends ReplicaMethods.CopiedChunk> void callSource(
+      RpcMethod<T, R> method,
+      T request,
+      ReplicaMethods.ChunkLimit limit,
+      Consumer<R> chunkHandler) {
+    CopyThrottle throttle = shared.throttle();
+    // Charging in advance keeps the other copies from fetching at the same moment.
+    long chargedNanos = throttle.chargeBytes(limit.byteCount(), limit.priority());
+    isFetching = true;
+    Futures.onCompletion(
+        context.transport().call(source, method, request, CALL_TIMEOUT),
+        context.loop(),
+        chunk -> {
+          isFetching = false;
+          double unusedFraction = 1 - (double) chunk.getByteCount() / limit.byteCount();
+          throttle.releaseNanos((long) ((double) chargedNanos * unusedFraction));
+          if (chunk.delayNanos() > 0) {
+            throttle.postponeTransfers(chunk.delayNanos());
+          }
+          if (isOpen()) {
+            chunkHandler.accept(chunk);
+          }
+          shared.progressListener().run();
+        },
+        failure -> {
+          // The next tick replaces this copy.
+          isFetching = false;
+          hasFailed = true;
+          throttle.releaseNanos(chargedNanos);
+          handleFailure(StoreException.from(failure));
+        });
+  }
+}

@@ -1,0 +1,344 @@
+package org.nunatak.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamagedReplicaException;
+import org.nunatak.storage.StatementStore;
+import org.nunatak.storage.file.StoreDamage;
+import org.nunatak.storage.row.VersionBatch;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * Applies log records to the local statement store and lexicon. It is a deterministic function of
+ * the log, except that it opens a gap where it lacks data that a record refers to. Confined to one
+ * thread, apart from {@link #getState}.
+ */
+final class RecordApplier {
+
+  private final long nodeId;
+  private final boolean isReplicated;
+  private final StatementStore store;
+  private final Lexicon lexicon;
+  private final StagedBatches stagedBatches = new StagedBatches();
+
+  private final SearchStarts predictedStarts = new SearchStarts(new long[TermIds.SHARD_COUNT]);
+
+  /** The versions of consecutive commits, which share one sort and one merge into the store. */
+  private final VersionBatch versions = new VersionBatch();
+
+  private volatile AppliedState state;
+  private Predicate<ReplicaDamage> repairer = _ -> false;
+
+  /** The term batches since {@link #startTermRecording}; null if one is missing. */
+  private @Nullable List<TermBatch> recordedTerms;
+
+  /** Creates an applier. {@code isReplicated} tells whether peers may have this node's data. */
+  RecordApplier(
+      long nodeId,
+      boolean isReplicated,
+      StatementStore store,
+      Lexicon lexicon,
+      ReplicaCheckpoint checkpoint) {
+    this.isReplicated = isReplicated;
+    this.nodeId = nodeId;
+    this.store = store;
+    this.lexicon = lexicon;
+    ClusterState cluster = ClusterState.of(checkpoint.metadata());
+    Coverage coverage =
+        Coverage.of(cluster.getRangeMap().getStoredSpans(nodeId), checkpoint.gaps());
+    state = new AppliedState(checkpoint.position(), checkpoint.hash(), cluster, coverage);
+    checkpoint.stagedTerms().forEach(staged -> stagedBatches.addBatch(staged, SearchStarts.NONE));
+    updateWatermark();
+  }
+
+  AppliedState getState() {
+    return state;
+  }
+
+  ReplicaCheckpoint createCheckpoint(long walFileNumber) {
+    return new ReplicaCheckpoint(
+        state.position(),
+        state.hash(),
+        state.cluster().getMetadata(),
+        state.coverage().gaps(),
+        stagedBatches.listStagedTerms(),
+        walFileNumber);
+  }
+
+  void apply(LogFetch.Advance advance) {
+    switch (advance) {
+      case LogFetch.Batch batch -> {
+        for (LogFetch.Entry entry : batch.entries()) {
+          applyRecord(LogRecord.decode(entry.payload()), entry.position());
+        }
+        flushVersions();
+      }
+      case LogFetch.Reset reset -> {
+        changeStoredSpans(SpanSet.EMPTY, reset.position());
+        publish(ClusterState.of(reset.metadata()), state.coverage());
+        changeStoredSpans(getAssignedSpans(), reset.position());
+        discardEndedLoads(reset.position());
+      }
+    }
+    state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
+  }
+
+  /** Sets the action that turns damage into gaps, and returns whether it did. */
+  void setRepairer(Predicate<ReplicaDamage> newRepairer) {
+    repairer = newRepairer;
+  }
+
+  StagedBatches getStagedBatches() {
+    return stagedBatches;
+  }
+
+  /** Deletes the staged segments of the loads that have ended by {@code position}. */
+  void discardEndedLoads(long position) {
+    ClusterState cluster = state.cluster();
+    store.discardLoads(loadId -> loadId > position || cluster.isLoadOpen(loadId));
+  }
+
+  /** Marks a part of a statement gap as copied. */
+  void closeStatementGap(Gap part) {
+    publish(state.cluster(), state.coverage().removeGaps(part.span(), part::hasSameCause));
+    updateWatermark();
+  }
+
+  /** Discards the statements of {@code span}, so that they are copied from the beginning. */
+  void restartStatementGap(Span span) {
+    reopenGaps(SpanSet.of(List.of(span)));
+    dropStatements(List.of(span));
+  }
+
+  /** Stops serving the stored part of {@code spans} until it has been copied from the beginning. */
+  void reopenGaps(SpanSet spans) {
+    List<Span> storedSpans = spans.intersect(state.coverage().stored());
+    Coverage coverage = state.coverage();
+    for (Span span : storedSpans) {
+      coverage = coverage.removeGaps(span, _ -> true);
+    }
+    publish(state.cluster(), coverage.addGaps(storedSpans, 0, state.position()));
+  }
+
+  /** Starts to remember the term batches that a copy taken from now on may lack. */
+  void startTermRecording() {
+    recordedTerms = new ArrayList<>();
+  }
+
+  /** Returns the recorded term batches, or null if the recording is incomplete. */
+  @Nullable List<TermBatch> stopTermRecording() {
+    List<TermBatch> batches = recordedTerms;
+    recordedTerms = null;
+    return batches;
+  }
+
+  /** Serves a lexicon span that lacks at most the terms of {@code laterBatches}. */
+  void closeLexiconGap(Span span, List<TermBatch> laterBatches) {
+    SpanSet shards = SpanSet.of(List.of(span));
+    laterBatches.forEach(terms -> lexicon.intern(TermShards.filter(terms, shards::containsShard)));
+    publish(state.cluster(), state.coverage().removeGaps(span, _ -> true));
+  }
+
+  private void applyRecord(LogRecord record, long position) {
+    if (!(record instanceof LogRecord.Commit || record instanceof LogRecord.Intern)) {
+      flushVersions();
+    }
+    boolean isFirstRecord = state.cluster().getNodes().isEmpty();
+    ClusterState cluster = state.cluster().apply(record, position);
+    if (cluster != state.cluster()) {
+      publish(cluster, state.coverage());
+    }
+    switch (record) {
+      case LogRecord.Commit commit -> state.coverage().addVersions(commit, position, versions);
+      case LogRecord.Intern intern -> internTerms(intern, findSearchStarts(intern.predictedIds()));
+      case LogRecord.SkipStagedTerms skip -> stagedBatches.removeTerms(skip);
+      case LogRecord.InternStaged intern -> internStagedTerms(intern, position);
+      case LogRecord.Publish publish -> publishLoad(publish, position);
+      case LogRecord.AbortLoad _ -> discardEndedLoads(position);
+      case LogRecord.ReplaceRanges _ -> changeStoredSpans(getAssignedSpans(), position);
+      case LogRecord.SetWatermark _ -> updateWatermark();
+      // A new cluster has no data, so its founder has nothing to copy.
+      case LogRecord.Checkpoint _ when isFirstRecord ->
+          publish(cluster, Coverage.of(getAssignedSpans(), List.of()));
+      default -> {}
+    }
+  }
+
+  private void flushVersions() {
+    changeStore(() -> store.addVersions(versions));
+    versions.clear();
+  }
+
+  /** Runs an idempotent change, and repeats it after removing each damaged file that it meets. */
+  private void changeStore(Runnable change) {
+    while (true) {
+      try {
+        change.run();
+        return;
+      } catch (DamagedReplicaException failure) {
+        if (!repairer.test(ReplicaDamage.find(store, lexicon))) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Minting depends on order, so a shard with a gap must not see the batch. */
+  private void internTerms(LogRecord.Intern batch, SearchStarts starts) {
+    if (recordedTerms != null) {
+      recordedTerms.add(batch.terms());
+    }
+    while (true) {
+      try {
+        internServedTerms(batch, starts);
+        return;
+      } catch (CorruptDataException failure) {
+        // Interning is idempotent, so the shards that remain can see the batch again.
+        if (!repairer.test(new ReplicaDamage(StoreDamage.NONE, lexicon.findDamagedShards()))) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private void internServedTerms(LogRecord.Intern batch, SearchStarts starts) {
+    SpanSet served = state.coverage().served();
+    LogRecord.Intern part =
+        served.containsAll(Keyspace.LEXICON)
+            ? batch
+            : batch.select(TermShards.findIndexes(batch.terms(), served::containsShard));
+    long[] ids = lexicon.intern(part.terms(), starts);
+    if (part.predictedIds().length > 0 && !Arrays.equals(ids, part.predictedIds())) {
+      throw new IllegalStateException(
+          "the lexicon minted IDs %s, but the log has IDs %s"
+              .formatted(Arrays.toString(ids), Arrays.toString(part.predictedIds())));
+    }
+  }
+
+  /** The result is valid for the shards of {@code predictedIds}, until the next call. */
+  private SearchStarts findSearchStarts(long[] predictedIds) {
+    for (int index = predictedIds.length - 1; index >= 0; index--) {
+      long id = predictedIds[index];
+      predictedStarts.indexByShard()[TermIds.getShard(id)] = TermIds.getCounter(id);
+    }
+    return predictedIds.length == 0 ? SearchStarts.NONE : predictedStarts;
+  }
+
+  private void internStagedTerms(LogRecord.InternStaged intern, long position) {
+    StagedBatches.Batch batch = stagedBatches.removeBatch(intern.id());
+    SpanSet missing = SpanSet.of(intern.spans());
+    if (batch != null) {
+      missing = missing.subtract(SpanSet.of(batch.staged().spans()));
+      internTerms(
+          new LogRecord.Intern(batch.selectTerms(SpanSet.of(intern.spans()))), batch.starts());
+    }
+    // The node has lost the batch, or was assigned a range after the batch was staged.
+    List<Span> missingSpans = missing.intersect(state.coverage().stored());
+    if (!missingSpans.isEmpty()) {
+      checkReplaceable(
+          missingSpans, "terms that a load has staged in the write-ahead log", position);
+      recordedTerms = null;
+      openGaps(missing.intersect(state.coverage().served()), position - 1, position);
+    }
+  }
+
+  private void publishLoad(LogRecord.Publish publish, long position) {
+    boolean isSealed = false;
+    boolean isDamaged = false;
+    try {
+      isSealed = store.publishLoad(publish.loadId(), position);
+    } catch (DamagedReplicaException _) {
+      // Some orders may have the rows already, which a copy then repeats.
+      isDamaged = true;
+    }
+    SpanSet stored = state.coverage().stored();
+    List<Span> missingSpans = new ArrayList<>();
+    for (LogRecord.StagedSpan staged : publish.spans()) {
+      if (!isSealed || !staged.nodeIds().contains(nodeId)) {
+        missingSpans.addAll(stored.intersect(staged.span()));
+      }
+    }
+    checkReplaceable(
+        missingSpans, "the file %d.load or its segments".formatted(publish.loadId()), position);
+    openGaps(SpanSet.of(missingSpans).getSpans(), position - 1, position);
+    if (isSealed || isDamaged) {
+      // A segment may extend past this node's ranges, or its range may have moved away.
+      SpanSet loaded =
+          SpanSet.of(publish.spans().stream().map(LogRecord.StagedSpan::span).toList());
+      dropStatements(loaded.subtract(stored).getSpans());
+    }
+  }
+
+  /** A gap that no node can fill would never close, and a checkpoint would make that final. */
+  private void checkReplaceable(List<Span> missingSpans, String missingData, long position) {
+    // With peers, this may be a replay of the time before they copied the ranges.
+    if (isReplicated && state.cluster().getReplicationFactor() > 1) {
+      return;
+    }
+    if (missingSpans.stream()
+        .flatMap(span -> state.cluster().getRangeMap().findRanges(span).stream())
+        .anyMatch(range -> range.getReplicas().equals(List.of(nodeId)))) {
+      throw new CorruptDataException(
+          "the log record at position %d needs data that is missing or damaged, and that no other node has: %s"
+              .formatted(position, missingData));
+    }
+  }
+
+  private void changeStoredSpans(SpanSet newStored, long position) {
+    SpanSet oldStored = state.coverage().stored();
+    List<Span> addedSpans = newStored.subtract(oldStored).getSpans();
+    List<Span> removedSpans = oldStored.subtract(newStored).getSpans();
+    if (addedSpans.isEmpty() && removedSpans.isEmpty()) {
+      return;
+    }
+    recordedTerms = null;
+    publish(
+        state.cluster(), state.coverage().withStored(newStored).addGaps(addedSpans, 0, position));
+    dropStatements(removedSpans);
+    updateWatermark();
+  }
+
+  private void openGaps(List<Span> spans, long afterTimestamp, long throughPosition) {
+    publish(state.cluster(), state.coverage().addGaps(spans, afterTimestamp, throughPosition));
+  }
+
+  private void dropStatements(List<Span> spans) {
+    for (Span span : spans) {
+      if (!span.isLexicon()) {
+        changeStore(() -> store.dropInterval(span.keyspace().getOrder(), span.interval()));
+      }
+    }
+  }
+
+  private void updateWatermark() {
+    long watermark = state.cluster().getWatermark();
+    // Collecting a retraction during a copy would resurrect the older add when it arrives.
+    if (!state.coverage().hasStatementGap()) {
+      store.setWatermark(watermark);
+    }
+    stagedBatches.removeExpiredBatches(watermark);
+  }
+
+  private SpanSet getAssignedSpans() {
+    return state.cluster().getRangeMap().getStoredSpans(nodeId);
+  }
+
+  private void publish(ClusterState cluster, Coverage coverage) {
+    state = new AppliedState(state.position(), state.hash(), cluster, coverage);
+  }
+}

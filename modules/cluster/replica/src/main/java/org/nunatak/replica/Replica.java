@@ -1,0 +1,277 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogStream;
+import org.nunatak.protocol.LogSubscription;
+import org.nunatak.protocol.Pacing;
+import org.nunatak.protocol.ProgressReport;
+import org.nunatak.protocol.RelayMethods;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.StoreMaintenance;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.TransferChunk;
+
+/**
+ * The storage role of one node: it follows the log, copies what the log does not deliver, reports
+ * its progress and serves reads. Thread-safe.
+ */
+public final class Replica {
+  static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(1);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  private final ReplicaContext context;
+  private final LogFollower follower;
+  private final LogSubscription subscription;
+  private final GapFiller filler;
+  private final DamageRepairer repairer;
+  private final Scrubber scrubber;
+  private final ReadSampler sampler = new ReadSampler();
+  private final long bootId;
+  private final LongSupplier logSyncedPosition;
+  private @Nullable ProgressReport lastReport;
+  private volatile BooleanSupplier pressureSignal = () -> false;
+  private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
+
+  /**
+   * Starts the role.
+   *
+   * @param logSyncedPosition how far this node has fsynced the committed log as a voter, or 0
+   * @param stagedTermByteLimit the size beyond which staged terms are refused
+   */
+  public Replica(
+      Environment environment,
+      Transport transport,
+      LeaderTracker leaderTracker,
+      Peer self,
+      ReplicaStorage storage,
+      LongSupplier logSyncedPosition,
+      long stagedTermByteLimit,
+      ClusterSettings settings) {
+    this.logSyncedPosition = logSyncedPosition;
+    EventLoop loop = environment.createEventLoop("apply");
+    ReplicaWriter writer = new ReplicaWriter(environment, loop, storage, logSyncedPosition);
+    context =
+        new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
+    CopyLimits copyLimits = CopyLimits.fromSettings(settings);
+    filler = new GapFiller(context, copyLimits, this::isUnderPressure);
+    repairer = new DamageRepairer(context, filler);
+    scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));
+    follower = new LogFollower(context, this::repeatProgress);
+    subscription =
+        new LogSubscription(
+            loop,
+            environment.getRandom(),
+            transport,
+            leaderTracker,
+            self,
+            LogStream.TO_REPLICA,
+            follower);
+    bootId = environment.getRandom().nextLong();
+    writer.setProgressListener(this::handleProgress);
+    new CopyServer(context, copyLimits, this::isUnderPressure).registerHandlers();
+    new StagingServer(context, stagedTermByteLimit).registerHandlers();
+    new StatisticsReporter(context, sampler).scheduleReport();
+    loop.execute(this::tick);
+  }
+
+  /** Answers a heartbeat with this node's progress and the oldest snapshot that it uses. */
+  public void reportProgress(Heartbeat heartbeat, long oldestPin) {
+    oldestPinnedSnapshot = oldestPin;
+    sendProgress(heartbeat.isRelayed() ? heartbeat.relay() : null, true);
+  }
+
+  /** Tells the leader if more has become durable since the last report. */
+  public void reportNewProgress() {
+    sendProgress(follower.getRelay(), false);
+  }
+
+  public long getAppliedPosition() {
+    return context.getState().position();
+  }
+
+  /** Returns the cluster state at the applied position or later. */
+  public ClusterState getClusterState() {
+    return context.getState().cluster();
+  }
+
+  /** Returns the keys that are served now. The same object is returned until they change. */
+  public SpanSet getServedSpans() {
+    return context.getState().coverage().served();
+  }
+
+  public StoreMaintenance getStoreMaintenance() {
+    return context.storage().store;
+  }
+
+  /** Slows compaction and the copies of moves while {@code signal} holds. */
+  public void setPressureSignal(BooleanSupplier signal) {
+    pressureSignal = signal;
+    context.storage().store.setPressureSignal(signal);
+  }
+
+  /** Verifies all files once per {@code interval} from now on. */
+  public void setScrubInterval(Duration interval) {
+    scrubber.setInterval(interval);
+  }
+
+  public DamageStatistics getDamageStatistics() {
+    return new DamageStatistics(
+        scrubber.getVerifiedByteCount(),
+        scrubber.getCompletedPassCount(),
+        repairer.getRepairCount(),
+        repairer.hasUnrepairedDamage());
+  }
+
+  public Lexicon getLexicon() {
+    return context.storage().lexicon;
+  }
+
+  /** Completes, possibly on the apply loop, once {@code position} is applied. */
+  public CompletableFuture<Void> waitForApplied(long position) {
+    return context.writer().waitForApplied(position);
+  }
+
+  /**
+   * Opens a read at {@code timestamp}, which serves no span unless that position is applied.
+   *
+   * @throws StoreException if the timestamp is below the watermark
+   */
+  public LocalRead openRead(long timestamp) {
+    ReplicaContext.ConsistentView opened = context.openView();
+    try {
+      getClusterState().checkReadable(timestamp);
+    } catch (StoreException failure) {
+      opened.view().close();
+      throw failure;
+    }
+    return createRead(opened, timestamp);
+  }
+
+  /** Opens a read at the applied position. */
+  public LocalRead openLatestRead() {
+    ReplicaContext.ConsistentView opened = context.openView();
+    return createRead(opened, opened.state().position());
+  }
+
+  /** See {@link StatementStore#findCollision}. Blocking. */
+  public @Nullable Key findCollision(
+      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+    return context
+        .storage()
+        .store
+        .findCollision(loadId, interval, afterTimestamp, throughTimestamp);
+  }
+
+  /** See {@link StatementStore#exportLoadRows}. Blocking. */
+  public TransferChunk exportLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
+    return context.storage().store.exportLoadRows(loadId, order, interval, byteLimit);
+  }
+
+  /** Receives the whole log from now on and passes it to {@code listener}; null ends that. */
+  public void setLogListener(@Nullable LogListener listener) {
+    context.loop().execute(() -> follower.setListener(listener));
+  }
+
+  /** Completes when everything applied so far is in a checkpoint. */
+  public CompletableFuture<Void> checkpoint() {
+    return CompletableFuture.supplyAsync(context.writer()::requestCheckpoint, context.loop())
+        .thenCompose(future -> future);
+  }
+
+  private LocalRead createRead(ReplicaContext.ConsistentView opened, long timestamp) {
+    AppliedState state = opened.state();
+    SpanSet served = timestamp <= state.position() ? state.coverage().served() : SpanSet.EMPTY;
+    // Placement cannot improve a cluster whose nodes all store everything, so it is not sampled.
+    boolean isSampled = state.cluster().getNodes().size() > state.cluster().getReplicationFactor();
+    return new ViewRead(timestamp, served, opened.view(), getLexicon(), isSampled ? sampler : null);
+  }
+
+  /** Returns whether background work should yield to requests. */
+  public boolean isUnderPressure() {
+    return pressureSignal.getAsBoolean();
+  }
+
+  private void tick() {
+    context.loop().schedule(TICK_INTERVAL, this::tick);
+    repairer.tick();
+    context.writer().tick();
+    subscription.tick();
+    filler.tick();
+  }
+
+  /**
+   * A voter is two hops ahead of a relay's members, so its report can wait for Raft's next packet.
+   */
+  private void handleProgress() {
+    int relayCount = context.leaderTracker().getRelayCount();
+    if (relayCount > 0 && getClusterState().getLogVoters().contains(context.self().nodeId())) {
+      context.loop().schedule(Pacing.getInterval(relayCount), this::reportNewProgress);
+    } else {
+      reportNewProgress();
+    }
+  }
+
+  /** The last report may have gone to a relay that has failed. */
+  private void repeatProgress() {
+    sendProgress(follower.getRelay(), true);
+  }
+
+  private void sendProgress(@Nullable Peer relay, boolean isForced) {
+    Peer leader = context.leaderTracker().getLeader();
+    ProgressReport report = leader == null ? null : createReport(isForced);
+    if (leader == null || report == null) {
+      return;
+    }
+    if (relay == null) {
+      context.transport().send(leader, LeaderMethods.REPORT_PROGRESS, report);
+    } else {
+      context.transport().send(relay, RelayMethods.FORWARD_PROGRESS, report);
+    }
+  }
+
+  private synchronized @Nullable ProgressReport createReport(boolean isForced) {
+    ReplicaWriter.Progress progress = context.writer().getProgress();
+    long durablePosition =
+        Math.max(
+            progress.durablePosition(),
+            Math.min(progress.applied().position(), logSyncedPosition.getAsLong()));
+    if (!isForced
+        && lastReport != null
+        && lastReport.durablePosition() == durablePosition
+        && lastReport.gaps().equals(progress.gaps())) {
+      return null;
+    }
+    lastReport =
+        new ProgressReport(
+            context.self().nodeId(),
+            bootId,
+            lastReport == null ? 1 : lastReport.sequenceNumber() + 1,
+            progress.applied().position(),
+            progress.applied().hash(),
+            durablePosition,
+            progress.resumePosition(),
+            progress.gaps(),
+            oldestPinnedSnapshot);
+    return lastReport;
+  }
+}

@@ -1,0 +1,40 @@
+package org.nunatak.replica;
+
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.storage.read.StoreView;
+
+/** What the parts of a running replica share. {@code loop} is the apply loop. */
+record ReplicaContext(
+    Environment environment,
+    EventLoop loop,
+    Transport transport,
+    LeaderTracker leaderTracker,
+    Peer self,
+    ReplicaStorage storage,
+    ReplicaWriter writer) {
+
+  AppliedState getState() {
+    return storage.applier.getState();
+  }
+
+  /** A view, and a state whose coverage held from before the view was opened until after. */
+  record ConsistentView(AppliedState state, StoreView view) {}
+
+  /** Thread-safe. */
+  @SuppressWarnings("ReferenceEquality") // An equal coverage may have been dropped and refilled.
+  ConsistentView openView() {
+    while (true) {
+      AppliedState before = getState();
+      StoreView view = storage.store.openView();
+      AppliedState after = getState();
+      if (before.coverage() == after.coverage()) {
+        return new ConsistentView(before, view);
+      }
+      view.close();
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.nunatak.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.StagedSegments;
+import org.nunatak.term.TermBatch;
+
+/** The messages that a storage node handles, apart from routed reads. */
+public final class ReplicaMethods {
+  /** A segment of a load. */
+  public record Segment(long loadId, long segmentId, IndexOrder order, byte[] data) {}
+
+  public record SegmentName(long loadId, long segmentId) {}
+
+  /** The segments of a load that the receiver has. */
+  public record Seal(long loadId, long[] segmentIds, @Nullable Replacement replacement) {}
+
+  /**
+   * Terms that a later {@link LogRecord.InternStaged} refers to.
+   *
+   * @param basePosition the terms may be discarded once the watermark passes this position
+   * @param spans the spans for which {@code terms} holds the whole batch
+   */
+  public record StagedTerms(
+      TransactionId id, long basePosition, List<Span> spans, TermBatch terms) {}
+
+  /** {@code knownStarts} holds what the sender's own lookup has ruled out. */
+  public record TermStaging(StagedTerms staged, SearchStarts knownStarts) {}
+
+  /** The size at which a copied chunk ends, and how it counts toward the copy rate. */
+  record ChunkLimit(int byteCount, CopyPriority priority) {}
+
+  /** The response to a request for a chunk of a copy. */
+  interface CopiedChunk {
+    long getByteCount();
+
+    /** Returns how long the source's throttle makes the next request wait. */
+    long delayNanos();
+  }
+
+  /** Asks for the versions at the start of {@code gap}. */
+  record VersionCopy(Gap gap, ChunkLimit limit) {}
+
+  /** The versions that fill the start of a gap, which are exact from {@code watermark} on. */
+  record CopiedVersions(TransferChunk chunk, long watermark, long delayNanos)
+      implements CopiedChunk {
+    @Override
+    public long getByteCount() {
+      return chunk.getByteCount();
+    }
+  }
+
+  /** Asks for the terms of each shard of {@code span} from its element of {@code firstIndexes}. */
+  record TermCopy(Span span, long[] firstIndexes, long minimumPosition, ChunkLimit limit) {}
+
+  /**
+   * Terms in mint order.
+   *
+   * @param nextIndexes for each shard, the index that follows {@code batches}
+   * @param termCount the number of terms in all requested shards of the source
+   * @param isComplete whether the terms include everything up to the minimum position
+   */
+  record CopiedTerms(
+      List<TermBatch> batches,
+      long[] nextIndexes,
+      long termCount,
+      boolean isComplete,
+      long delayNanos)
+      implements CopiedChunk {
+    @Override
+    public long getByteCount() {
+      return batches.stream().mapToLong(batch -> batch.data().length).sum();
+    }
+  }
+
+  public static final RpcMethod<Segment, Empty> STAGE_SEGMENT =
+      RpcMethod.ofBulk("replica.stageSegment", Segment.class, Empty.class);
+
+  /** Takes the ID of a load. */
+  public static final RpcMethod<Long, StagedSegments> LIST_SEGMENTS =
+      RpcMethod.of("replica.listSegments", Long.class, StagedSegments.class);
+
+  /** Returns a staged segment of a load that is not sealed. */
+  public static final RpcMethod<SegmentName, byte[]> READ_SEGMENT =
+      RpcMethod.ofBulk("replica.readSegment", SegmentName.class, byte[].class);
+
+  /** Returns true once the load is sealed, or false if the caller should ask again. */
+  public static final RpcMethod<Seal, Boolean> SEAL_LOAD =
+      RpcMethod.of("replica.sealLoad", Seal.class, Boolean.class);
+
+  /** Returns once the terms are fsynced. */
+  public static final RpcMethod<TermStaging, Empty> STAGE_TERMS =
+      RpcMethod.ofBulk("replica.stageTerms", TermStaging.class, Empty.class);
+
+  /** Frees staged terms to which no record will ever refer. */
+  public static final RpcMethod<TransactionId, Empty> DISCARD_TERMS =
+      RpcMethod.ofBulk("replica.discardTerms", TransactionId.class, Empty.class);
+
+  static final RpcMethod<VersionCopy, CopiedVersions> COPY_VERSIONS =
+      RpcMethod.ofBulk("replica.copyVersions", VersionCopy.class, CopiedVersions.class);
+
+  static final RpcMethod<TermCopy, CopiedTerms> COPY_TERMS =
+      RpcMethod.ofBulk("replica.copyTerms", TermCopy.class, CopiedTerms.class);
+
+  private ReplicaMethods() {}
+}

@@ -1,0 +1,241 @@
+package org.nunatak.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.LexiconStore;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamageMarker;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.storage.LsmStore;
+import org.nunatak.storage.StatementStore;
+import org.nunatak.term.TermIds;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the files of a storage node, and turns what is missing or damaged into work that the log
+ * and the peers can redo; see docs/storage.md. A node that has the only copy changes nothing.
+ */
+final class ReplicaRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
+
+  private final Environment environment;
+  private final ReplicaDirectory directory;
+  private final long nodeId;
+  private final long memtableBytes;
+  private final long lexiconBytes;
+  private final List<Runnable> closeActions = new ArrayList<>();
+  private final boolean isReplicated;
+  private boolean hasSingleReplicas;
+  private boolean verifiesAllFiles;
+
+  /** The subdirectories that are unusable if the current step finds damage. */
+  private List<String> suspectNames = List.of();
+
+  ReplicaRecovery(
+      Environment environment,
+      Disk directory,
+      long nodeId,
+      boolean isReplicated,
+      long memtableBytes,
+      long lexiconBytes) {
+    this.environment = environment;
+    this.directory = new ReplicaDirectory(directory);
+    this.nodeId = nodeId;
+    this.memtableBytes = memtableBytes;
+    this.lexiconBytes = lexiconBytes;
+    this.isReplicated = isReplicated;
+    verifiesAllFiles = DamageMarker.isPresent(environment.getDisk());
+  }
+
+  ReplicaStorage recover() {
+    List<String> quarantinedNames = new ArrayList<>();
+    while (true) {
+      try {
+        return openStorage();
+      } catch (CorruptDataException failure) {
+        closeFiles();
+        if (!verifiesAllFiles) {
+          // A replay also fails at a damaged block of a segment.
+          LOGGER.error("verifying all files of the replica: {}", failure.getMessage());
+          verifiesAllFiles = true;
+        } else if (!isReplicated
+            || hasSingleReplicas
+            || quarantinedNames.containsAll(suspectNames)) {
+          throw new CorruptDataException(
+              "the files in %s are damaged, and no other node can replace them; put them back or restore a backup: %s"
+                  .formatted(directory.disk(), failure.getMessage()),
+              failure);
+        } else {
+          LOGGER.error("replacing {} from the other nodes: {}", suspectNames, failure.getMessage());
+          directory.quarantine(suspectNames);
+          quarantinedNames.addAll(suspectNames);
+        }
+      } catch (RuntimeException failure) {
+        closeFiles();
+        throw failure;
+      }
+    }
+  }
+
+  private ReplicaStorage openStorage() {
+    Disk disk = directory.disk();
+    suspectNames = ReplicaDirectory.ALL;
+    StatementStore store =
+        LsmStore.open(environment, disk.openDirectory(ReplicaDirectory.STATEMENTS), memtableBytes);
+    closeActions.add(store::close);
+    SavedCheckpoint checkpoint = readCheckpoint(store);
+    ClusterState cluster = ClusterState.of(checkpoint.replica().metadata());
+    hasSingleReplicas = !cluster.getNodes().isEmpty() && cluster.getReplicationFactor() == 1;
+
+    // Without term counts, a later start could not tell that the lexicon is incomplete.
+    suspectNames =
+        checkpoint.termCounts() == null ? ReplicaDirectory.ALL : List.of(ReplicaDirectory.LEXICON);
+    Disk lexiconDirectory = disk.openDirectory(ReplicaDirectory.LEXICON);
+    Lexicon lexicon = LexiconStore.open(environment, lexiconDirectory, lexiconBytes);
+    closeActions.add(lexicon::close);
+    RecordApplier applier =
+        new RecordApplier(nodeId, isReplicated, store, lexicon, checkpoint.replica());
+    if (verifiesAllFiles) {
+      store.verifyAllFiles();
+      lexicon.verifyAllFiles();
+    }
+    long[] termCounts = checkpoint.termCounts();
+    if (termCounts == null) {
+      checkLexiconWithoutCounts(store, lexicon, applier.getState());
+      store.replaceRecoveredMetadata(SavedCheckpoint.of(checkpoint.replica(), lexicon).encode());
+    } else {
+      reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
+    }
+
+    suspectNames = ReplicaDirectory.ALL;
+    ReplicaDamage damage = ReplicaDamage.find(store, lexicon);
+    if (!damage.isEmpty()) {
+      checkReplaceable(applier.getState(), damage.getSpans(), damage.toString());
+      damage.replaceByGaps(applier, store, lexicon);
+    }
+
+    suspectNames = List.of(ReplicaDirectory.WAL);
+    WriteAheadLog wal =
+        new WriteAheadLog(
+            disk.openDirectory(ReplicaDirectory.WAL),
+            environment.createSyncExecutor("wal-sync"),
+            checkpoint.replica().walFileNumber(),
+            record -> replayRecord(applier, record));
+
+    applier.discardEndedLoads(applier.getState().position());
+    wal.deleteFilesBefore(checkpoint.replica().walFileNumber());
+    // Otherwise the files stay until the log has shown that no load needs them.
+    if (isReplicated && !hasSingleReplicas) {
+      store.deleteUnusedFiles();
+    }
+    lexicon.deleteUnusedFiles();
+    if (verifiesAllFiles) {
+      DamageMarker.deleteMarker(environment.getDisk());
+    }
+    return new ReplicaStorage(directory, nodeId, store, lexicon, applier, wal);
+  }
+
+  /**
+   * The first file of the write-ahead log exists from before any other until the first checkpoint.
+   */
+  private SavedCheckpoint readCheckpoint(StatementStore store) {
+    byte[] metadata = store.getRecoveredMetadata();
+    if (metadata != null) {
+      return SavedCheckpoint.decode(metadata);
+    }
+    Disk walDirectory = directory.disk().openDirectory(ReplicaDirectory.WAL);
+    if (ReplicaDirectory.ALL.stream().allMatch(directory::isEmpty)) {
+      WriteAheadLog.createFirstFile(walDirectory);
+    } else if (!WriteAheadLog.hasFirstFile(walDirectory)) {
+      throw new CorruptDataException("the manifest of the statement store is missing");
+    }
+    return SavedCheckpoint.INITIAL;
+  }
+
+  /** A shard is a sequence, so whatever prefix remains is valid and the copy continues it. */
+  private void reopenShortShards(
+      RecordApplier applier, Lexicon lexicon, Disk lexiconDirectory, long[] termCounts) {
+    SpanSet served = applier.getState().coverage().served();
+    List<Span> shortShards =
+        IntStream.range(0, TermIds.SHARD_COUNT)
+            .filter(shard ->
+                served.containsShard(shard) && lexicon.getTermCount(shard) < termCounts[shard])
+            .mapToObj(Span::ofShard)
+            .toList();
+    if (shortShards.isEmpty()) {
+      return;
+    }
+    if (!LexiconStore.hasManifest(lexiconDirectory)
+        && !directory.isEmpty(ReplicaDirectory.LEXICON)) {
+      throw new CorruptDataException("the manifest of the lexicon is missing");
+    }
+    checkReplaceable(
+        applier.getState(),
+        SpanSet.of(shortShards),
+        "terms of %d lexicon shards".formatted(shortShards.size()));
+    applier.reopenGaps(SpanSet.of(shortShards));
+  }
+
+  /** Every statement has a term in the lexicon, if only the template of its predicate. */
+  private static void checkLexiconWithoutCounts(
+      StatementStore store, Lexicon lexicon, AppliedState state) {
+    int[] shards =
+        IntStream.range(0, TermIds.SHARD_COUNT)
+            .filter(state.coverage().served()::containsShard)
+            .toArray();
+    boolean isEmpty =
+        shards.length > 0
+            && Arrays.stream(shards).allMatch(shard -> lexicon.getTermCount(shard) == 0);
+    // With a replication factor of 1, a node may hold only shards that have no terms yet.
+    boolean expectsTerms =
+        store.getStatistics().currentBytes() > 0
+            && (shards.length == TermIds.SHARD_COUNT || state.cluster().getReplicationFactor() > 1);
+    if (lexicon.hasLostSegments() || (isEmpty && expectsTerms)) {
+      throw new CorruptDataException("the lexicon lacks its manifest or a segment");
+    }
+  }
+
+  /** If the checkpoint names no other replica, the files are quarantined rather than cut. */
+  private void checkReplaceable(AppliedState state, SpanSet lostSpans, String lostData) {
+    if (!isReplicated || hasSingleReplicas || !state.hasOtherReplicas(lostSpans, nodeId)) {
+      suspectNames = ReplicaDirectory.ALL;
+      throw new CorruptDataException("missing or damaged: " + lostData);
+    }
+    LOGGER.error("copying from the other nodes what is missing or damaged: {}", lostData);
+  }
+
+  private void closeFiles() {
+    closeActions.reversed().forEach(Runnable::run);
+    closeActions.clear();
+  }
+
+  private static void replayRecord(RecordApplier applier, WalRecord record) {
+    switch (record) {
+      case WalRecord.Staging(ReplicaMethods.StagedTerms terms) ->
+          applier.getStagedBatches().addBatch(terms, SearchStarts.NONE);
+      case WalRecord.Delivery(long afterPosition, LogFetch.Advance advance) -> {
+        long position = applier.getState().position();
+        long latestStart =
+            advance instanceof LogFetch.Batch batch && !batch.entries().isEmpty()
+                ? batch.entries().getFirst().position() - 1
+                : advance.position();
+        if (afterPosition > position || latestStart < position) {
+          throw new CorruptDataException(
+              "the write-ahead log continues at position %d, expected %d"
+                  .formatted(afterPosition, position));
+        }
+        applier.apply(advance);
+      }
+    }
+  }
+}

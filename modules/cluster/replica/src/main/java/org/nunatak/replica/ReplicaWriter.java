@@ -1,0 +1,267 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.PositionWaiters;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.term.TermIds;
+
+/**
+ * Makes delivered records durable: it writes them to the write-ahead log while it applies them,
+ * takes checkpoints, and tracks the durable position. Confined to the apply loop, apart from {@link
+ * #getProgress}.
+ */
+final class ReplicaWriter {
+  private static final long WAL_CHECKPOINT_BYTES = 256L << 20;
+  private static final long UNSYNCED_BYTE_LIMIT = 32L << 20;
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
+
+  /** How often a node that receives no records saves its position, so that the log can be cut. */
+  private static final Duration POSITION_SAVE_INTERVAL = Duration.ofMillis(500);
+
+  /**
+   * A log voter has fsynced each record in its copy of the log, from which it can replay it, so it
+   * syncs its write-ahead log only this often.
+   */
+  private static final Duration VOTER_FLUSH_INTERVAL = Duration.ofMillis(100);
+
+  /** A local log that is further behind is not about to sync a record. */
+  private static final long VOTER_LAG_LIMIT = 1_000;
+
+  /** The fields of a {@link ProgressReport} that the writer determines. */
+  record Progress(
+      AppliedState applied, long durablePosition, long resumePosition, List<Gap> gaps) {}
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final ReplicaStorage storage;
+  private final RecordApplier applier;
+  private final LongSupplier logSyncedPosition;
+  private final PositionWaiters appliedWaiters = new PositionWaiters();
+
+  /** For each delivery that is not yet fsynced, the position that precedes it. */
+  private final Deque<Long> unsyncedAfterPositions = new ArrayDeque<>();
+
+  /** Copied gaps that a crash would reopen, because no completed checkpoint includes them. */
+  private final List<Gap> unsavedGaps = new ArrayList<>();
+
+  private final List<CompletableFuture<Void>> checkpointRequests = new ArrayList<>();
+  private Runnable progressListener = () -> {};
+  private volatile Progress progress;
+  private long loggedPosition;
+  private long resumePosition;
+  private long lastWriteNanos;
+  private long lastFlushNanos;
+  private long lastCheckpointNanos;
+  private boolean isCheckpointRunning;
+
+  ReplicaWriter(
+      Environment environment,
+      EventLoop loop,
+      ReplicaStorage storage,
+      LongSupplier logSyncedPosition) {
+    this.logSyncedPosition = logSyncedPosition;
+    this.environment = environment;
+    this.loop = loop;
+    this.storage = storage;
+    applier = storage.applier;
+    AppliedState state = applier.getState();
+    loggedPosition = state.position();
+    resumePosition = state.position();
+    lastWriteNanos = loop.getNanoTime();
+    lastCheckpointNanos = lastWriteNanos;
+    lastFlushNanos = lastWriteNanos;
+    progress = new Progress(state, resumePosition, resumePosition, state.coverage().gaps());
+    appliedWaiters.advanceTo(state.position());
+  }
+
+  /** Sets the callback for a possible change of the progress. */
+  void setProgressListener(Runnable listener) {
+    progressListener = listener;
+  }
+
+  Progress getProgress() {
+    return progress;
+  }
+
+  /** Thread-safe. The future completes on the apply loop. */
+  CompletableFuture<Void> waitForApplied(long position) {
+    return appliedWaiters.waitFor(position);
+  }
+
+  /** Returns whether more records must wait for the disk. */
+  boolean isFull() {
+    return storage.store.isFull()
+        || storage.lexicon.isFull()
+        || storage.wal.getUnsyncedBytes() > UNSYNCED_BYTE_LIMIT;
+  }
+
+  void apply(LogFetch.Advance advance) {
+    long startNanos = loop.getNanoTime();
+    if (advance instanceof LogFetch.Reset reset) {
+      checkReplaceable(reset);
+    }
+    if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
+      unsyncedAfterPositions.add(applier.getState().position());
+      CompletableFuture<Void> synced = writeDelivery(advance, unsyncedAfterPositions::removeFirst);
+      long syncedPosition = logSyncedPosition.getAsLong();
+      if (syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT) {
+        synced.thenRun(() -> recordPhase(CommitTimer.Phase.WAL_SYNC, startNanos));
+        storage.wal.flush();
+      }
+    }
+    applier.apply(advance);
+    appliedWaiters.advanceTo(advance.position());
+    publishProgress();
+    recordPhase(CommitTimer.Phase.APPLY, startNanos);
+  }
+
+  CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms, SearchStarts starts) {
+    applier.getStagedBatches().addBatch(terms, starts);
+    CompletableFuture<Void> synced = storage.wal.append(new WalRecord.Staging(terms));
+    storage.wal.flush();
+    return synced;
+  }
+
+  /** Keeps reporting {@code gap}, which has just been copied, until a checkpoint saves the copy. */
+  void addUnsavedGap(Gap gap) {
+    unsavedGaps.add(gap);
+    startCheckpointIfNeeded();
+  }
+
+  /** Completes when a checkpoint includes everything applied so far. */
+  CompletableFuture<Void> requestCheckpoint() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    checkpointRequests.add(future);
+    startCheckpointIfNeeded();
+    return future;
+  }
+
+  void tick() {
+    AppliedState state = applier.getState();
+    if (state.position() > loggedPosition
+        && loop.getNanoTime() - lastWriteNanos > POSITION_SAVE_INTERVAL.toNanos()) {
+      writeDelivery(new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
+    }
+    if (loop.getNanoTime() - lastFlushNanos >= VOTER_FLUSH_INTERVAL.toNanos() || isFull()) {
+      lastFlushNanos = loop.getNanoTime();
+      storage.wal.flush();
+    }
+    startCheckpointIfNeeded();
+  }
+
+  void publishProgress() {
+    AppliedState state = applier.getState();
+    long durablePosition =
+        unsyncedAfterPositions.isEmpty() ? state.position() : unsyncedAfterPositions.getFirst();
+    List<Gap> gaps = state.coverage().gaps();
+    if (!unsavedGaps.isEmpty()) {
+      gaps = Stream.concat(gaps.stream(), unsavedGaps.stream()).toList();
+    }
+
+    progress = new Progress(state, durablePosition, resumePosition, gaps);
+    progressListener.run();
+  }
+
+  /** A reset drops all data. The log is kept for a sole replica, unless that has lost files. */
+  private void checkReplaceable(LogFetch.Reset reset) {
+    AppliedState state = applier.getState();
+    for (Range range : reset.metadata().ranges()) {
+      if (range.getReplicas().equals(List.of(storage.nodeId))
+          && !state.coverage().served().intersect(range.span()).isEmpty()) {
+        throw new IllegalStateException(
+            "the files of this node end at position %d, the log starts at %d, and no other node has %s; put back the missing files or restore a backup"
+                .formatted(state.position(), reset.position(), range.span()));
+      }
+    }
+  }
+
+  private void recordPhase(CommitTimer.Phase phase, long startNanos) {
+    environment.getCommitTimer().recordPhase(phase, loop.getNanoTime() - startNanos);
+  }
+
+  private CompletableFuture<Void> writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
+    CompletableFuture<Void> synced =
+        storage.wal.append(new WalRecord.Delivery(loggedPosition, advance));
+    loggedPosition = advance.position();
+    lastWriteNanos = loop.getNanoTime();
+    Futures.onCompletion(
+        synced,
+        loop,
+        _ -> {
+          // Records are synced in order, so every completion proves the oldest one durable.
+          onSynced.run();
+          resumePosition = Math.max(resumePosition, advance.position());
+          publishProgress();
+        },
+        environment::halt);
+    return synced;
+  }
+
+  private void startCheckpointIfNeeded() {
+    long walBytes = storage.wal.getBytesSinceRoll();
+    boolean isOld = loop.getNanoTime() - lastCheckpointNanos > CHECKPOINT_INTERVAL.toNanos();
+    if (!isCheckpointRunning
+        && (walBytes > WAL_CHECKPOINT_BYTES
+            || (walBytes > 0 && isOld)
+            || !unsavedGaps.isEmpty()
+            || !checkpointRequests.isEmpty()
+            || storage.store.needsCheckpoint()
+            || storage.lexicon.needsCheckpoint())) {
+      startCheckpoint();
+    }
+  }
+
+  private void startCheckpoint() {
+    isCheckpointRunning = true;
+    int savedGapCount = unsavedGaps.size();
+    List<CompletableFuture<Void>> requests = List.copyOf(checkpointRequests);
+    checkpointRequests.clear();
+    SpanSet savedSpans = applier.getState().coverage().stored();
+    ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
+    Futures.onCompletion(
+        storage.store.checkpoint(
+            SavedCheckpoint.of(checkpoint, storage.lexicon).encode(), storage.lexicon.checkpoint()),
+        loop,
+        _ -> {
+          isCheckpointRunning = false;
+          lastCheckpointNanos = loop.getNanoTime();
+          resumePosition = Math.max(resumePosition, checkpoint.position());
+          unsavedGaps.subList(0, savedGapCount).clear();
+          dropUnusedShards(savedSpans);
+          environment
+              .getBackgroundExecutor()
+              .execute(() -> storage.wal.deleteFilesBefore(checkpoint.walFileNumber()));
+          publishProgress();
+          requests.forEach(request -> request.complete(null));
+          startCheckpointIfNeeded();
+        },
+        environment::halt);
+  }
+
+  /** A replay from the checkpoint mints into the shards that it stores, so those must stay. */
+  private void dropUnusedShards(SpanSet savedSpans) {
+    SpanSet stored = applier.getState().coverage().stored();
+    for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
+      if (!savedSpans.containsShard(shard)
+          && !stored.containsShard(shard)
+          && storage.lexicon.getTermCount(shard) > 0) {
+        storage.lexicon.dropShard(shard);
+      }
+    }
+  }
+}

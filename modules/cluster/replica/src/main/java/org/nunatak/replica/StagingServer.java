@@ -1,0 +1,105 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/** Receives the segments and terms that loaders stage on this node. */
+final class StagingServer {
+  /** A seal can take minutes; the caller polls so that it notices a failure of this node. */
+  private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int DISCARDED_ID_LIMIT = 4096;
+
+  private final ReplicaContext context;
+  private final long stagedTermByteLimit;
+
+  /** A discard can overtake its batch, which would then count toward the limit until it expires. */
+  private final LinkedHashSet<TransactionId> discardedIds = new LinkedHashSet<>();
+
+  StagingServer(ReplicaContext context, long stagedTermByteLimit) {
+    this.context = context;
+    this.stagedTermByteLimit = stagedTermByteLimit;
+  }
+
+  void registerHandlers() {
+    Transport transport = context.transport();
+    transport.register(ReplicaMethods.STAGE_SEGMENT, Runnable::run, this::stageSegment);
+    transport.register(
+        ReplicaMethods.LIST_SEGMENTS,
+        Runnable::run,
+        loadId ->
+            CompletableFuture.completedFuture(context.storage().store.listStagedSegments(loadId)));
+    transport.register(
+        ReplicaMethods.READ_SEGMENT,
+        Runnable::run,
+        name -> context.storage().store.readStagedSegment(name.loadId(), name.segmentId()));
+    transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
+    transport.register(
+        ReplicaMethods.STAGE_TERMS, context.environment().getIoExecutor(), this::prepareTerms);
+    transport.register(
+        ReplicaMethods.DISCARD_TERMS,
+        context.loop(),
+        id -> {
+          context.storage().applier.getStagedBatches().removeBatch(id);
+          discardedIds.add(id);
+          if (discardedIds.size() > DISCARDED_ID_LIMIT) {
+            discardedIds.removeFirst();
+          }
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
+  }
+
+  private CompletableFuture<Empty> stageSegment(ReplicaMethods.Segment segment) {
+    AppliedState state = context.getState();
+    if (segment.loadId() <= state.position() && !state.cluster().isLoadOpen(segment.loadId())) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "load %d is not open".formatted(segment.loadId()));
+    }
+    return context
+        .storage()
+        .store
+        .stageSegment(segment.loadId(), segment.segmentId(), segment.order(), segment.data())
+        .thenApply(_ -> Empty.INSTANCE);
+  }
+
+  private CompletableFuture<Boolean> sealLoad(ReplicaMethods.Seal seal) {
+    CompletableFuture<Void> sealed =
+        context.storage().store.sealLoad(seal.loadId(), seal.segmentIds(), seal.replacement());
+    return Futures.waitAtMost(context.loop(), sealed, SEAL_POLL_INTERVAL)
+        .thenCompose(_ ->
+            sealed.isDone()
+                ? sealed.thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
+  }
+
+  /**
+   * Searches the lexicon's segments now, so that commits do not wait for that on the apply loop.
+   */
+  private CompletableFuture<Empty> prepareTerms(ReplicaMethods.TermStaging staging) {
+    ReplicaMethods.StagedTerms staged = staging.staged();
+    return CompletableFuture.completedFuture(
+            context.storage().lexicon.findSearchStarts(staged.terms(), staging.knownStarts()))
+        .thenComposeAsync(starts -> stageTerms(staged, starts), context.loop());
+  }
+
+  private CompletableFuture<Empty> stageTerms(
+      ReplicaMethods.StagedTerms staged, SearchStarts starts) {
+    if (discardedIds.remove(staged.id())) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "the batch %s was discarded".formatted(staged.id()));
+    }
+    if (context.storage().applier.getStagedBatches().getByteCount() > stagedTermByteLimit) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "more than %d bytes of terms are staged".formatted(stagedTermByteLimit));
+    }
+    return context.writer().stageTerms(staged, starts).thenApply(_ -> Empty.INSTANCE);
+  }
+}

@@ -1,0 +1,15 @@
+package org.nunatak.replica;
+
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+
+/** An entry of the write-ahead log. */
+sealed interface WalRecord {
+  Codec<WalRecord> CODEC = Codecs.of(WalRecord.class);
+
+  /** A part of the log, which follows {@code afterPosition}. */
+  record Delivery(long afterPosition, LogFetch.Advance advance) implements WalRecord {}
+
+  record Staging(ReplicaMethods.StagedTerms terms) implements WalRecord {}
+}

@@ -1,0 +1,251 @@
+package org.nunatak.sequencer;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.nunatak.log.LogEntry;
+import org.nunatak.placement.PlacementAction;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.NodeStatistics;
+import org.nunatak.protocol.PeerHealth;
+import org.nunatak.protocol.ProgressReport;
+import org.nunatak.protocol.TermProbe;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.admission.WriteAdmission;
+import org.nunatak.sequencer.coordination.HeartbeatSender;
+import org.nunatak.sequencer.coordination.LoadCoordinator;
+import org.nunatak.sequencer.coordination.MembershipCoordinator;
+import org.nunatak.sequencer.coordination.PlacementRunner;
+import org.nunatak.sequencer.coordination.RangeReconfigurer;
+import org.nunatak.sequencer.coordination.RetentionCoordinator;
+import org.nunatak.sequencer.coordination.SlowNodeDetector;
+import org.nunatak.sequencer.coordination.SnapshotCoordinator;
+import org.nunatak.sequencer.coordination.SnapshotHistory;
+import org.nunatak.sequencer.coordination.StatusCollector;
+import org.nunatak.sequencer.leader.AcknowledgementTracker;
+import org.nunatak.sequencer.leader.LeaderContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One period during which this node leads. It serves nothing until more than half of all nodes have
+ * reported and none of them has applied an entry that this log lacks.
+ */
+final class Leadership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+
+  /** Each leadership appends an entry, so quick handovers would soon outgrow the missing ones. */
+  private static final Duration INCOMPLETE_HANDOVER_DELAY = Duration.ofSeconds(10);
+
+  private enum Phase {
+    POLLING,
+    ACTIVE,
+    /** A node has applied an entry that this log lacks. */
+    INCOMPLETE,
+    ENDED
+  }
+
+  private final SlowNodeDetector slowNodes;
+  private final HeartbeatSender heartbeats;
+  private final LeaderContext context;
+  private final AcknowledgementTracker acknowledgements;
+  private final WriteAdmission admission;
+  private final LoadCoordinator loads;
+  private final MembershipCoordinator membership;
+  private final RangeReconfigurer ranges;
+  private final RetentionCoordinator retention;
+  private final PlacementRunner placement;
+  private final StatusCollector statusCollector;
+  private final SnapshotCoordinator snapshots;
+  private long incompleteSinceNanos;
+  private volatile Phase phase = Phase.POLLING;
+  private boolean isAcknowledgementScheduled;
+
+  Leadership(
+      Peer self,
+      Transport transport,
+      LeaderContext context,
+      SnapshotHistory history,
+      PeerHealth peerHealth,
+      Executor planningExecutor) {
+
+    slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
+    heartbeats = new HeartbeatSender(self, transport, context, slowNodes);
+    this.context = context;
+    snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);
+    acknowledgements =
+        new AcknowledgementTracker(
+            context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
+    admission = new WriteAdmission(context, acknowledgements);
+    loads = new LoadCoordinator(context);
+    membership = new MembershipCoordinator(context);
+    ranges = new RangeReconfigurer(context);
+    retention = new RetentionCoordinator(context, history, acknowledgements);
+    placement = new PlacementRunner(context, planningExecutor, this::startActions);
+    statusCollector = new StatusCollector(context, acknowledgements, membership);
+  }
+
+  boolean isActive() {
+    return phase == Phase.ACTIVE;
+  }
+
+  WriteAdmission getAdmission() {
+    return admission;
+  }
+
+  LoadCoordinator getLoads() {
+    return loads;
+  }
+
+  MembershipCoordinator getMembership() {
+    return membership;
+  }
+
+  /** Sends heartbeats and does the periodic work, until the leadership ends. */
+  void tick() {
+    if (phase == Phase.ENDED) {
+      return;
+    }
+    long dueNanos = context.loop().getNanoTime() + LeaderTracker.HEARTBEAT_INTERVAL.toNanos();
+    context
+        .loop()
+        .schedule(
+            LeaderTracker.HEARTBEAT_INTERVAL,
+            () -> {
+              long delayNanos = context.loop().getNanoTime() - dueNanos;
+              context.timer().recordPhase(CommitTimer.Phase.LEADER_QUEUE, delayNanos);
+              tick();
+            });
+    context.nodes().refresh();
+    acknowledgements.expirePending();
+    if (phase == Phase.INCOMPLETE) {
+      if (context.loop().getNanoTime() - incompleteSinceNanos
+          > INCOMPLETE_HANDOVER_DELAY.toNanos()) {
+        context.log().transferLeadership();
+      }
+      return;
+    }
+    sendHeartbeats();
+    if (isActive() && context.nodes().isMajorityReachable()) {
+      membership.updateLogVoters();
+      ranges.advanceMoves();
+      placement.startRound();
+      loads.tick();
+      retention.tick();
+      if (slowNodes.tryStartHandover(context.getState(), context.loop().getNanoTime())) {
+        LOGGER.warn(
+            "handing over the leadership, because this node is slower than the other voters");
+        context.log().transferLeadership();
+      }
+      snapshots.tick();
+    }
+  }
+
+  /** See {@link SnapshotCoordinator#createOffer}. */
+  CompletableFuture<TermProbe.Offer> createOffer() {
+    return snapshots.createOffer();
+  }
+
+  StatusCollector getStatusCollector() {
+    return statusCollector;
+  }
+
+  void addProgress(ProgressReport report) {
+    // A node that reports after the majority can still reveal a rollback of most voters.
+    if (context.nodes().getProgress(report.nodeId()) == null
+        && isMember(report)
+        && !isInLog(report)) {
+      LOGGER.error(
+          "node {} applied position {}, which this log lacks; giving up the leadership",
+          report.nodeId(),
+          report.appliedPosition());
+      phase = Phase.INCOMPLETE;
+      incompleteSinceNanos = context.loop().getNanoTime();
+    }
+    context.nodes().addProgress(report);
+    if (phase == Phase.POLLING
+        && context.nodes().isMajority(nodeId -> context.nodes().getProgress(nodeId) != null)) {
+      LOGGER.info("leading from position {}", acknowledgements.getSnapshot());
+      phase = Phase.ACTIVE;
+      sendHeartbeats();
+    }
+    scheduleAcknowledgements();
+  }
+
+  /** Acknowledges in a later task, so that all reports that have already arrived share one pass. */
+  private void scheduleAcknowledgements() {
+    if (!isAcknowledgementScheduled) {
+      isAcknowledgementScheduled = true;
+      context
+          .loop()
+          .execute(() -> {
+            isAcknowledgementScheduled = false;
+            acknowledgements.acknowledgeDurable();
+          });
+    }
+  }
+
+  void addGroupProgress(LeaderMethods.GroupProgress group) {
+    for (ProgressReport report : group.reports()) {
+      heartbeats.recordRelayedReport(report.nodeId());
+      addProgress(report);
+    }
+  }
+
+  void addStatistics(NodeStatistics statistics) {
+    context.nodes().addStatistics(statistics);
+  }
+
+  void onCommitted(long position) {
+    heartbeats.recordRound();
+    context.appender().onCommitted(position);
+    snapshots.getIssuer().onCommitted();
+    acknowledgements.acknowledgeDurable();
+  }
+
+  void close() {
+    phase = Phase.ENDED;
+    slowNodes.stopWatching();
+    StoreException failure =
+        new StoreException(StoreException.Code.TIMEOUT, "the leader changed during the request");
+    snapshots.getIssuer().close(failure);
+    admission.close(failure);
+    context.appender().close(failure);
+    acknowledgements.close(failure);
+
+    loads.close(failure);
+  }
+
+  private void startActions(List<PlacementAction> actions) {
+    if (!isActive()) {
+      return;
+    }
+    ranges.startActions(actions);
+    for (PlacementAction action : actions) {
+      if (action instanceof PlacementAction.RemoveNode(long nodeId)) {
+        membership.removeNode(nodeId);
+      }
+    }
+  }
+
+  private boolean isInLog(ProgressReport report) {
+    // An entry may be released already, or be committed and not yet delivered here.
+    List<LogEntry> entries = context.log().read(report.appliedPosition(), 0);
+    return entries.isEmpty()
+        ? report.appliedPosition() <= context.appender().getLastPosition()
+        : entries.getFirst().hash() == report.appliedHash();
+  }
+
+  private boolean isMember(ProgressReport report) {
+    return context.getState().findNode(report.nodeId()) != null;
+  }
+
+  private void sendHeartbeats() {
+    heartbeats.sendHeartbeats(isActive() ? acknowledgements.getSnapshot() : 0);
+  }
+}

@@ -1,0 +1,252 @@
+package org.nunatak.sequencer;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.log.LogEntry;
+import org.nunatak.log.RaftLog;
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.placement.Placement;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.LogStream;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.PeerHealth;
+import org.nunatak.protocol.TermProbe;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.committed.CommittedLog;
+import org.nunatak.sequencer.committed.HistoryServer;
+import org.nunatak.sequencer.coordination.SnapshotHistory;
+import org.nunatak.sequencer.delivery.LogServer;
+import org.nunatak.sequencer.delivery.LogStreamServer;
+import org.nunatak.sequencer.delivery.ServedLog;
+import org.nunatak.sequencer.delivery.VoterLog;
+import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.sequencer.leader.LogAppender;
+import org.nunatak.sequencer.leader.NodeTracker;
+import org.nunatak.sequencer.relay.TailServer;
+import org.nunatak.sequencer.snapshot.SnapshotDelegate;
+
+/**
+ * The log roles of one node: as a voter it holds the log and delivers it to storage nodes, and as
+ * the leader it admits, orders and acknowledges changes.
+ */
+public final class Sequencer implements AutoCloseable {
+  private final EventLoop loop;
+  private final Transport transport;
+  private final NodeInfo self;
+  private final ClusterSettings settings;
+  private final Supplier<Placement> placementFactory;
+  private final PeerHealth peerHealth;
+  private final Executor planningExecutor;
+  private final CommittedLog committedLog = new CommittedLog();
+  private final SnapshotHistory history;
+  private final ReplicatedLog log;
+  private final LogServer logServer;
+  private final SnapshotDelegate snapshotDelegate;
+  private final TailServer tailServer;
+  private final CommitTimer timer;
+  private final HistoryServer historyServer;
+  private final LongSupplier wallClock;
+
+  /** Used on the event loop; other threads only test it for null. */
+  private volatile @Nullable Leadership leadership;
+
+  private Runnable syncListener = () -> {};
+
+  /**
+   * Opens the log. Must be called on {@code loop}.
+   *
+   * @param isFounder whether to create the log if this node has none
+   */
+  public Sequencer(
+      Environment environment,
+      EventLoop loop,
+      Disk directory,
+      Transport transport,
+      NodeInfo self,
+      ClusterSettings settings,
+      Supplier<Placement> placementFactory,
+      PeerHealth peerHealth,
+      boolean isFounder) {
+    this.peerHealth = peerHealth;
+    this.placementFactory = placementFactory;
+    planningExecutor = environment.createEventLoop("placement");
+    this.loop = loop;
+    this.transport = transport;
+    this.self = self;
+    timer = environment.getCommitTimer();
+    this.settings = settings;
+    snapshotDelegate = new SnapshotDelegate(environment.getRandom());
+    wallClock = environment::getEpochMillis;
+    history = new SnapshotHistory(settings.retention());
+
+    log =
+        RaftLog.open(
+            environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
+    ServedLog servedLog = new VoterLog(log, committedLog);
+    logServer = new LogServer(loop, environment.getIoExecutor(), servedLog);
+    tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
+    historyServer = new HistoryServer(environment, log, committedLog);
+    registerHandlers();
+  }
+
+  /** Records the leader's current snapshot. Must be called on the event loop. */
+  public void onHeartbeat(Heartbeat heartbeat) {
+
+    history.addSample(loop.getNanoTime(), heartbeat.snapshot());
+  }
+
+  /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */
+  public long getSyncedPosition() {
+    return log.getSyncedPosition();
+  }
+
+  /** Sets the callback, which runs on the event loop, for an fsync of the local log. */
+  public void setSyncListener(Runnable listener) {
+    syncListener = listener;
+  }
+
+  /** Hands over the leadership, if this node has it. Thread-safe. */
+  public CompletableFuture<Void> transferLeadership() {
+    return CompletableFuture.supplyAsync(log::transferLeadership, loop)
+        .thenCompose(future -> future);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  private CompletableFuture<TermProbe> answerProbe() {
+    Leadership current = leadership;
+    return current != null && current.isActive()
+        ? current.createOffer().thenApply(this::createProbe)
+        : CompletableFuture.completedFuture(createProbe(snapshotDelegate.getOffer()));
+  }
+
+  /** An unchanged term shows that the voters in {@code offer} are those of its leadership. */
+  private TermProbe createProbe(TermProbe.@Nullable Offer offer) {
+    long term = log.getTerm();
+    // A rolled-back log may have lost the entry that ended a delegation.
+    long voterChangeBound = log.hasRecoveredEntries() ? log.getVoterChangeBound() : Long.MAX_VALUE;
+    return new TermProbe(
+        term, voterChangeBound, offer != null && offer.term() == term ? offer : null);
+  }
+
+  private void registerHandlers() {
+    transport.register(LogFetch.METHOD, Runnable::run, logServer::handleFetch);
+    LogStreamServer.register(loop, transport, LogStream.TO_RELAY, tailServer::handleFetch);
+    LogStreamServer.register(loop, transport, LogStream.FROM_VOTER, logServer::handleFetch);
+    transport.register(TermProbe.METHOD, Runnable::run, _ -> answerProbe());
+    transport.register(
+        SnapshotDelegate.UPDATE,
+        Runnable::run,
+        update -> CompletableFuture.completedFuture(snapshotDelegate.handleUpdate(update)));
+    register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
+    register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
+    register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
+    register(LeaderMethods.SUBMIT_BULK, (leader, request) -> leader.getAdmission().submit(request));
+    register(
+        LeaderMethods.FIND_OUTCOME, (leader, query) -> leader.getAdmission().findOutcome(query));
+    register(
+        LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().getTerms().intern(terms));
+    register(
+        LeaderMethods.INTERN_BULK,
+        (leader, terms) -> leader.getAdmission().getTerms().internBulk(terms));
+    register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
+    register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
+    register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
+    register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
+    register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
+    register(LeaderMethods.FIND_SNAPSHOT, (_, query) -> historyServer.findSnapshot(query));
+    register(LeaderMethods.JOIN, (leader, node) -> leader.getMembership().join(node));
+    register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
+    registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
+    registerReport(LeaderMethods.REPORT_GROUP_PROGRESS, Leadership::addGroupProgress);
+    registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
+  }
+
+  private <Q, R> void register(
+      RpcMethod<Q, R> method, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
+    transport.register(
+        method,
+        loop,
+        request -> {
+          if (leadership == null || !leadership.isActive()) {
+            throw new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
+          }
+          return handler.apply(leadership, request);
+        });
+  }
+
+  private <Q> void registerReport(RpcMethod<Q, Empty> method, BiConsumer<Leadership, Q> handler) {
+    transport.register(
+        method,
+        loop,
+        report -> {
+          if (leadership != null) {
+            handler.accept(leadership, report);
+          }
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
+  }
+
+  private final class LogListener implements ReplicatedLog.Listener {
+    @Override
+    public void onCommitted(List<LogEntry> entries) {
+      committedLog.apply(entries, log);
+      tailServer.onCommitted();
+      logServer.onCommitted();
+      if (leadership != null) {
+        leadership.onCommitted(committedLog.getHead().position());
+      }
+    }
+
+    @Override
+    public void onSynced() {
+      syncListener.run();
+    }
+
+    @Override
+    public void onLeadershipGained() {
+      LogAppender appender = new LogAppender(log, committedLog.getHead(), wallClock);
+      if (appender.getState().getNodes().isEmpty()) {
+        appender.append(
+            new LogRecord.Checkpoint(
+                InitialMetadata.create(self, settings.replicationFactor()), 0));
+      }
+      NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender);
+      LeaderContext context =
+          new LeaderContext(
+              loop, settings, log, committedLog, appender, nodes, placementFactory.get(), timer);
+      leadership =
+          new Leadership(self.peer(), transport, context, history, peerHealth, planningExecutor);
+      leadership.tick();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      Leadership ended = leadership;
+      leadership = null;
+      if (ended != null) {
+        ended.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.nunatak.sequencer.admission;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.sequencer.committed.PositionWindow;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * The fingerprints of the terms that the last batches minted. Large batches are kept as sorted
+ * arrays, because hashing each of their terms would hold up commits for milliseconds.
+ */
+final class RecentTerms {
+  private static final int SMALL_BATCH_SIZE = 256;
+
+  /** On a large node, more terms than all loaders have between their lookups and the log. */
+  private static final long LARGE_BATCH_BYTE_LIMIT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 24 << 20, 256 << 20);
+
+  /** Several seconds of commits, which is longer than their lookups lag. */
+  private static final long RECORD_BYTE_LIMIT = LARGE_BATCH_BYTE_LIMIT / 4;
+
+  private static final int RECORD_OVERHEAD_BYTES = 200;
+
+  private final PositionWindow smallBatches = new PositionWindow(3 << 13, 16);
+
+  private final BatchWindow largeBatches;
+
+  private final SequencedMap<Long, LogRecord.Intern> recordsByPosition = new LinkedHashMap<>();
+  private long recordByteCount;
+
+  /** Creates a window that knows nothing about the log up to {@code lastPosition}. */
+  RecentTerms(long lastPosition) {
+    largeBatches =
+        new BatchWindow(lastPosition, LARGE_BATCH_BYTE_LIMIT / BatchWindow.BYTES_PER_TERM);
+  }
+
+  /** Returns the position after which no term has been forgotten. */
+  long getHorizon() {
+    return Math.max(smallBatches.getHorizon(), largeBatches.getHorizon());
+  }
+
+  /** Adds the batch at {@code position}, which must not decrease. */
+  void addBatch(long[] fingerprints, long position) {
+    if (fingerprints.length <= SMALL_BATCH_SIZE) {
+      for (long fingerprint : fingerprints) {
+        smallBatches.put(fingerprint, position);
+      }
+    } else {
+      largeBatches.addBatch(fingerprints, position);
+    }
+  }
+
+  /** Adds a batch whose terms are in the log, and keeps a small one for {@link #findId}. */
+  void addRecord(LogRecord.Intern record, long position) {
+    addBatch(TermShards.computeFingerprints(record.terms()), position);
+    if (record.terms().getCount() <= SMALL_BATCH_SIZE) {
+      recordsByPosition.put(position, record);
+      recordByteCount += getByteCount(record);
+      while (recordByteCount > RECORD_BYTE_LIMIT) {
+        recordByteCount -= getByteCount(recordsByPosition.pollFirstEntry().getValue());
+      }
+    }
+  }
+
+  /** Returns the ID that a recent small record gave to the term at {@code index}, or 0. */
+  long findId(TermBatch terms, int index) {
+    LogRecord.Intern record =
+        recordsByPosition.get(smallBatches.get(TermShards.computeFingerprint(terms, index)));
+    for (int other = 0; record != null && other < record.terms().getCount(); other++) {
+      if (terms.isEqual(index, record.terms(), other)) {
+        return record.predictedIds()[other];
+      }
+    }
+    return TermIds.UNBOUND;
+  }
+
+  /** Returns those {@code fingerprints} that occurred after a position from the horizon on. */
+  LongSet findMatches(long[] fingerprints, long afterPosition) {
+    LongSet matches = new LongOpenHashSet(0);
+    for (long fingerprint : fingerprints) {
+      if (smallBatches.getAfter(fingerprint, afterPosition) != 0) {
+        matches.add(fingerprint);
+      }
+    }
+    largeBatches.collectMatches(fingerprints, afterPosition, matches);
+    return matches;
+  }
+
+  private static int getByteCount(LogRecord.Intern record) {
+    return RECORD_OVERHEAD_BYTES + record.terms().data().length;
+  }
+}

@@ -1,0 +1,134 @@
+package org.nunatak.sequencer.admission;
+
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.FutureSequence;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.Submission.NewTerms;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.leader.LogAppender;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * Orders batches of terms. It must see all of them, because it predicts the IDs of later ones. A
+ * refused batch leaves no trace, so no repeated lookup can cause another.
+ */
+public final class TermAdmission {
+  private final EventLoop loop;
+  private final LogAppender appender;
+  private final WriteGuard guard;
+  private final TermIdPredictor predictor;
+  private final BulkEntryPacer pacer;
+  private final FutureSequence bulkInterns = new FutureSequence();
+  private @Nullable StoreException closeFailure;
+
+  TermAdmission(EventLoop loop, LogAppender appender, WriteGuard guard) {
+    this.loop = loop;
+    this.appender = appender;
+    this.guard = guard;
+    pacer = new BulkEntryPacer(loop.getNanoTime());
+    predictor = new TermIdPredictor(appender.getLastPosition());
+  }
+
+  /** Appends the terms that are certainly new, and returns the position for the next lookup. */
+  public CompletableFuture<Long> intern(NewTerms newTerms) {
+    if (!predictor.isExpired(newTerms.lookupPosition())) {
+      LongSet matches =
+          predictor.findMatches(
+              TermShards.computeFingerprints(newTerms.terms()), newTerms.lookupPosition());
+      int[] indexes = TermShards.findOtherTerms(newTerms.terms(), matches);
+      if (indexes.length > 0) {
+        appendTerms(newTerms.select(indexes));
+      }
+    }
+    return appender.waitForCommit(appender.getLastPosition());
+  }
+
+  /**
+   * Orders one large batch at a time, so that a commit waits behind at most one. If too many wait,
+   * it orders none of {@code newTerms}, and their sender looks them up and tries to stage them
+   * again.
+   */
+  public CompletableFuture<Long> internBulk(NewTerms newTerms) {
+    TermBatch terms = newTerms.terms();
+    Duration delay =
+        pacer.reserveBytes(
+            terms.getStart(terms.getCount()),
+            appender.getState().getNodes().size(),
+            loop.getNanoTime());
+    if (delay == null) {
+      return CompletableFuture.completedFuture(LeaderMethods.NOT_ORDERED);
+    }
+    return Futures.delay(loop, delay)
+        .thenCompose(_ ->
+            bulkInterns.submit(() ->
+                closeFailure == null
+                    ? intern(newTerms)
+                    : CompletableFuture.failedFuture(closeFailure)));
+  }
+
+  /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */
+  CompletableFuture<Submission.Result> admitNewTerms(
+      NewTerms newTerms, Function<long[], CompletableFuture<Submission.Result>> admitCommit) {
+    long[] ids = predictor.findRecentIds(newTerms);
+    if (ids == null) {
+      return requireLookup();
+    }
+    int[] indexes =
+        IntStream.range(0, ids.length).filter(index -> ids[index] == TermIds.UNBOUND).toArray();
+    if (indexes.length > 0) {
+      long[] newIds = appendTerms(newTerms.select(indexes));
+      for (int element = 0; element < indexes.length; element++) {
+        ids[indexes[element]] = newIds[element];
+      }
+    }
+    return admitCommit.apply(ids);
+  }
+
+  /**
+   * Appends {@code reference} for those staged terms that are certainly new, or asks for a lookup.
+   */
+  CompletableFuture<Submission.Result> admitStagedTerms(
+      LogRecord.InternStaged reference, Submission.StagedOn staged) {
+    if (predictor.isExpired(staged.lookupPosition())) {
+      return requireLookup();
+    }
+    LongSet matches = predictor.findMatches(staged.fingerprints(), staged.lookupPosition());
+    if (!matches.isEmpty()) {
+      appender.append(new LogRecord.SkipStagedTerms(reference.id(), matches.toLongArray()));
+    }
+    long position = appender.append(reference);
+    predictor.addStagedBatch(staged, matches, position);
+    return appender
+        .waitForCommit(position)
+        .thenApply(_ -> new Submission.Committed(position, null));
+  }
+
+  void close(StoreException failure) {
+    closeFailure = failure;
+  }
+
+  private CompletableFuture<Submission.Result> requireLookup() {
+    return appender
+        .waitForCommit(appender.getLastPosition())
+        .thenApply(Submission.LookupRequired::new);
+  }
+
+  private long[] appendTerms(NewTerms newTerms) {
+    guard.checkWritable(new LogRecord.Intern(newTerms.terms()));
+    LogRecord.Intern record =
+        new LogRecord.Intern(newTerms.terms(), predictor.predictIds(newTerms));
+    predictor.addLoggedBatch(record, appender.append(record));
+    return record.predictedIds();
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides which commits and terms enter the log. */
+package org.nunatak.sequencer.admission;

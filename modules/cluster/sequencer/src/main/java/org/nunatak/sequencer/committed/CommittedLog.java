@@ -1,0 +1,117 @@
+package org.nunatak.sequencer.committed;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.log.LogEntry;
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LogPayload;
+import org.nunatak.protocol.LogRecord;
+
+/**
+ * What a voter derives from the committed log. Confined to the log's event loop, apart from {@link
+ * #getHead} and {@link #getRecord}.
+ */
+public final class CommittedLog {
+  /** The last committed entry and the state after it. */
+  public record Head(long position, long hash, ClusterState state) {}
+
+  private final OutcomeIndex outcomes = new OutcomeIndex();
+  private final TimeIndex times = new TimeIndex();
+  private final RecentRecords recentRecords = new RecentRecords();
+
+  /** For each retained checkpoint, the value of {@link #deliveredBytes} before it. */
+  private final NavigableMap<Long, Long> byteOffsetsByCheckpoint = new TreeMap<>();
+
+  private long deliveredBytes;
+  private volatile Head head = new Head(0, 0, ClusterState.EMPTY);
+
+  /** Applies {@code entries} and releases the part of {@code log} that they make obsolete. */
+  public void apply(List<LogEntry> entries, ReplicatedLog log) {
+    ClusterState state = head.state();
+    long position = head.position();
+    for (LogEntry entry : entries) {
+      if (entry.position() != position + 1) {
+        outcomes.forgetThrough(entry.position() - 1);
+        releaseBefore(entry.position());
+      }
+      position = entry.position();
+      if (entry.payload().length == 0) {
+        continue;
+      }
+      LogPayload payload = LogPayload.CODEC.decode(entry.payload());
+      if (payload instanceof LogPayload.AttributedRecord attributed) {
+        times.addRecord(attributed, position, deliveredBytes);
+      }
+      LogRecord record = payload.getRecord();
+      state = state.apply(record, position);
+      recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
+      if (record instanceof LogRecord.Outcome outcome) {
+        outcomes.add(outcome.id(), position);
+      } else if (record instanceof LogRecord.Checkpoint checkpoint) {
+        byteOffsetsByCheckpoint.put(position, deliveredBytes);
+        if (checkpoint.firstRetainedPosition() > log.getFirstPosition()) {
+          releaseBefore(checkpoint.firstRetainedPosition());
+          log.truncateBefore(checkpoint.firstRetainedPosition());
+        }
+      }
+      deliveredBytes += entry.payload().length;
+    }
+    if (!entries.isEmpty()) {
+      head = new Head(position, entries.getLast().hash(), state);
+    }
+  }
+
+  public Head getHead() {
+    return head;
+  }
+
+  /** Returns the record of a committed entry that has a payload. */
+  public IndexedRecord getRecord(LogEntry entry) {
+    return recentRecords.getRecord(entry, head.state().getRangeMap());
+  }
+
+  public TimeIndex getTimes() {
+    return times;
+  }
+
+  public OutcomeIndex getOutcomes() {
+    return outcomes;
+  }
+
+  /** Returns the last retained checkpoint at or before {@code position}, or 0. */
+  public long findCheckpoint(long position) {
+    return Objects.requireNonNullElse(byteOffsetsByCheckpoint.floorKey(position), 0L);
+  }
+
+  /** Returns the first checkpoint that at most {@code byteCount} bytes follow, or the last one. */
+  public long findCheckpointWithin(long byteCount) {
+    return byteOffsetsByCheckpoint.entrySet().stream()
+        .filter(entry -> deliveredBytes - entry.getValue() <= byteCount)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElseGet(() -> findCheckpoint(Long.MAX_VALUE));
+  }
+
+  public long getRetainedBytes() {
+    return getBytesAfter(byteOffsetsByCheckpoint.firstEntry());
+  }
+
+  public long getBytesSinceCheckpoint() {
+    return getBytesAfter(byteOffsetsByCheckpoint.lastEntry());
+  }
+
+  private long getBytesAfter(Map.@Nullable Entry<Long, Long> checkpoint) {
+    return checkpoint == null ? 0 : deliveredBytes - checkpoint.getValue();
+  }
+
+  private void releaseBefore(long position) {
+    outcomes.releaseThrough(position - 1);
+    times.releaseBefore(position);
+    byteOffsetsByCheckpoint.headMap(position).clear();
+  }
+}

@@ -1,0 +1,84 @@
+package org.nunatak.sequencer.committed;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Maps hashes to the latest position at which they occurred, forgetting the oldest in bulk. */
+public final class PositionWindow {
+  private static final class Generation {
+    final Long2LongOpenHashMap positionsByHash;
+    long lastPosition;
+
+    Generation(Long2LongOpenHashMap positionsByHash) {
+      this.positionsByHash = positionsByHash;
+    }
+  }
+
+  private final int generationSize;
+  private final int generationLimit;
+
+  /** Newest first. */
+  private final Deque<Generation> generations = new ArrayDeque<>();
+
+  private long horizon;
+
+  public PositionWindow(int generationSize, int generationLimit) {
+    this.generationSize = generationSize;
+    this.generationLimit = generationLimit;
+  }
+
+  /** Records an occurrence. Positions must not decrease. */
+  public void put(long hash, long position) {
+    if (generations.isEmpty() || generations.getFirst().positionsByHash.size() >= generationSize) {
+      generations.addFirst(new Generation(obtainEmptyMap()));
+    }
+    Generation newest = generations.getFirst();
+    newest.positionsByHash.put(hash, position);
+    newest.lastPosition = position;
+  }
+
+  /** Returns the latest position of {@code hash} after the horizon, or 0. */
+  public long get(long hash) {
+    return getAfter(hash, horizon);
+  }
+
+  /** Returns the latest position of {@code hash} if it is after {@code afterPosition}, or 0. */
+  public long getAfter(long hash, long afterPosition) {
+    for (Generation generation : generations) {
+      if (generation.lastPosition <= afterPosition) {
+        break;
+      }
+      long position = generation.positionsByHash.get(hash);
+      if (position != 0) {
+        return position > afterPosition ? position : 0;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the position after which no occurrence has been forgotten. */
+  public long getHorizon() {
+    return horizon;
+  }
+
+  public void forgetThrough(long position) {
+    horizon = Math.max(horizon, position);
+    while (!generations.isEmpty() && generations.getLast().lastPosition <= horizon) {
+      generations.removeLast();
+    }
+  }
+
+  /** Reuses the oldest generation's map, which would otherwise be grown and collected again. */
+  private Long2LongOpenHashMap obtainEmptyMap() {
+    if (generations.size() < generationLimit) {
+      return generations.isEmpty()
+          ? new Long2LongOpenHashMap()
+          : new Long2LongOpenHashMap(generationSize);
+    }
+    Generation oldest = generations.removeLast();
+    horizon = Math.max(horizon, oldest.lastPosition);
+    oldest.positionsByHash.clear();
+    return oldest.positionsByHash;
+  }
+}

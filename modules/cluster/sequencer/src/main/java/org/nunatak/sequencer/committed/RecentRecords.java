@@ -1,0 +1,49 @@
+package org.nunatak.sequencer.committed;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.RangeMap;
+
+/** The last committed records, decoded once for all subscribers. Thread-safe. */
+public final class RecentRecords {
+  private record Slot(long position, IndexedRecord record, int byteCount) {}
+
+  private static final int SLOT_COUNT = 1 << 10;
+  private static final long PAYLOAD_BYTE_LIMIT = 4 << 20;
+
+  private final AtomicReferenceArray<@Nullable Slot> slots = new AtomicReferenceArray<>(SLOT_COUNT);
+
+  // Used by the adding thread.
+  private final Deque<Slot> slotsByAge = new ArrayDeque<>();
+  private long payloadBytes;
+
+  /** Adds the record of {@code entry}. Only one thread may call this. */
+  public void addRecord(LogEntry entry, IndexedRecord record) {
+    Slot slot = new Slot(entry.position(), record, entry.payload().length);
+    slots.set(getIndex(slot.position()), slot);
+    slotsByAge.add(slot);
+    payloadBytes += slot.byteCount();
+    while (slotsByAge.size() > SLOT_COUNT
+        || (payloadBytes > PAYLOAD_BYTE_LIMIT && slotsByAge.size() > 1)) {
+      Slot oldest = slotsByAge.remove();
+      payloadBytes -= oldest.byteCount();
+      slots.compareAndSet(getIndex(oldest.position()), oldest, null);
+    }
+  }
+
+  /** Returns the record of {@code entry}, indexed by {@code rangeMap} if it is not recent. */
+  public IndexedRecord getRecord(LogEntry entry, RangeMap rangeMap) {
+    Slot slot = slots.get(getIndex(entry.position()));
+    return slot != null && slot.position() == entry.position()
+        ? slot.record()
+        : new IndexedRecord(LogRecord.decode(entry.payload()), rangeMap);
+  }
+
+  private static int getIndex(long position) {
+    return (int) (position % SLOT_COUNT);
+  }
+}

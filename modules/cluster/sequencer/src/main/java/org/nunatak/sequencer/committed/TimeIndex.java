@@ -1,0 +1,61 @@
+package org.nunatak.sequencer.committed;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+import org.nunatak.protocol.LogPayload;
+import org.nunatak.protocol.LogRecord;
+
+/**
+ * A sparse index of the wall-clock times in the retained log. The times need not increase: a clock
+ * may be set back, and each leader has its own.
+ */
+public final class TimeIndex {
+  static final int BLOCK_BYTES = 256 << 10;
+
+  /** Consecutive attributed records. */
+  private static final class Block {
+    final long firstPosition;
+    final long byteOffset;
+    long maximumEpochMillis = Long.MIN_VALUE;
+
+    Block(long firstPosition, long byteOffset) {
+      this.firstPosition = firstPosition;
+      this.byteOffset = byteOffset;
+    }
+  }
+
+  private final Deque<Block> blocks = new ArrayDeque<>();
+
+  void addRecord(LogPayload.AttributedRecord attributed, long position, long byteOffset) {
+    Block block = blocks.peekLast();
+    // The log is truncated at checkpoints, so a block is retained or released as a whole.
+    if (block == null
+        || byteOffset - block.byteOffset > BLOCK_BYTES
+        || attributed.record() instanceof LogRecord.Checkpoint) {
+      block = new Block(position, byteOffset);
+      blocks.add(block);
+    }
+    block.maximumEpochMillis =
+        Math.max(block.maximumEpochMillis, attributed.attribution().epochMillis());
+  }
+
+  void releaseBefore(long position) {
+    while (!blocks.isEmpty() && blocks.getFirst().firstPosition < position) {
+      blocks.removeFirst();
+    }
+  }
+
+  /** Returns the position of the first attributed record, or 0. */
+  public long getFirstPosition() {
+    return blocks.isEmpty() ? 0 : blocks.getFirst().firstPosition;
+  }
+
+  /** Returns the start of the first block with a time after {@code epochMillis}. */
+  OptionalLong findBlockAfter(long epochMillis) {
+    return blocks.stream()
+        .filter(block -> block.maximumEpochMillis > epochMillis)
+        .mapToLong(block -> block.firstPosition)
+        .findFirst();
+  }
+}

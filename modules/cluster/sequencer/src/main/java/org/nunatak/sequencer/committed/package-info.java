@@ -1,0 +1,2 @@
+/** What every log voter derives from the committed log. */
+package org.nunatak.sequencer.committed;

@@ -1,0 +1,143 @@
+package org.nunatak.sequencer.coordination;
+
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Pacing;
+import org.nunatak.protocol.RelayMethods;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.sequencer.relay.RelayPlanner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assigns relays and sends the leader's heartbeats through them. A node whose reports do not arrive
+ * through a relay also gets a direct heartbeat, so a failed relay makes no other node suspected.
+ */
+public final class HeartbeatSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatSender.class);
+
+  /** One missed heartbeat. The direct one that follows is answered before any suspicion. */
+  private static final Duration RELAY_SILENCE_TIMEOUT = Duration.ofMillis(150);
+
+  /** How often the groups follow changes of the range map. */
+  private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
+
+  private final Peer self;
+  private final Transport transport;
+  private final LeaderContext context;
+  private final SlowNodeDetector slowNodes;
+  private final long startNanos;
+  private final Map<Long, Long> relayedReportNanosByNode = new HashMap<>();
+  private final Map<Long, Peer> relaysByNode = new HashMap<>();
+  private List<NodeInfo> relays = List.of();
+  private List<List<Peer>> groups = List.of();
+  private ClusterState groupedState = ClusterState.EMPTY;
+  private long groupingNanos;
+  private long lastPosition;
+  private long roundCount;
+
+  public HeartbeatSender(
+      Peer self, Transport transport, LeaderContext context, SlowNodeDetector slowNodes) {
+    this.slowNodes = slowNodes;
+    this.self = self;
+    this.transport = transport;
+    this.context = context;
+    startNanos = context.loop().getNanoTime();
+    lastPosition = context.committedLog().getHead().position();
+  }
+
+  /** Records that a round of the log has been committed. */
+  public void recordRound() {
+    roundCount++;
+  }
+
+  public void recordRelayedReport(long nodeId) {
+    relayedReportNanosByNode.put(nodeId, context.loop().getNanoTime());
+  }
+
+  public void sendHeartbeats(long snapshot) {
+    List<Long> suspectedIds = context.nodes().getSuspectedNodeIds();
+    updateGroups(
+        Sets.union(Set.copyOf(suspectedIds), context.nodes().getContention().getContendedIds()));
+    long nowNanos = context.loop().getNanoTime();
+    relayedReportNanosByNode
+        .values()
+        .removeIf(nanos -> nowNanos - nanos > RELAY_SILENCE_TIMEOUT.toNanos());
+    long position = context.committedLog().getHead().position();
+    // Rounds grow when commits are frequent, and when the leader is slow.
+    boolean relaysCommits =
+        position - lastPosition > roundCount * context.settings().directRoundSize();
+    lastPosition = position;
+    roundCount = 0;
+    Heartbeat heartbeat =
+        new Heartbeat(
+            self,
+            context.log().getTerm(),
+            position,
+            snapshot,
+            suspectedIds,
+            groups.size(),
+            relaysCommits,
+            null,
+            false);
+    for (List<Peer> group : groups) {
+      Peer relay = group.getFirst();
+      transport.send(
+          relay,
+          RelayMethods.FORWARD_HEARTBEAT,
+          new RelayMethods.GroupHeartbeat(heartbeat.withRelay(relay, true), group));
+    }
+    // A new leader tries the relays first, which spares it a TLS handshake with every node.
+    boolean isStarting = nowNanos - startNanos <= RELAY_SILENCE_TIMEOUT.toNanos();
+    for (NodeInfo node : context.getState().getNodes()) {
+      Peer relay = relaysByNode.get(node.getNodeId());
+      if (relay == null
+          || !(isStarting || relayedReportNanosByNode.containsKey(node.getNodeId()))) {
+        // This node may have restarted on another address than the recorded one.
+        Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
+        transport.send(peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, false));
+      }
+    }
+  }
+
+  private void updateGroups(Set<Long> suspectedIds) {
+    ClusterState state = context.getState();
+    Set<Long> excludedIds =
+        Sets.union(suspectedIds, Set.copyOf(slowNodes.updateSlowNodes(state, relays)));
+    List<NodeInfo> newRelays =
+        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
+    long nowNanos = context.loop().getNanoTime();
+    if (newRelays.equals(relays)
+        && state.getNodes().equals(groupedState.getNodes())
+        && state.getLogVoters().equals(groupedState.getLogVoters())
+        && (state.getRangeMap().equals(groupedState.getRangeMap())
+            || nowNanos - groupingNanos < REGROUPING_INTERVAL.toNanos())) {
+      return;
+    }
+    if (!newRelays.equals(relays)) {
+      LOGGER.info("relays: {}", newRelays.stream().map(NodeInfo::httpUrl).toList());
+    }
+    relays = newRelays;
+    context.log().setRoundInterval(Pacing.getRoundInterval(relays.size()));
+    groupedState = state;
+    groupingNanos = nowNanos;
+    groups =
+        RelayPlanner.assignGroups(state, relays, relaysByNode).stream()
+            .map(group -> group.stream().map(NodeInfo::peer).toList())
+            .toList();
+    relaysByNode.clear();
+    for (List<Peer> group : groups) {
+      group.forEach(member -> relaysByNode.put(member.nodeId(), group.getFirst()));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package org.nunatak.sequencer.coordination;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.OpenLoad;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.leader.LeaderContext;
+
+/** Begins, prepares and aborts bulk loads. */
+public final class LoadCoordinator {
+  /** Scattering only improves balance, so a load proceeds without it after this time. */
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(30);
+
+  private record Preparation(long startNanos, CompletableFuture<Long> future) {}
+
+  private final LeaderContext context;
+  private final Map<Long, Long> keepAliveNanosByLoad = new HashMap<>();
+  private final Map<Long, Set<Long>> requestIdsByLoad = new HashMap<>();
+  private final Map<Long, Preparation> preparationsByLoad = new TreeMap<>();
+
+  public LoadCoordinator(LeaderContext context) {
+    this.context = context;
+  }
+
+  public CompletableFuture<Long> beginLoad() {
+    long position = context.appender().append(new LogRecord.BeginLoad());
+    return context.appender().waitForCommit(position);
+  }
+
+  public CompletableFuture<Empty> keepLoadAlive(long loadId) {
+    context.checkLoadOpen(loadId);
+    keepAliveNanosByLoad.put(loadId, context.loop().getNanoTime());
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+
+  public CompletableFuture<Long> prepareLoad(LeaderMethods.LoadSamples request) {
+    context.checkLoadOpen(request.loadId());
+    if (requestIdsByLoad
+        .computeIfAbsent(request.loadId(), _ -> new HashSet<>())
+        .add(request.requestId())) {
+      context.placement().addLoadSamples(request.loadId(), request.samples());
+    }
+    return preparationsByLoad
+        .computeIfAbsent(
+            request.loadId(),
+            _ -> new Preparation(context.loop().getNanoTime(), new CompletableFuture<>()))
+        .future();
+  }
+
+  public CompletableFuture<Empty> abortLoad(long loadId) {
+    if (context.getState().isLoadOpen(loadId)) {
+      context.appender().append(new LogRecord.AbortLoad(loadId));
+    }
+    return context.appender().waitForLastCommit();
+  }
+
+  /** Aborts abandoned loads and releases those whose ranges are ready. */
+  public void tick() {
+    long nowNanos = context.loop().getNanoTime();
+    for (OpenLoad load : context.getState().getLoads()) {
+      long keepAliveNanos = keepAliveNanosByLoad.computeIfAbsent(load.loadId(), _ -> nowNanos);
+      if (nowNanos - keepAliveNanos > context.settings().loadTimeout().toNanos()) {
+        abortLoad(load.loadId());
+      }
+    }
+    keepAliveNanosByLoad.keySet().removeIf(loadId -> !context.getState().isLoadOpen(loadId));
+    requestIdsByLoad.keySet().retainAll(keepAliveNanosByLoad.keySet());
+    preparationsByLoad
+        .entrySet()
+        .removeIf(entry -> tryFinishPreparation(entry.getKey(), entry.getValue(), nowNanos));
+  }
+
+  public void close(StoreException failure) {
+    preparationsByLoad.values().forEach(entry -> entry.future().completeExceptionally(failure));
+  }
+
+  private boolean tryFinishPreparation(long loadId, Preparation preparation, long nowNanos) {
+    if (context.getState().isLoadOpen(loadId)) {
+      if (!context.placement().isLoadPrepared(loadId, context.nodes())
+          && nowNanos - preparation.startNanos() < PREPARATION_TIMEOUT.toNanos()) {
+        return false;
+      }
+      context.appender().append(new LogRecord.BeginStaging(loadId));
+    }
+    Futures.forward(
+        context.appender().waitForCommit(context.appender().getLastPosition()),
+        preparation.future());
+    return true;
+  }
+}

@@ -1,0 +1,133 @@
+package org.nunatak.sequencer.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.JoinRequest;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.leader.LeaderContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds, updates and decommissions members, and keeps the log voters as placement chooses. */
+public final class MembershipCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipCoordinator.class);
+
+  private final LeaderContext context;
+
+  public MembershipCoordinator(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Returns whether the node is a member afterwards. */
+  public CompletableFuture<Boolean> join(JoinRequest request) {
+    NodeInfo joining = request.node();
+    ClusterState state = context.getState();
+    boolean isAdmitted =
+        state.findNode(joining.getNodeId()) != null
+            || request.directoryNodeIds().stream().noneMatch(state::isDecommissioned);
+    if (isAdmitted) {
+      admitNode(request);
+    } else {
+      LOGGER.warn("refusing the decommissioned node {}", joining.peer());
+    }
+    return context.appender().waitForLastCommit().thenApply(_ -> isAdmitted);
+  }
+
+  private void admitNode(JoinRequest request) {
+    NodeInfo joining = request.node();
+    for (NodeInfo node : context.getState().getNodes()) {
+      if (node.getNodeId() != joining.getNodeId()
+          && node.peer().withoutNodeId().equals(joining.peer().withoutNodeId())
+          && node.state() == NodeInfo.State.ACTIVE) {
+        putNode(node.withState(NodeInfo.State.LOST));
+      }
+    }
+    NodeInfo existing = context.getState().findNode(joining.getNodeId());
+    List<Long> nodeIds =
+        existing == null ? request.directoryNodeIds() : List.of(joining.getNodeId());
+    boolean isLeaving =
+        nodeIds.stream()
+            .map(context.getState()::findNode)
+            .anyMatch(node -> node != null && node.state() == NodeInfo.State.DECOMMISSIONING);
+    putNode(isLeaving ? joining.withState(NodeInfo.State.DECOMMISSIONING) : joining);
+    if (existing == null) {
+      context.nodes().addJoiningNode(joining.getNodeId());
+    }
+  }
+
+  public CompletableFuture<Empty> decommission(long nodeId) {
+    ClusterState state = context.getState();
+    NodeInfo node = state.findNode(nodeId);
+    if (node == null) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "node %d is not a member".formatted(nodeId));
+    }
+    if (node.state() == NodeInfo.State.ACTIVE) {
+      long remainingCount =
+          state.getNodes().stream().filter(other -> other.state() == NodeInfo.State.ACTIVE).count()
+              - 1;
+      if (remainingCount < state.getReplicationFactor()) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "decommissioning would leave %d nodes, fewer than the replication factor %d"
+                .formatted(remainingCount, state.getReplicationFactor()));
+      }
+    }
+    putNode(node.withState(NodeInfo.State.DECOMMISSIONING));
+    return context.appender().waitForLastCommit();
+  }
+
+  public void removeNode(long nodeId) {
+    ClusterState state = context.getState();
+    NodeInfo node = state.findNode(nodeId);
+    if (node != null
+        && !state.getLogVoters().contains(nodeId)
+        && state.getRangeMap().getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId))) {
+      LOGGER.info("removing node {}", nodeId);
+      context
+          .appender()
+          .append(
+              node.state() == NodeInfo.State.DECOMMISSIONING
+                  ? new LogRecord.PutNode(node.withState(NodeInfo.State.DECOMMISSIONED))
+                  : new LogRecord.RemoveNode(nodeId));
+    }
+  }
+
+  /** Steers the log toward the chosen voters, and publishes the ones that it has. */
+  public void updateLogVoters() {
+    List<Long> voterIds = getVoterIds();
+    if (!voterIds.equals(context.getState().getLogVoters())) {
+      context.appender().append(new LogRecord.SetLogVoters(voterIds));
+    }
+    context
+        .log()
+        .setTargetVoters(
+            context.placement().chooseLogVoters(context.nodes()).stream()
+                .map(nodeId -> requireNonNull(context.getState().findNode(nodeId)).peer())
+                .toList());
+  }
+
+  boolean areLogVotersSettled() {
+    return Set.copyOf(context.placement().chooseLogVoters(context.nodes()))
+        .equals(Set.copyOf(context.getState().getLogVoters()));
+  }
+
+  private List<Long> getVoterIds() {
+    return context.log().getVoters().stream().map(Peer::nodeId).sorted().toList();
+  }
+
+  private void putNode(NodeInfo node) {
+    if (!node.equals(context.getState().findNode(node.getNodeId()))) {
+      LOGGER.info("member changed: {}", node);
+      context.appender().append(new LogRecord.PutNode(node));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.nunatak.sequencer.delivery;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.nunatak.runtime.EventLoop;
+
+/** Requests for the log after a position, which wait until it has an entry there. Thread-safe. */
+public final class HeldRequests {
+  /** A held request is answered within twice this time, so that its sender can detect a failure. */
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(30);
+
+  private record Request(
+      long afterPosition, long startNanos, Runnable onAdvance, Runnable onIdle) {}
+
+  private final EventLoop loop;
+  private final LongSupplier lastPosition;
+  private final List<Request> requests = new ArrayList<>();
+  private boolean isTimerScheduled;
+
+  public HeldRequests(EventLoop loop, LongSupplier lastPosition) {
+    this.loop = loop;
+    this.lastPosition = lastPosition;
+  }
+
+  /** Runs {@code onAdvance} once the log passes {@code afterPosition}, or else {@code onIdle}. */
+  public synchronized void addRequest(long afterPosition, Runnable onAdvance, Runnable onIdle) {
+    Request request = new Request(afterPosition, loop.getNanoTime(), onAdvance, onIdle);
+    if (!tryAnswer(request)) {
+      requests.add(request);
+      scheduleIdleAnswers();
+    }
+  }
+
+  /** Answers the requests that the log has passed. */
+  public synchronized void answerRequests() {
+    requests.removeIf(this::tryAnswer);
+  }
+
+  private boolean tryAnswer(Request request) {
+    boolean hasAdvanced = lastPosition.getAsLong() > request.afterPosition();
+    if (hasAdvanced) {
+      request.onAdvance().run();
+    }
+    return hasAdvanced;
+  }
+
+  private void scheduleIdleAnswers() {
+    if (!isTimerScheduled && !requests.isEmpty()) {
+      isTimerScheduled = true;
+      loop.schedule(IDLE_INTERVAL, this::answerIdleRequests);
+    }
+  }
+
+  private synchronized void answerIdleRequests() {
+    isTimerScheduled = false;
+    long nowNanos = loop.getNanoTime();
+    requests.removeIf(request -> {
+      boolean isIdle = nowNanos - request.startNanos() >= IDLE_INTERVAL.toNanos();
+      if (isIdle) {
+        request.onIdle().run();
+      }
+      return isIdle;
+    });
+    scheduleIdleAnswers();
+  }
+}

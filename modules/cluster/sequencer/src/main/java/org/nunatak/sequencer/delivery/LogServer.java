@@ -1,0 +1,145 @@
+package org.nunatak.sequencer.delivery;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.sequencer.committed.IndexedRecord;
+
+/**
+ * Answers {@link LogFetch} requests on a voter or a relay. Thread-safe. Recent entries are answered
+ * on the calling thread, because a hand-off costs more than filtering them.
+ */
+public final class LogServer {
+  /** Filtering more than this for each subscriber would hold up the calling thread. */
+  private static final int INLINE_BYTE_LIMIT = 64 << 10;
+
+  private static final RecordFilter COMPLETE_FILTER =
+      new RecordFilter(SpanSet.of(Stream.of(Keyspace.values()).map(Span::ofAll).toList()));
+
+  private record Subscription(long version, RecordFilter filter) {}
+
+  private record Fetch(
+      LogFetch request, RecordFilter filter, CompletableFuture<LogFetch.Response> future) {}
+
+  private final Executor ioExecutor;
+  private final ServedLog log;
+  private final HeldRequests heldRequests;
+  private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
+
+  public LogServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
+    this.ioExecutor = ioExecutor;
+    this.log = log;
+    heldRequests = new HeldRequests(loop, log::getLastPosition);
+  }
+
+  /** Answers the held requests after the log has grown. */
+  public void onCommitted() {
+    heldRequests.answerRequests();
+  }
+
+  public CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+    RecordFilter filter = request.isUnfiltered() ? COMPLETE_FILTER : findFilter(request);
+    if (filter == null) {
+      return CompletableFuture.completedFuture(new LogFetch.FilterRequired());
+    }
+    Fetch fetch = new Fetch(request, filter, new CompletableFuture<>());
+    heldRequests.addRequest(
+        request.afterPosition(),
+        () -> answerFetch(fetch),
+        () -> fetch.future().complete(new LogFetch.Idle()));
+    return fetch.future();
+  }
+
+  private synchronized @Nullable RecordFilter findFilter(LogFetch request) {
+    List<Span> spans = request.filter();
+    if (spans != null) {
+      ClusterState state = log.getState();
+      subscriptionsByNode.keySet().removeIf(nodeId -> state.findNode(nodeId) == null);
+      subscriptionsByNode.put(
+          request.nodeId(),
+          new Subscription(request.filterVersion(), new RecordFilter(SpanSet.of(spans))));
+    }
+    Subscription subscription = subscriptionsByNode.get(request.nodeId());
+    return subscription == null || subscription.version() != request.filterVersion()
+        ? null
+        : subscription.filter();
+  }
+
+  private void answerFetch(Fetch fetch) {
+    LogFetch request = fetch.request();
+    LogFetch.Response alternative = log.findAlternativeResponse(request);
+    if (alternative != null) {
+      fetch.future().complete(alternative);
+    } else if (log.getLastPosition() - request.afterPosition() <= ServedLog.RECENT_ENTRY_COUNT) {
+      List<LogEntry> entries = readEntries(request);
+      Executor executor =
+          fetch.filter().isTrivial() || countBytes(entries) <= INLINE_BYTE_LIMIT
+              ? Runnable::run
+              : ioExecutor;
+      executor.execute(() -> fetch.future().complete(createBatch(fetch, entries)));
+    } else {
+      ioExecutor.execute(() -> fetch.future().complete(createBatch(fetch, readEntries(request))));
+    }
+  }
+
+  private List<LogEntry> readEntries(LogFetch request) {
+    return log.readEntries(request.afterPosition() + 1, ServedLog.BATCH_BYTE_LIMIT);
+  }
+
+  private static long countBytes(List<LogEntry> entries) {
+    long byteCount = 0;
+    for (LogEntry entry : entries) {
+      byteCount += entry.payload().length;
+    }
+    return byteCount;
+  }
+
+  private LogFetch.Response createBatch(Fetch fetch, List<LogEntry> logEntries) {
+    LogFetch request = fetch.request();
+    List<LogEntry> previous = log.readEntries(request.afterPosition(), 0);
+    if (previous.isEmpty()) {
+      // The entry may have been released since the first check.
+      LogFetch.Response alternative = log.findAlternativeResponse(request);
+      if (alternative != null) {
+        return alternative;
+      }
+    } else if (previous.getFirst().hash() != request.afterHash()) {
+      return new LogFetch.Diverged(previous.getFirst().hash());
+    }
+    List<LogFetch.Entry> entries = new ArrayList<>();
+    LogEntry last = null;
+    for (LogEntry entry : logEntries) {
+      last = entry;
+      if (entry.payload().length == 0) {
+        continue;
+      }
+      IndexedRecord record = log.getRecord(entry);
+      LogRecord part = fetch.filter().filterRecord(record);
+      if (part == null) {
+        continue;
+      }
+      byte[] payload =
+          part.equals(record.getRecord()) ? entry.payload() : LogRecord.CODEC.encode(part);
+      entries.add(new LogFetch.Entry(entry.position(), payload));
+      if (!request.isUnfiltered() && fetch.filter().isChangedBy(part, request.nodeId())) {
+        return new LogFetch.Batch(entries, entry.position(), entry.hash(), true);
+      }
+    }
+    return last == null
+        ? new LogFetch.Idle()
+        : new LogFetch.Batch(entries, last.position(), last.hash(), false);
+  }
+}

@@ -1,0 +1,117 @@
+package org.nunatak.sequencer.delivery;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.RangeMap;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.sequencer.committed.IndexedRecord;
+import org.nunatak.storage.key.IndexOrder;
+
+/** Reduces log records to the part that concerns one node. Thread-safe. */
+final class RecordFilter {
+  /** The ranges of a map that overlap the node's spans. */
+  private record Overlap(RangeMap rangeMap, BitSet rangeIndexes) {}
+
+  private static final IndexOrder[] ORDERS = IndexOrder.values();
+
+  private final SpanSet spans;
+  private volatile @Nullable Overlap lastOverlap;
+
+  /** Creates the filter of a node that stores {@code spans}. */
+  RecordFilter(SpanSet spans) {
+    this.spans = spans;
+  }
+
+  /** Returns whether filtering takes no time in proportion to a record's size. */
+  boolean isTrivial() {
+    return spans.isComplete();
+  }
+
+  /** Returns the node's part of the record, or null if there is none. */
+  @Nullable LogRecord filterRecord(IndexedRecord indexed) {
+    LogRecord record = indexed.getRecord();
+    return switch (record) {
+      case LogRecord.Abort _ -> null;
+      // A node that follows the log already has the metadata that a later checkpoint repeats.
+      case LogRecord.Checkpoint checkpoint -> spans.getSpans().isEmpty() ? checkpoint : null;
+      case LogRecord.Commit commit when !spans.isComplete() -> {
+        BitSet candidates = findOverlap(indexed.getRangeMap());
+        long[] adds = filterQuads(commit.adds(), indexed.getAddRanges(), candidates);
+        long[] retractions =
+            filterQuads(commit.retractions(), indexed.getRetractionRanges(), candidates);
+        yield adds.length + retractions.length == 0
+            ? null
+            : new LogRecord.Commit(commit.id(), adds, retractions);
+      }
+      case LogRecord.Intern intern when !spans.containsAll(Keyspace.LEXICON) ->
+          filterTerms(intern, indexed.getTermShards());
+      case LogRecord.InternStaged intern ->
+          intern.spans().stream().flatMapToInt(Span::getShards).anyMatch(spans::containsShard)
+              ? intern
+              : null;
+      default -> record;
+    };
+  }
+
+  /** Returns whether {@code record} may change which spans the node stores. */
+  boolean isChangedBy(LogRecord record, long nodeId) {
+    return switch (record) {
+      case LogRecord.Checkpoint _ -> true;
+      case LogRecord.ReplaceRanges(List<Range> ranges) ->
+          ranges.stream()
+              .anyMatch(range ->
+                  range.isStoredOn(nodeId)
+                      ? !spans.contains(range.span())
+                      : !spans.intersect(range.span()).isEmpty());
+      default -> false;
+    };
+  }
+
+  private BitSet findOverlap(RangeMap rangeMap) {
+    Overlap overlap = lastOverlap;
+    if (overlap == null || !overlap.rangeMap().equals(rangeMap)) {
+      BitSet indexes = new BitSet();
+      for (Span span : spans.getSpans()) {
+        int first = rangeMap.findIndex(span.keyspace(), span.getStart());
+        indexes.set(first, first + rangeMap.findRanges(span).size());
+      }
+      overlap = new Overlap(rangeMap, indexes);
+      lastOverlap = overlap;
+    }
+    return overlap.rangeIndexes();
+  }
+
+  private long[] filterQuads(long[] quads, int[] rangeIndexes, BitSet candidates) {
+    LongArrayList stored = new LongArrayList();
+    for (int quadIndex = 0; quadIndex < quads.length / IndexOrder.COLUMN_COUNT; quadIndex++) {
+      int offset = quadIndex * IndexOrder.COLUMN_COUNT;
+      for (int orderIndex = 0; orderIndex < ORDERS.length; orderIndex++) {
+        int rangeIndex = rangeIndexes[quadIndex * ORDERS.length + orderIndex];
+        if (rangeIndex != IndexedRecord.NO_RANGE
+            && candidates.get(rangeIndex)
+            && spans.containsQuad(ORDERS[orderIndex], quads, offset)) {
+          stored.addElements(stored.size(), quads, offset, IndexOrder.COLUMN_COUNT);
+          break;
+        }
+      }
+    }
+    return stored.toLongArray();
+  }
+
+  private @Nullable LogRecord filterTerms(LogRecord.Intern intern, int[] shards) {
+    IntArrayList indexes = new IntArrayList();
+    for (int index = 0; index < shards.length; index++) {
+      if (spans.containsShard(shards[index])) {
+        indexes.add(index);
+      }
+    }
+    return indexes.isEmpty() ? null : intern.select(indexes.toIntArray());
+  }
+}

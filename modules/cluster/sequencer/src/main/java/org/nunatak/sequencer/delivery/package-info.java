@@ -1,0 +1,2 @@
+/** Serves each node its part of the log. */
+package org.nunatak.sequencer.delivery;

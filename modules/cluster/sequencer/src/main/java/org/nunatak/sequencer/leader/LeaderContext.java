@@ -1,0 +1,35 @@
+package org.nunatak.sequencer.leader;
+
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.placement.Placement;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.committed.CommittedLog;
+
+/** What the parts of one leadership share. All of them run on {@code loop}. */
+public record LeaderContext(
+    EventLoop loop,
+    ClusterSettings settings,
+    ReplicatedLog log,
+    CommittedLog committedLog,
+    LogAppender appender,
+    NodeTracker nodes,
+    Placement placement,
+    CommitTimer timer) {
+
+  /** Returns the state after all appended records. */
+  public ClusterState getState() {
+    return appender.getState();
+  }
+
+  public void checkLoadOpen(long loadId) {
+    if (!getState().isLoadOpen(loadId)) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED,
+          "load %d is not open: it was published, aborted or abandoned".formatted(loadId));
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.nunatak.sequencer.leader;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.log.ReplicatedLog;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LogPayload;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.PositionWaiters;
+import org.nunatak.protocol.RequestBinding;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.committed.CommittedLog;
+
+/** Appends records during one leadership, and tracks the state that they will produce. */
+public final class LogAppender {
+  private static final long UNCOMMITTED_BYTE_LIMIT = 64L << 20;
+
+  private record Uncommitted(long position, int byteCount, @Nullable TransactionId id) {}
+
+  private final ReplicatedLog log;
+  private final LongSupplier wallClock;
+  private final PositionWaiters commitWaiters = new PositionWaiters();
+  private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
+  private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
+  private ClusterState state;
+  private long lastPosition;
+  private long uncommittedBytes;
+
+  public LogAppender(ReplicatedLog log, CommittedLog.Head head, LongSupplier wallClock) {
+    this.log = log;
+    this.wallClock = wallClock;
+    state = head.state();
+    lastPosition = head.position();
+    commitWaiters.advanceTo(lastPosition);
+  }
+
+  /** Returns the state after all appended records, committed or not. */
+  public ClusterState getState() {
+    return state;
+  }
+
+  /** Returns a position at or after every appended record, and before every later one. */
+  public long getLastPosition() {
+    return lastPosition;
+  }
+
+  /** Appends {@code record}, which no user has submitted, and returns its position. */
+  public long append(LogRecord record) {
+    return append(record, null, Attribution.NO_USER);
+  }
+
+  /** Appends {@code record} and returns its position. */
+  public long append(LogRecord record, @Nullable RequestBinding binding, String user) {
+    LogPayload content =
+        switch (record) {
+          case LogRecord.Commit _, LogRecord.Publish _, LogRecord.Checkpoint _ ->
+              new LogPayload.AttributedRecord(
+                  record, binding, new Attribution(wallClock.getAsLong(), user));
+          case LogRecord.Outcome outcome when binding != null ->
+              new LogPayload.BoundOutcome(outcome, binding);
+          default -> record;
+        };
+    byte[] payload = LogPayload.CODEC.encode(content);
+    lastPosition = log.append(payload);
+    state = state.apply(record, lastPosition);
+    TransactionId id = record instanceof LogRecord.Outcome outcome ? outcome.id() : null;
+    if (id != null) {
+      uncommittedPositionsById.put(id, lastPosition);
+    }
+    uncommitted.add(new Uncommitted(lastPosition, payload.length, id));
+    uncommittedBytes += payload.length;
+    return lastPosition;
+  }
+
+  /** Completes with {@code position} once it is committed, or fails with the leadership. */
+  public CompletableFuture<Long> waitForCommit(long position) {
+    return commitWaiters.waitFor(position).thenApply(_ -> position);
+  }
+
+  /** Completes once everything appended so far is committed. */
+  public CompletableFuture<Empty> waitForLastCommit() {
+    return commitWaiters.waitFor(lastPosition).thenApply(_ -> Empty.INSTANCE);
+  }
+
+  /** Returns the position of the uncommitted outcome with {@code id}, or null. */
+  public @Nullable Long findUncommitted(TransactionId id) {
+    return uncommittedPositionsById.get(id);
+  }
+
+  public boolean isOverloaded() {
+    return Math.max(uncommittedBytes, log.getPendingBytes()) > UNCOMMITTED_BYTE_LIMIT;
+  }
+
+  public void onCommitted(long position) {
+    lastPosition = Math.max(lastPosition, position);
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().position() <= position) {
+      Uncommitted entry = uncommitted.removeFirst();
+      uncommittedBytes -= entry.byteCount();
+      uncommittedPositionsById.remove(entry.id());
+    }
+    commitWaiters.advanceTo(position);
+  }
+
+  public void close(StoreException failure) {
+    commitWaiters.failAll(failure);
+  }
+}

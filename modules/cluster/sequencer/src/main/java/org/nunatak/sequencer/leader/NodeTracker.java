@@ -1,0 +1,185 @@
+package org.nunatak.sequencer.leader;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.placement.ClusterObservation;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.NodeStatistics;
+import org.nunatak.protocol.ProgressReport;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.Span;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.EventLoop;
+
+/** The reports that one leadership has received. */
+public final class NodeTracker implements ClusterObservation {
+  private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
+  private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final long leaderId;
+  private final LogAppender appender;
+  private final long startNanos;
+  private final Map<Long, ProgressReport> progressByNode = new HashMap<>();
+  private final Map<Long, Long> reportNanosByNode = new HashMap<>();
+  private final Map<Long, NodeStatistics> statisticsByNode = new HashMap<>();
+
+  /** The members that were silent at the last {@link #refresh}; checked for each commit. */
+  private Set<Long> silentNodeIds = Set.of();
+
+  private boolean isMajorityReachable = true;
+  private final HostContention contention = new HostContention();
+
+  public NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
+    this.loop = loop;
+    this.leaderId = leaderId;
+    this.appender = appender;
+    startNanos = loop.getNanoTime();
+  }
+
+  public void addProgress(ProgressReport report) {
+    ProgressReport previous = progressByNode.get(report.nodeId());
+    if (previous == null || report.supersedes(previous)) {
+      progressByNode.put(report.nodeId(), report);
+      reportNanosByNode.put(report.nodeId(), loop.getNanoTime());
+      if (silentNodeIds.contains(report.nodeId())) {
+        refresh();
+      }
+    }
+  }
+
+  public void addStatistics(NodeStatistics statistics) {
+    statisticsByNode.put(statistics.nodeId(), statistics);
+  }
+
+  /** Re-evaluates which nodes are silent, and forgets those that have left. */
+  public void refresh() {
+    Set<Long> silent = Set.copyOf(findSilentNodes(REACHABILITY_TIMEOUT));
+    silentNodeIds = silent;
+    contention.setStolenFractions(
+        Maps.transformValues(statisticsByNode, NodeStatistics::stolenCpuFraction));
+    isMajorityReachable = isMajority(nodeId -> !silent.contains(nodeId));
+    for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
+      reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
+    }
+  }
+
+  /**
+   * Returns whether more than half of all members satisfy {@code condition}. A member and its
+   * replacement at the same address count once, so that one machine is never two failures.
+   */
+  public boolean isMajority(LongPredicate condition) {
+    Map<Peer, Boolean> resultsByAddress = new HashMap<>();
+    for (NodeInfo node : getState().getNodes()) {
+      if (node.state() != NodeInfo.State.LOST) {
+        resultsByAddress.merge(
+            node.peer().withoutNodeId(), condition.test(node.getNodeId()), Boolean::logicalOr);
+      }
+    }
+    return 2 * Collections.frequency(resultsByAddress.values(), true) > resultsByAddress.size();
+  }
+
+  public boolean isMajorityReachable() {
+    return isMajorityReachable;
+  }
+
+  public HostContention getContention() {
+    return contention;
+  }
+
+  public boolean hasSilentNodes() {
+    return !silentNodeIds.isEmpty();
+  }
+
+  /** Returns whether {@code range} is not known to lack a majority. */
+  public boolean isAvailable(Range range) {
+    return silentNodeIds.isEmpty() || range.hasMajority(nodeId -> !silentNodeIds.contains(nodeId));
+  }
+
+  /**
+   * If most nodes fall silent at once, the leader itself has probably stalled, so they get longer.
+   */
+  public List<Long> getSuspectedNodeIds() {
+    List<Long> silentIds = findSilentNodes(SUSPICION_TIMEOUT);
+    return 2 * silentIds.size() > getState().getNodes().size()
+        ? findSilentNodes(REACHABILITY_TIMEOUT)
+        : silentIds;
+  }
+
+  public @Nullable ProgressReport getProgress(long nodeId) {
+    return progressByNode.get(nodeId);
+  }
+
+  /** Returns whether the node has reported {@code span} fsynced up to {@code position}. */
+  public boolean isDurable(long nodeId, Span span, long position) {
+    ProgressReport progress = progressByNode.get(nodeId);
+    return progress != null && progress.isDurable(span, position);
+  }
+
+  /** Returns whether a majority of the voters has fsynced the range up to {@code position}. */
+  public boolean isDurable(Range range, long position) {
+    return position <= findDurablePosition(range);
+  }
+
+  /** Returns the position up to which a majority of the voters has fsynced the range, or -1. */
+  long findDurablePosition(Range range) {
+    long[] positions = new long[range.voters().size()];
+    for (int index = 0; index < positions.length; index++) {
+      ProgressReport progress = progressByNode.get(range.voters().get(index));
+      positions[index] = progress == null ? -1 : progress.findDurablePosition(range.span());
+    }
+    Arrays.sort(positions);
+    return positions[(positions.length - 1) / 2];
+  }
+
+  @Override
+  public ClusterState getState() {
+    return appender.getState();
+  }
+
+  @Override
+  public long getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
+  @Override
+  public Duration getSilenceDuration(long nodeId) {
+    return Duration.ofNanos(getNanoTime() - reportNanosByNode.getOrDefault(nodeId, startNanos));
+  }
+
+  @Override
+  public boolean isReachable(long nodeId) {
+    return progressByNode.containsKey(nodeId) && !silentNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public @Nullable NodeStatistics getStatistics(long nodeId) {
+    return statisticsByNode.get(nodeId);
+  }
+
+  /** Starts the silence of a joining node now rather than at the start of the leadership. */
+  public void addJoiningNode(long nodeId) {
+    reportNanosByNode.put(nodeId, loop.getNanoTime());
+  }
+
+  private List<Long> findSilentNodes(Duration timeout) {
+    return getState().getNodes().stream()
+        .map(NodeInfo::getNodeId)
+        .filter(nodeId -> getSilenceDuration(nodeId).compareTo(timeout) > 0)
+        .toList();
+  }
+}

@@ -1,0 +1,140 @@
+package org.nunatak.sequencer.relay;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogStream;
+import org.nunatak.protocol.LogSubscription;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.sequencer.delivery.LogServer;
+import org.nunatak.sequencer.delivery.LogStreamServer;
+
+/**
+ * While this node is a relay, fetches the whole log from the leader and serves each member of its
+ * group that member's part. Confined to the control loop.
+ */
+final class LogRelay {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  /** Long enough to change voter once. After that, the members do better on their own. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMillis(300);
+
+  private final EventLoop loop;
+
+  private final LeaderTracker leaderTracker;
+  private final Peer self;
+  private final RelayLog log;
+  private final LogServer server;
+  private final LogSubscription subscription;
+  private boolean isRunning;
+  private long lastResponseNanos;
+
+  LogRelay(
+      Environment environment,
+      EventLoop loop,
+      Transport transport,
+      LeaderTracker leaderTracker,
+      Peer self,
+      Supplier<ClusterState> state) {
+    this.loop = loop;
+
+    this.leaderTracker = leaderTracker;
+    this.self = self;
+    log = new RelayLog(state);
+    server = new LogServer(loop, environment.getIoExecutor(), log);
+    subscription =
+        new LogSubscription(
+            loop,
+            environment.getRandom(),
+            transport,
+            leaderTracker,
+            self,
+            LogStream.TO_RELAY,
+            new RelaySubscriber());
+    lastResponseNanos = loop.getNanoTime() - STALL_TIMEOUT.toNanos();
+
+    LogStreamServer.register(loop, transport, LogStream.TO_REPLICA, this::handleFetch);
+  }
+
+  /** Starts to relay the log if the last heartbeat made this node a relay. */
+  void updateRole() {
+    if (!isRunning && isAssigned()) {
+      isRunning = true;
+      lastResponseNanos = loop.getNanoTime();
+      tick();
+    }
+  }
+
+  private boolean isAssigned() {
+    Peer relay = leaderTracker.getRelay();
+    // Without a range map, records cannot be indexed.
+    return relay != null && relay.nodeId() == self.nodeId() && !log.getState().getNodes().isEmpty();
+  }
+
+  private void tick() {
+    if (!isAssigned()) {
+      isRunning = false;
+      log.clearEntries();
+      return;
+    }
+    loop.schedule(TICK_INTERVAL, this::tick);
+    subscription.tick();
+  }
+
+  private CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+    return loop.getNanoTime() - lastResponseNanos >= STALL_TIMEOUT.toNanos()
+        ? CompletableFuture.completedFuture(new LogFetch.Unavailable())
+        : server.handleFetch(request);
+  }
+
+  private final class RelaySubscriber implements LogSubscription.Subscriber {
+    @Override
+    public ClusterState getClusterState() {
+      return log.getState();
+    }
+
+    @Override
+    public boolean isReady() {
+      return isRunning;
+    }
+
+    @Override
+    public boolean isAt(long position, long hash) {
+      LogEntry last = log.getLastEntry();
+      return last == null ? position == 0 : last.position() == position && last.hash() == hash;
+    }
+
+    @Override
+    public LogFetch createRequest(LogSubscription.Source source) {
+      LogEntry last = log.getLastEntry();
+      return last == null
+          ? new LogFetch(self.nodeId(), 0, 0, 0, null)
+          : new LogFetch(self.nodeId(), last.position(), last.hash(), 0, null);
+    }
+
+    @Override
+    public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
+      if (!isRunning) {
+        return;
+      }
+      lastResponseNanos = loop.getNanoTime();
+      if (response instanceof LogFetch.Tail tail) {
+        if (!tail.isContinuation()) {
+          log.clearEntries();
+        }
+        log.addEntries(
+            tail.entries().stream()
+                .map(entry -> new LogEntry(entry.position(), entry.hash(), entry.payload()))
+                .toList());
+        server.onCommitted();
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.nunatak.sequencer.relay;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nunatak.protocol.ProgressReport;
+
+/**
+ * The reports that a relay has yet to send. One round of the log makes each member report once, so
+ * they go out when the slowest member has advanced, or when it is late (journal/relays.md).
+ */
+final class ProgressBuffer {
+  /** The relay's own report is a round trip ahead of the others, so it waits for theirs. */
+  private static final Duration OWN_REPORT_DELAY = Duration.ofMillis(10);
+
+  private final long selfId;
+  private final Map<Long, ProgressReport> reportsByNode = new LinkedHashMap<>();
+  private final Map<Long, Long> durablePositionsByMember = new HashMap<>();
+  private long groupPosition;
+
+  ProgressBuffer(long selfId) {
+    this.selfId = selfId;
+  }
+
+  /** Sets the members for which reports wait. */
+  void setMembers(Set<Long> nodeIds) {
+    durablePositionsByMember.keySet().retainAll(nodeIds);
+    nodeIds.forEach(nodeId -> durablePositionsByMember.putIfAbsent(nodeId, 0L));
+  }
+
+  /** Adds {@code report}, and returns how long it may wait for those of the other members. */
+  Duration addReport(ProgressReport report, Duration roundInterval) {
+    reportsByNode.merge(
+        report.nodeId(), report, (previous, next) -> next.supersedes(previous) ? next : previous);
+    durablePositionsByMember.replace(report.nodeId(), report.durablePosition());
+    long previousPosition = groupPosition;
+    groupPosition =
+        durablePositionsByMember.isEmpty() ? 0 : Collections.min(durablePositionsByMember.values());
+    if (groupPosition > previousPosition) {
+      return Duration.ZERO;
+    }
+    return report.nodeId() == selfId ? OWN_REPORT_DELAY : roundInterval.dividedBy(2);
+  }
+
+  /** Returns each report once, so that the leader hears only of nodes that are alive. */
+  List<ProgressReport> removeReports() {
+    List<ProgressReport> reports = List.copyOf(reportsByNode.values());
+    reportsByNode.clear();
+    return reports;
+  }
+}

@@ -1,0 +1,72 @@
+package org.nunatak.sequencer.relay;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.sequencer.delivery.HeldRequests;
+import org.nunatak.sequencer.delivery.ServedLog;
+
+/** Serves the end of a voter's log, unfiltered, to relays. Thread-safe. */
+public final class TailServer {
+  private final Executor ioExecutor;
+  private final ServedLog log;
+  private final HeldRequests heldRequests;
+
+  public TailServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
+    this.ioExecutor = ioExecutor;
+    this.log = log;
+    heldRequests = new HeldRequests(loop, log::getLastPosition);
+  }
+
+  /** Answers the held requests after the log has grown. */
+  public void onCommitted() {
+    heldRequests.answerRequests();
+  }
+
+  /** Answers a request that names the last entry that the relay has, or position 0. */
+  public CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+    CompletableFuture<LogFetch.Response> future = new CompletableFuture<>();
+    heldRequests.addRequest(
+        request.afterPosition(),
+        () -> {
+          boolean isRecent =
+              request.afterPosition() > 0
+                  && log.getLastPosition() - request.afterPosition()
+                      <= ServedLog.RECENT_ENTRY_COUNT;
+          Executor executor = isRecent ? Runnable::run : ioExecutor;
+          executor.execute(() -> future.complete(createResponse(request)));
+        },
+        () -> future.complete(new LogFetch.Idle()));
+    return future;
+  }
+
+  private LogFetch.Response createResponse(LogFetch request) {
+    long lastPosition = log.getLastPosition();
+    if (lastPosition - request.afterPosition() <= RelayLog.ENTRY_LIMIT) {
+      List<LogEntry> previous = log.readEntries(request.afterPosition(), 0);
+      if (!previous.isEmpty() && previous.getFirst().hash() == request.afterHash()) {
+        return createTail(
+            log.readEntries(request.afterPosition() + 1, ServedLog.BATCH_BYTE_LIMIT), true);
+      }
+    }
+    // Some history lets the relay serve members that are slightly behind.
+    List<LogEntry> entries =
+        log.readEntries(
+            Math.max(1, lastPosition - ServedLog.RECENT_ENTRY_COUNT), ServedLog.BATCH_BYTE_LIMIT);
+    return createTail(entries.isEmpty() ? log.readEntries(lastPosition, 0) : entries, false);
+  }
+
+  private static LogFetch.Response createTail(List<LogEntry> entries, boolean isContinuation) {
+    return entries.isEmpty()
+        ? new LogFetch.Unavailable()
+        : new LogFetch.Tail(
+            entries.stream()
+                .map(entry ->
+                    new LogFetch.HashedEntry(entry.position(), entry.hash(), entry.payload()))
+                .toList(),
+            isContinuation);
+  }
+}

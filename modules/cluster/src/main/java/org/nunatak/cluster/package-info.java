@@ -1,2 +1,0 @@
-/** Cluster metadata, log records and the messages between node roles. */
-package org.nunatak.cluster;

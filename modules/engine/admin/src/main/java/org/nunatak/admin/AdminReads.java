@@ -1,0 +1,140 @@
+package org.nunatak.admin;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.Span;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.ThreadPools;
+import org.nunatak.storage.key.Key;
+
+/**
+ * Registers the range reads of the administrative operations and runs their steps. Each read does a
+ * bounded amount of work, so that it fails over quickly and leaves cores to queries.
+ */
+final class AdminReads implements AutoCloseable {
+  static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int CORES_PER_THREAD = 4;
+
+  private final Gateway gateway;
+  private final ExecutorService scanExecutor = createExecutor("admin-scan-");
+
+  /** Separate from the scans, which wait for lookups. */
+  private final ExecutorService lookupExecutor = createExecutor("admin-lookup-");
+
+  AdminReads(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  Gateway getGateway() {
+    return gateway;
+  }
+
+  <Q, R> RangeReader.Operation<Q, R> registerScan(
+      RpcMethod<Q, R> method, RangeReader.Handler<Q, R> handler) {
+    return gateway.getRangeReader().register(method, scanExecutor, handler);
+  }
+
+  <Q, R> RangeReader.Operation<Q, R> registerLookup(
+      RpcMethod<Q, R> method, RangeReader.Handler<Q, R> handler) {
+    return gateway.getRangeReader().register(method, lookupExecutor, handler);
+  }
+
+  /** Pins {@code timestamp}, or the current snapshot if it is empty. */
+  Snapshot openSnapshot(OptionalLong timestamp) {
+    return waitFor(
+        timestamp.isPresent()
+            ? gateway.openSnapshotAt(timestamp.getAsLong(), READ_TIMEOUT)
+            : gateway.openSnapshot(READ_TIMEOUT));
+  }
+
+  List<Span> getRangeSpans(Keyspace keyspace) {
+    return gateway.getClusterState().getRangeMap().getRanges(keyspace).stream()
+        .map(Range::span)
+        .toList();
+  }
+
+  Range findFirstRange(Span span) {
+    return gateway.getClusterState().getRangeMap().findRange(span.keyspace(), span.getStart());
+  }
+
+  /** Returns the response for the part of {@code span} that is in its first range. */
+  <Q, R> R readFirstRange(
+      RangeReader.Operation<Q, R> operation, long snapshot, Span span, Q request) {
+    List<Span> spans = List.of(span.intersect(findFirstRange(span).span()));
+    // The range may split before the read is routed.
+    return Collections.min(
+            waitFor(operation.read(snapshot, spans, _ -> request, READ_TIMEOUT)),
+            Comparator.comparing(part -> part.spans().getFirst().getStart()))
+        .response();
+  }
+
+  /** Calls {@code step} with the remainder of {@code span} until it returns the span's end. */
+  static void scanSpan(Span span, Function<Span, Key> step) {
+    for (Key start = span.getStart(); start.compareTo(span.getEnd()) < 0; ) {
+      start = step.apply(Span.of(span.keyspace(), start, span.getEnd()));
+    }
+  }
+
+  /** Runs {@code action} for all items, a few at a time, and stops at the first failure. */
+  static <T> void runInParallel(List<T> items, int parallelism, Consumer<T> action) {
+    Queue<T> remaining = new ConcurrentLinkedQueue<>(items);
+    Runnable worker =
+        () -> {
+          try {
+            for (T item; (item = remaining.poll()) != null; ) {
+              action.accept(item);
+            }
+          } finally {
+            remaining.clear();
+          }
+        };
+    ThreadFactory threads = ThreadClass.BACKGROUND.createDaemonFactory("admin-worker-");
+    Executor executor = task -> threads.newThread(task).start();
+    waitFor(
+        CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
+                .limit(Math.min(parallelism, items.size()))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** Returns the result of {@code future}, or throws the unchecked exception that failed it. */
+  static <T> T waitFor(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    scanExecutor.shutdownNow();
+    lookupExecutor.shutdownNow();
+  }
+
+  private static ExecutorService createExecutor(String namePrefix) {
+    int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
+    return ThreadPools.createElasticPool(
+        threadCount, Duration.ofMinutes(1), ThreadClass.BACKGROUND.createDaemonFactory(namePrefix));
+  }
+}

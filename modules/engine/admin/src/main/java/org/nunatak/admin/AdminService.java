@@ -1,0 +1,145 @@
+package org.nunatak.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.UnsupportedFormatException;
+
+/**
+ * The administrative operations of a node. Every node creates one, because it also answers the
+ * reads of the others. Methods block and are thread-safe. They need their snapshots to stay open.
+ */
+public final class AdminService implements AutoCloseable {
+  /** About 20 MB of heap. */
+  private static final int CHANGE_BUFFER_LIMIT = 1 << 18;
+
+  private final AdminReads reads;
+  private final BulkWriters bulkWriters;
+  private final StatementReader statementReader;
+  private final TermReader termReader;
+  private final ConsistencyChecker checker;
+  private final BackupWriter backupWriter;
+  private final ChangeFeed changeFeed;
+
+  public AdminService(Gateway gateway, BulkWriters bulkWriters) {
+    this(gateway, bulkWriters, CHANGE_BUFFER_LIMIT);
+  }
+
+  AdminService(Gateway gateway, BulkWriters bulkWriters, int changeBufferLimit) {
+    this.bulkWriters = bulkWriters;
+    reads = new AdminReads(gateway);
+    statementReader = new StatementReader(reads);
+    termReader = new TermReader(reads);
+    checker = new ConsistencyChecker(reads, termReader);
+    backupWriter = new BackupWriter(reads, statementReader, termReader);
+    changeFeed = new ChangeFeed(reads, changeBufferLimit);
+  }
+
+  /** Registers a read, so every node must call it exactly once. */
+  public UndoService createUndoService(GraphScanner scanner) {
+    return new UndoService(reads, termReader, bulkWriters, scanner);
+  }
+
+  /** Opens the snapshot at {@code timestamp}, or the current one if it is empty. */
+  public Snapshot openSnapshot(OptionalLong timestamp) {
+    return reads.openSnapshot(timestamp);
+  }
+
+  /**
+   * Verifies that index orders agree, that replicas agree, that terms and IDs map one to one, and
+   * that every ID in a statement has a term.
+   *
+   * @param replicaTimeout how long a failing replica is retried before it is reported as a problem
+   */
+  public CheckReport checkSnapshot(
+      Snapshot snapshot, Duration replicaTimeout, BooleanSupplier isCancelled) {
+    return checker.checkSnapshot(snapshot.getTimestamp(), replicaTimeout, isCancelled);
+  }
+
+  /** Writes all statements as N-Quads. */
+  public void exportStatements(Snapshot snapshot, OutputStream output) {
+    QuadWriter writer =
+        new QuadWriter(reads.getGateway().getDictionary(), output, /* bracketsBlankNodes= */ false);
+    statementReader.readSegments(
+        snapshot.getTimestamp(),
+        Span.ofAll(Keyspace.SPO),
+        segment -> writer.writeQuads(StatementReader.decodeQuads(segment), _ -> {}));
+    writer.flush();
+  }
+
+  /** Decodes the base that {@link BackupDirectory#addBackup} sends, and checks its cluster. */
+  public BackupManifest readBase(InputStream input) throws IOException {
+    try {
+      if (!(BackupStream.readFrame(input, "the base").frame()
+          instanceof BackupFrame.End(BackupManifest base))) {
+        throw new CorruptDataException("the base is not a manifest");
+      }
+      backupWriter.checkBase(base);
+      return base;
+    } catch (CorruptDataException failure) {
+      throw createInputError(failure);
+    }
+  }
+
+  /** Writes a stream with the terms and statement segments that {@code base} lacks. */
+  public void writeBackup(Snapshot snapshot, BackupManifest base, OutputStream output)
+      throws IOException {
+    backupWriter.writeBackup(snapshot.getTimestamp(), base, output);
+  }
+
+  /** Fails if the cluster has statements, as {@link #restoreBackup} would. */
+  public void checkRestorable() {
+    new BackupRestorer(reads, statementReader).checkEmpty();
+  }
+
+  /** Restores a stream of {@link BackupDirectory#writeRestoreStream}, all or nothing. */
+  public RestoreReport restoreBackup(InputStream input, String user) throws IOException {
+    try (BulkWriter writer = bulkWriters.createWriter()) {
+      return new BackupRestorer(reads, statementReader).restoreBackup(input, writer, user);
+    } catch (CorruptDataException | UnsupportedFormatException failure) {
+      throw createInputError(failure);
+    }
+  }
+
+  /**
+   * Writes the commits after {@code after} and up to {@code through} as RDF Patch.
+   *
+   * @param memoryReserver is asked for the bytes by which the buffer of changes would grow beyond
+   *     its first 1.3 MB; a smaller buffer needs more scans
+   */
+  public void writeChanges(
+      Snapshot after, Snapshot through, OutputStream output, LongPredicate memoryReserver) {
+    ChangeFeed.Window window = new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp());
+    Gateway gateway = reads.getGateway();
+    PatchWriter writer =
+        new PatchWriter(
+            gateway.getDictionary(),
+            new AttributionReader(gateway.getCommitHistory(), window.through()),
+            output);
+    changeFeed.readChanges(window, writer::addChange, memoryReserver);
+    writer.finish();
+  }
+
+  @Override
+  public void close() {
+    reads.close();
+  }
+
+  static StoreException createInputError(RuntimeException failure) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, String.valueOf(failure.getMessage()));
+  }
+}

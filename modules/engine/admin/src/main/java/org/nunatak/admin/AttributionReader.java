@@ -1,0 +1,34 @@
+package org.nunatak.admin;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.LeaderMethods;
+
+/** Finds the times and users of commits in ascending order, one page of the history at a time. */
+final class AttributionReader {
+  private final CommitHistory history;
+  private final long throughTimestamp;
+  private final Map<Long, Attribution> attributionsByTimestamp = new HashMap<>();
+  private long pageEnd;
+
+  AttributionReader(CommitHistory history, long throughTimestamp) {
+    this.history = history;
+    this.throughTimestamp = throughTimestamp;
+  }
+
+  /** Returns null if the log has released the commit, or release 0.1.0 wrote it. Blocks. */
+  @Nullable Attribution findAttribution(long timestamp) {
+    if (timestamp > pageEnd) {
+      LeaderMethods.HistoryPage page =
+          AdminReads.waitFor(history.readPage(timestamp - 1, throughTimestamp));
+      attributionsByTimestamp.clear();
+      page.entries()
+          .forEach(entry -> attributionsByTimestamp.put(entry.position(), entry.attribution()));
+      pageEnd = page.lastPosition();
+    }
+    return attributionsByTimestamp.get(timestamp);
+  }
+}

@@ -1,0 +1,173 @@
+package org.nunatak.admin;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.FileFormat;
+
+/**
+ * A chain of backups in a local directory. Backup N, from 1, is the stream {@code N.data}, the
+ * optional {@code N.attribution} and the file {@code N.manifest}, which is written last. It needs
+ * all earlier backups.
+ */
+public final class BackupDirectory {
+  private static final FileFormat MANIFEST_FORMAT = new FileFormat("backup-manifest", 1);
+  private static final Codec<BackupManifest> MANIFEST_CODEC = Codecs.of(BackupManifest.class);
+  private static final String MANIFEST_SUFFIX = ".manifest";
+  private static final FileFormat ATTRIBUTION_FORMAT = new FileFormat("backup-attribution", 1);
+  private static final Codec<Attribution> ATTRIBUTION_CODEC = Codecs.of(Attribution.class);
+  private static final String ATTRIBUTION_SUFFIX = ".attribution";
+
+  /** The stream of a backup, with the time of its snapshot and the user who asked for it. */
+  public record OpenedBackup(InputStream content, Attribution attribution) {}
+
+  /** Opens the stream of a backup that extends a base. */
+  @FunctionalInterface
+  public interface BackupSource {
+    /** Takes the base in the form that {@link AdminService#readBase} decodes. */
+    OpenedBackup openBackup(byte[] encodedBase) throws IOException;
+  }
+
+  /**
+   * A backup in this directory.
+   *
+   * @param byteCount does not include the earlier backups
+   * @param attribution null if release 0.1.0 wrote the backup
+   */
+  public record Backup(
+      int number, BackupManifest manifest, long byteCount, @Nullable Attribution attribution) {}
+
+  private final Path path;
+  private final Disk disk;
+
+  /** Opens the directory, and creates it if it is absent. */
+  public BackupDirectory(Path path) {
+    this.path = path;
+    disk = new FileDisk(path);
+  }
+
+  /** Returns the number of the last complete backup, or 0. */
+  public int getBackupCount() {
+    return disk.listNames().stream()
+        .filter(name -> name.matches("[0-9]{1,9}\\" + MANIFEST_SUFFIX))
+        .mapToInt(name -> Integer.parseInt(name, 0, name.indexOf('.'), 10))
+        .max()
+        .orElse(0);
+  }
+
+  private BackupManifest readManifest(int number) {
+    byte[] payload = MANIFEST_FORMAT.readFile(disk, number + MANIFEST_SUFFIX);
+    if (payload == null || !Files.exists(getDataPath(number))) {
+      throw new CorruptDataException("backup %d is missing from %s".formatted(number, path));
+    }
+    return MANIFEST_CODEC.decode(payload);
+  }
+
+  public Backup readBackup(int number) throws IOException {
+    BackupManifest manifest = readManifest(number);
+    byte[] attribution = ATTRIBUTION_FORMAT.readFile(disk, number + ATTRIBUTION_SUFFIX);
+    return new Backup(
+        number,
+        manifest,
+        Files.size(getDataPath(number)),
+        attribution == null ? null : ATTRIBUTION_CODEC.decode(attribution));
+  }
+
+  /** Verifies and stores the next backup. A failure leaves the earlier ones intact. */
+  public Backup addBackup(BackupSource source, LongConsumer byteCountListener) throws IOException {
+    try (FileChannel lockFile =
+            FileChannel.open(
+                path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock lock = lockFile.tryLock()) {
+      if (lock == null) {
+        throw new IOException("another backup is writing to " + path);
+      }
+      int number = getBackupCount() + 1;
+      BackupManifest base = BackupManifest.EMPTY;
+      for (int earlier = 1; earlier < number; earlier++) {
+        base = readManifest(earlier);
+      }
+      OpenedBackup opened = source.openBackup(BackupStream.encodeFrame(new BackupFrame.End(base)));
+      try (InputStream input = opened.content()) {
+        BackupManifest manifest = copyStream(input, getDataPath(number), byteCountListener);
+        disk.syncDirectory();
+        ATTRIBUTION_FORMAT.writeFile(
+            disk, number + ATTRIBUTION_SUFFIX, ATTRIBUTION_CODEC.encode(opened.attribution()));
+        MANIFEST_FORMAT.writeFile(disk, number + MANIFEST_SUFFIX, MANIFEST_CODEC.encode(manifest));
+      }
+      return readBackup(number);
+    }
+  }
+
+  /** Writes one stream with exactly the contents of backup {@code number}. */
+  public void writeRestoreStream(int number, OutputStream output, LongConsumer byteCountListener)
+      throws IOException {
+    BackupManifest manifest = readManifest(number);
+    Set<String> missingHashes = new HashSet<>(manifest.segmentHashes());
+    BackupStream.writeHeader(output);
+    long byteCount = 0;
+    for (int earlier = 1; earlier <= number; earlier++) {
+      String name = getDataPath(earlier).toString();
+      try (InputStream input =
+          new BufferedInputStream(Files.newInputStream(getDataPath(earlier)))) {
+        BackupStream.readHeader(input, name);
+        for (BackupStream.EncodedFrame encoded = BackupStream.readFrame(input, name);
+            !(encoded.frame() instanceof BackupFrame.End);
+            encoded = BackupStream.readFrame(input, name)) {
+          if (!(encoded.frame() instanceof BackupFrame.Statements statements)
+              || missingHashes.remove(statements.computeHash())) {
+            output.write(encoded.bytes());
+            byteCount += encoded.bytes().length;
+            byteCountListener.accept(byteCount);
+          }
+        }
+      }
+    }
+    output.write(BackupStream.encodeFrame(new BackupFrame.End(manifest)));
+  }
+
+  private Path getDataPath(int number) {
+    return path.resolve(number + ".data");
+  }
+
+  private static BackupManifest copyStream(
+      InputStream input, Path target, LongConsumer byteCountListener) throws IOException {
+    String name = "the backup stream";
+    BackupStream.readHeader(input, name);
+    try (FileChannel file =
+        FileChannel.open(
+            target,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE)) {
+      OutputStream output = Channels.newOutputStream(file);
+      BackupStream.writeHeader(output);
+      while (true) {
+        BackupStream.EncodedFrame encoded = BackupStream.readFrame(input, name);
+        output.write(encoded.bytes());
+        byteCountListener.accept(file.position());
+        if (encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)) {
+          file.force(true);
+          return manifest;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package org.nunatak.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/**
+ * Restores one backup stream into an empty cluster. It mints the terms of each shard in their
+ * original order, which gives them their original IDs, and then commits all statements at once.
+ */
+final class BackupRestorer {
+
+  /** A batch within these limits is minted as one log record, and so in order. */
+  private static final int BATCH_TERM_LIMIT = 2048;
+
+  private static final int BATCH_BYTE_LIMIT = 256 << 10;
+  private static final int PENDING_FRAME_LIMIT = 32;
+
+  private final AdminReads reads;
+  private final StatementReader statementReader;
+
+  private final List<CompletableFuture<Void>> lastMintByShard =
+      new ArrayList<>(
+          Collections.nCopies(TermIds.SHARD_COUNT, CompletableFuture.completedFuture(null)));
+  private final Queue<CompletableFuture<Void>> pendingMints = new ArrayDeque<>();
+
+  private long statementCount;
+
+  BackupRestorer(AdminReads reads, StatementReader statementReader) {
+    this.reads = reads;
+    this.statementReader = statementReader;
+  }
+
+  RestoreReport restoreBackup(InputStream input, BulkWriter writer, String user)
+      throws IOException {
+    long baseSnapshot = checkEmpty();
+    BackupManifest manifest =
+        RestoreStream.readContents(
+            input,
+            this::mintTerms,
+            quads -> {
+              writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+              statementCount += quads.length / IndexOrder.COLUMN_COUNT;
+            });
+    pendingMints.forEach(AdminReads::waitFor);
+    checkEmpty();
+    return new RestoreReport(
+        writer.commit(baseSnapshot, null, user), statementCount, manifest.getTermCount());
+  }
+
+  /** Returns the current snapshot, or fails if it has statements. */
+  long checkEmpty() {
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+      statementReader.readSegments(
+          snapshot.getTimestamp(),
+          Span.ofAll(Keyspace.SPO),
+          _ -> {
+            throw new StoreException(
+                StoreException.Code.INVALID_INPUT,
+                "the cluster has statements; restore a whole backup into a new cluster, or single graphs with --graph");
+          });
+      return snapshot.getTimestamp();
+    }
+  }
+
+  private void mintTerms(BackupFrame.Terms frame) {
+    int shard = frame.shard();
+
+    TermBatch terms = frame.terms();
+    CompletableFuture<Void> result = lastMintByShard.get(shard);
+    TermBatchBuilder builder = new TermBatchBuilder();
+    for (int i = 0; i < terms.getCount(); i++) {
+      builder.addTerm(terms, i);
+      if (i + 1 == terms.getCount()
+          || builder.getCount() == BATCH_TERM_LIMIT
+          || builder.getSizeInBytes() >= BATCH_BYTE_LIMIT) {
+        TermBatch batch = builder.build();
+        builder.clear();
+        long firstIndex = frame.firstIndex() + i + 1 - batch.getCount();
+        result =
+            result.thenRunAsync(
+                () -> mintBatch(shard, firstIndex, batch), Thread::startVirtualThread);
+      }
+    }
+    lastMintByShard.set(shard, result);
+    pendingMints.add(result);
+    if (pendingMints.size() > PENDING_FRAME_LIMIT) {
+      AdminReads.waitFor(pendingMints.remove());
+    }
+  }
+
+  private void mintBatch(int shard, long firstIndex, TermBatch terms) {
+    long[] ids = reads.getGateway().getDictionary().internTerms(terms);
+    for (int i = 0; i < ids.length; i++) {
+      if (ids[i]
+          != TermIds.createMintedId(terms.data()[terms.getStart(i)], firstIndex + i, shard)) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "the cluster has already given term IDs of the backup to other terms; a backup can be"
+                + " restored only into a new cluster");
+      }
+    }
+  }
+}

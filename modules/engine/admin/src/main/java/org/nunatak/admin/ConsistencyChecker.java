@@ -1,0 +1,148 @@
+package org.nunatak.admin;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.IriTemplates;
+
+/** Verifies index orders, replicas and the lexicon at one snapshot. The nodes do the scanning. */
+final class ConsistencyChecker {
+  private static final int PROBLEM_LIMIT = 100;
+
+  private final AdminReads reads;
+  private final TermReader termReader;
+  private final RangeReader.Operation<Boolean, StatementCheck.Result> statementRead;
+  private final RangeReader.Operation<TermCheck.Request, TermCheck.Result> termRead;
+
+  ConsistencyChecker(AdminReads reads, TermReader termReader) {
+    this.reads = reads;
+    this.termReader = termReader;
+    statementRead =
+        reads.registerScan(
+            RpcMethod.ofBulk("admin.digestStatements", Boolean.class, StatementCheck.Result.class),
+            new StatementCheck(new TermCheck(reads))::digestStatements);
+    termRead =
+        reads.registerScan(
+            RpcMethod.ofBulk("admin.digestTerms", TermCheck.Request.class, TermCheck.Result.class),
+            TermCheck::digestTerms);
+  }
+
+  CheckReport checkSnapshot(long snapshot, Duration replicaTimeout, BooleanSupplier isCancelled) {
+    return new Check(snapshot, replicaTimeout, isCancelled).run();
+  }
+
+  private final class Check {
+    private final long snapshot;
+    private final BooleanSupplier isCancelled;
+    private final ReplicaPoll poll;
+    private final List<String> problems = new ArrayList<>();
+    private final Map<Keyspace, Digest> digests = new ConcurrentHashMap<>();
+    private final AtomicReference<Digest> namedDigest = new AtomicReference<>(Digest.EMPTY);
+
+    Check(long snapshot, Duration replicaTimeout, BooleanSupplier isCancelled) {
+      this.snapshot = snapshot;
+      this.isCancelled = isCancelled;
+      poll = new ReplicaPoll(reads, snapshot, replicaTimeout, this::addProblem);
+    }
+
+    CheckReport run() {
+      ClusterState cluster = reads.getGateway().getClusterState();
+      long[] termCounts = termReader.countTerms(snapshot);
+      boolean allowsTemplatedIris = termCounts[0] > IriTemplates.MAX_TEMPLATE_COUNT;
+      List<Runnable> tasks = new ArrayList<>();
+      for (IndexOrder order : IndexOrder.values()) {
+        for (Span span : reads.getRangeSpans(Keyspace.of(order))) {
+          tasks.add(() -> AdminReads.scanSpan(span, this::checkStatements));
+        }
+      }
+      for (int shard = 0; shard < termCounts.length; shard++) {
+        Span span = Span.ofShard(shard);
+        tasks.add(() -> checkShard(span, termCounts[span.getFirstShard()], allowsTemplatedIris));
+      }
+      AdminReads.runInParallel(tasks, 2 * cluster.getNodes().size(), Runnable::run);
+
+      Digest subjectDigest = digests.getOrDefault(Keyspace.SPO, Digest.EMPTY);
+      for (IndexOrder order : IndexOrder.values()) {
+        Digest expected =
+            order.includesGraph(IndexOrder.DEFAULT_GRAPH) ? subjectDigest : namedDigest.get();
+        Digest actual = digests.getOrDefault(Keyspace.of(order), Digest.EMPTY);
+        if (!actual.equals(expected)) {
+          addProblem("%s has %s, but SPO implies %s".formatted(order, actual, expected));
+        }
+      }
+      return new CheckReport(
+          snapshot,
+          subjectDigest.count(),
+          Arrays.stream(termCounts).sum(),
+          cluster.getRangeMap().getRanges().size(),
+          List.copyOf(problems));
+    }
+
+    private Key checkStatements(Span span) {
+      checkNotCancelled();
+      Map<String, StatementCheck.Result> results =
+          poll.readReplicas(statementRead, span, isFirst -> isFirst);
+      StatementCheck.Result first = results.values().iterator().next();
+      if (results.values().stream()
+          .anyMatch(result ->
+              !result.digest().equals(first.digest()) || !result.end().equals(first.end()))) {
+        addProblem(
+            "the replicas of %s differ between %s and %s: %s"
+                .formatted(span.keyspace(), span.getStart(), first.end(), results));
+      }
+      for (long id : first.unresolvedIds()) {
+        addProblem("ID %d in %s has no term".formatted(id, span.keyspace()));
+      }
+      digests.merge(span.keyspace(), first.digest(), Digest::add);
+      if (span.keyspace() == Keyspace.SPO) {
+        namedDigest.accumulateAndGet(first.namedDigest(), Digest::add);
+      }
+      return first.end();
+    }
+
+    private void checkShard(Span span, long termCount, boolean allowsTemplatedIris) {
+      for (long index = 0; index < termCount; ) {
+        checkNotCancelled();
+        TermCheck.Request request = new TermCheck.Request(index, termCount, allowsTemplatedIris);
+        Map<String, TermCheck.Result> results = poll.readReplicas(termRead, span, _ -> request);
+        Digest digest = results.values().iterator().next().digest();
+        if (results.values().stream().anyMatch(result -> !result.digest().equals(digest))) {
+          addProblem(
+              "the replicas of lexicon shard %d differ after term %d: %s"
+                  .formatted(span.getFirstShard(), index, results));
+        }
+        results.forEach((address, result) -> {
+          for (long id : result.ambiguousIds()) {
+            addProblem("the term of ID %d maps to another ID on node %s".formatted(id, address));
+          }
+        });
+        index += digest.count();
+      }
+    }
+
+    private synchronized void addProblem(String problem) {
+      if (problems.size() < PROBLEM_LIMIT) {
+        problems.add(problem);
+      }
+    }
+
+    private void checkNotCancelled() {
+      if (isCancelled.getAsBoolean()) {
+        throw new StoreException(StoreException.Code.CANCELLED, "the check was cancelled");
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package org.nunatak.admin;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.jena.graph.NodeFactory;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermIds;
+
+/** One or more graphs that a request names. */
+public record GraphSelection(boolean includesDefaultGraph, List<String> graphIris) {
+  public GraphSelection {
+    if (!includesDefaultGraph && graphIris.isEmpty()) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, "no graph is selected");
+    }
+    graphIris.forEach(iri -> RdfSource.checkAbsolute("graph", iri));
+    graphIris = graphIris.stream().distinct().toList();
+  }
+
+  /** Returns the IDs in the order of {@link #describeGraph}. Fails for a name that has none. */
+  long[] findGraphIds(TermDictionary dictionary, long snapshot) {
+    long[] ids =
+        dictionary.findIds(
+            TermBatch.fromNodes(graphIris.stream().map(NodeFactory::createURI).toList()), snapshot);
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == TermIds.UNBOUND) {
+        throw createEmptyGraphError(index, "");
+      }
+    }
+    return includesDefaultGraph
+        ? LongStream.concat(LongStream.of(ids), LongStream.of(IndexOrder.DEFAULT_GRAPH)).toArray()
+        : ids;
+  }
+
+  StoreException createEmptyGraphError(int index, String suffix) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, describeGraph(index) + " has no statements" + suffix);
+  }
+
+  private String describeGraph(int index) {
+    return index < graphIris.size() ? "graph " + graphIris.get(index) : "the default graph";
+  }
+}

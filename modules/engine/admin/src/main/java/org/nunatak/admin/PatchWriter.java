@@ -1,0 +1,78 @@
+package org.nunatak.admin;
+
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+
+/** Writes changes as RDF Patch: per commit, its headers and one transaction. */
+final class PatchWriter {
+  private static final int BATCH_SIZE = 4096;
+
+  private final QuadWriter writer;
+  private final AttributionReader attributions;
+  private final List<ChangeFeed.Change> batch = new ArrayList<>();
+  private long openTimestamp;
+
+  PatchWriter(TermDictionary dictionary, AttributionReader attributions, OutputStream output) {
+    this.attributions = attributions;
+    // Jena's reader drops the first character of a label that is not in angle brackets.
+    writer = new QuadWriter(dictionary, output, /* bracketsBlankNodes= */ true);
+  }
+
+  /** Adds a change that is no older than the previous one. */
+  void addChange(ChangeFeed.Change change) {
+    batch.add(change);
+    if (batch.size() == BATCH_SIZE) {
+      writeBatch();
+    }
+  }
+
+  void finish() {
+    writeBatch();
+    endTransaction();
+    writer.flush();
+  }
+
+  private void writeBatch() {
+    long[] quads =
+        batch.stream().flatMapToLong(change -> Arrays.stream(change.quad().toArray())).toArray();
+    writer.writeQuads(quads, this::writePrefix);
+    batch.clear();
+  }
+
+  private void writePrefix(int index) {
+    ChangeFeed.Change change = batch.get(index);
+    if (change.timestamp() != openTimestamp) {
+      endTransaction();
+      openTimestamp = change.timestamp();
+      writer.writeAscii("H timestamp " + openTimestamp + " .\n");
+      Attribution attribution = attributions.findAttribution(openTimestamp);
+      if (attribution != null) {
+        writeHeader(
+            "time", NodeFactory.createLiteralDT(attribution.formatTime(), XSDDatatype.XSDdateTime));
+        writeHeader("user", NodeFactory.createLiteralString(attribution.user()));
+      }
+      writer.writeAscii("TX .\n");
+    }
+    writer.writeAscii(change.isRetraction() ? "D " : "A ");
+  }
+
+  private void writeHeader(String name, Node value) {
+    writer.writeAscii("H " + name + " ");
+    writer.writeTerm(TermBatch.fromNodes(List.of(value)), 0);
+    writer.writeAscii(" .\n");
+  }
+
+  private void endTransaction() {
+    if (openTimestamp != 0) {
+      writer.writeAscii("TC .\n");
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.nunatak.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.UnsupportedFormatException;
+
+/** Returns graphs to an earlier state as a new commit. Methods block and are thread-safe. */
+public final class UndoService {
+  private final AdminReads reads;
+  private final TermReader termReader;
+  private final BulkWriters bulkWriters;
+  private final GraphScanner scanner;
+  private final SnapshotReverter reverter;
+
+  UndoService(
+      AdminReads reads, TermReader termReader, BulkWriters bulkWriters, GraphScanner scanner) {
+    this.reads = reads;
+    this.termReader = termReader;
+    this.bulkWriters = bulkWriters;
+    this.scanner = scanner;
+    reverter = new SnapshotReverter(reads);
+  }
+
+  /** A null {@code graphs} selects all. {@code cancellationCheck} throws to end the work. */
+  public UndoReport revertToSnapshot(
+      long timestamp, @Nullable GraphSelection graphs, String user, Runnable cancellationCheck) {
+    try (Snapshot target = reads.openSnapshot(OptionalLong.of(timestamp));
+        Snapshot base = reads.openSnapshot(OptionalLong.empty());
+        BulkWriter writer = bulkWriters.createWriter()) {
+      long[] graphIds =
+          graphs == null ? null : Arrays.stream(findGraphIds(graphs, base)).sorted().toArray();
+      return reverter.revertStatements(
+          new SnapshotReverter.Request(target.getTimestamp(), graphIds),
+          base.getTimestamp(),
+          writer,
+          user,
+          cancellationCheck);
+    }
+  }
+
+  /** Fails if the cluster has never had one of the graphs, as {@link #restoreGraphs} would. */
+  public void checkRestorable(GraphSelection graphs) {
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+      findGraphIds(graphs, snapshot);
+    }
+  }
+
+  /** Replaces {@code graphs} from a stream of {@link BackupDirectory#writeRestoreStream}. */
+  public RestoreReport restoreGraphs(GraphSelection graphs, InputStream input, String user)
+      throws IOException {
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty());
+        BulkWriter writer = bulkWriters.createWriter()) {
+      return new GraphRestorer(reads, termReader, graphs, writer, snapshot.getTimestamp())
+          .restoreGraphs(input, scanner, user);
+    } catch (CorruptDataException | UnsupportedFormatException failure) {
+      throw AdminService.createInputError(failure);
+    } catch (StoreException refusal) {
+      // The client reads the response only after it has sent the whole backup.
+      input.transferTo(OutputStream.nullOutputStream());
+      throw refusal;
+    }
+  }
+
+  private long[] findGraphIds(GraphSelection graphs, Snapshot snapshot) {
+    return graphs.findGraphIds(reads.getGateway().getDictionary(), snapshot.getTimestamp());
+  }
+}

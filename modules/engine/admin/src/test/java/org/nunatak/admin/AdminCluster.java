@@ -1,0 +1,165 @@
+package org.nunatak.admin;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.sparql.core.Quad;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.node.LocalCluster;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.Futures;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+
+/** A local cluster with an administration service on each node. */
+final class AdminCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int CHANGE_BUFFER_LIMIT = 50;
+
+  final LocalCluster nodes;
+  private final Path directory;
+  private final List<AdminService> services = new ArrayList<>();
+  private final List<BulkWriters> bulkWriters = new ArrayList<>();
+
+  AdminCluster(Path directory, int nodeCount) {
+    this.directory = directory;
+    nodes = LocalCluster.start(directory, nodeCount);
+    IntStream.range(0, nodeCount).forEach(this::startServices);
+  }
+
+  /** Returns N-Quads with every kind of term, for the subjects [first, end). */
+  static String generateQuads(int first, int end) {
+    StringBuilder text = new StringBuilder();
+    for (int i = first; i < end; i++) {
+      text.append(
+          """
+          <http://example.org/item/# > <http://example.org/label> "line\\r\\n\\"#\\" \\\\ é𝄞"@en-GB .
+          <http://example.org/item/# > <http://example.org/size> "#"^^<http://www.w3.org/2001/XMLSchema#integer> .
+          <http://example.org/item/# > <http://example.org/code> "0#"^^<http://www.w3.org/2001/XMLSchema#integer> <urn:graph> .
+          <urn:x:#:name> <http://example.org/note> "#"^^<urn:type> .
+          """
+              .replace("Schema#", "Schema%")
+              .replace("# >", i + ">")
+              .replace("#", Integer.toString(i))
+              .replace('%', '#'));
+    }
+    return text.toString();
+  }
+
+  static Set<Quad> parseQuads(String text) {
+    return RDFParser.fromString(text, Lang.NQUADS).toDatasetGraph().stream()
+        .collect(Collectors.toSet());
+  }
+
+  void startServices(int index) {
+    Gateway gateway = nodes.getGateway(index);
+    Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
+    bulkWriters.add(new BulkWriters(gateway, scratch, new MemoryPool("loads", 64 << 20)));
+    services.add(new AdminService(gateway, bulkWriters.getLast(), CHANGE_BUFFER_LIMIT));
+  }
+
+  AdminService getService() {
+    return services.getFirst();
+  }
+
+  Gateway getGateway() {
+    return nodes.getGateway(0);
+  }
+
+  Snapshot openSnapshot() {
+    return getService().openSnapshot(OptionalLong.empty());
+  }
+
+  long[] internQuads(String text) {
+    Node placeholder = NodeFactory.createURI("urn:graph");
+    List<Quad> quads = List.copyOf(parseQuads(text));
+    List<Node> terms = new ArrayList<>();
+    for (Quad quad : quads) {
+      Node graph = quad.isDefaultGraph() ? placeholder : quad.getGraph();
+      terms.addAll(List.of(quad.getSubject(), quad.getPredicate(), quad.getObject(), graph));
+    }
+    long[] ids = getGateway().getDictionary().internTerms(TermBatch.fromNodes(terms));
+    for (int i = 0; i < quads.size(); i++) {
+      ids[4 * i + 3] = quads.get(i).isDefaultGraph() ? IndexOrder.DEFAULT_GRAPH : ids[4 * i + 3];
+    }
+    return ids;
+  }
+
+  long commitQuads(long[] adds, long[] retractions) {
+    try (Snapshot base = openSnapshot()) {
+      return Futures.await(
+          getGateway()
+              .commit(
+                  new Transaction(
+                      null, "curator", base.getTimestamp(), adds, retractions, TermBatch.EMPTY),
+                  TIMEOUT));
+    }
+  }
+
+  long commitText(String addedText, String retractedText) {
+    return commitQuads(internQuads(addedText), internQuads(retractedText));
+  }
+
+  long loadText(String text) {
+    long[] quads = internQuads(text);
+    try (BulkWriter writer = bulkWriters.getFirst().createWriter()) {
+      writer.addQuads(quads, quads.length / 4);
+      return writer.commit(0, null, "loader");
+    }
+  }
+
+  CheckReport checkConsistency() {
+    try (Snapshot snapshot = openSnapshot()) {
+      return getService().checkSnapshot(snapshot, Duration.ofSeconds(3), () -> false);
+    }
+  }
+
+  String exportText(OptionalLong timestamp) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (Snapshot snapshot = getService().openSnapshot(timestamp)) {
+      getService().exportStatements(snapshot, output);
+    }
+    return output.toString(StandardCharsets.UTF_8);
+  }
+
+  BackupDirectory.Backup addBackup(BackupDirectory backups) throws IOException {
+    return backups.addBackup(
+        encodedBase -> {
+          BackupManifest base = getService().readBase(new ByteArrayInputStream(encodedBase));
+          ByteArrayOutputStream output = new ByteArrayOutputStream();
+          try (Snapshot snapshot = openSnapshot()) {
+            getService().writeBackup(snapshot, base, output);
+          }
+          return new BackupDirectory.OpenedBackup(
+              new ByteArrayInputStream(output.toByteArray()), new Attribution(0, "admin"));
+        },
+        _ -> {});
+  }
+
+  @Override
+  public void close() {
+    services.forEach(AdminService::close);
+    bulkWriters.forEach(BulkWriters::close);
+    nodes.close();
+  }
+}

@@ -1,0 +1,91 @@
+package org.nunatak.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.sparql.core.Quad;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.snapshot.Snapshot;
+
+class ChangeFeedTest {
+  @TempDir Path directory;
+
+  @Test
+  void patchesLeadFromAnySnapshotToAnyLaterOne() {
+    Random random = new Random(1);
+    try (AdminCluster cluster = new AdminCluster(directory, 2)) {
+      List<Long> timestamps = new ArrayList<>();
+      for (int commit = 0; commit < 30; commit++) {
+        int added = random.nextInt(20);
+        int retracted = (added + 3 + random.nextInt(15)) % 20;
+        timestamps.add(
+            commit % 10 == 5
+                ? cluster.loadText(AdminCluster.generateQuads(added, added + 100))
+                : cluster.commitText(
+                    AdminCluster.generateQuads(added, added + 2),
+                    AdminCluster.generateQuads(retracted, retracted + 2)));
+      }
+      for (int trial = 0; trial < 10; trial++) {
+        int first = random.nextInt(timestamps.size());
+        int last = random.nextInt(first, timestamps.size());
+        String patch = readPatch(cluster, timestamps.get(first), timestamps.get(last));
+        assertThat(patch.lines().filter(line -> line.startsWith("H timestamp ")))
+            .containsExactlyElementsOf(
+                Lists.transform(
+                    timestamps.subList(first + 1, last + 1),
+                    timestamp -> "H timestamp " + timestamp + " ."));
+
+        assertThat(patch.lines().filter(line -> line.startsWith("H user ")))
+            .containsExactlyElementsOf(
+                IntStream.rangeClosed(first + 1, last)
+                    .mapToObj(
+                        commit -> commit % 10 == 5 ? "H user \"loader\" ." : "H user \"curator\" .")
+                    .toList());
+        String startText = cluster.exportText(OptionalLong.of(timestamps.get(first)));
+        assertThat(applyPatch(AdminCluster.parseQuads(startText), patch))
+            .isEqualTo(
+                AdminCluster.parseQuads(cluster.exportText(OptionalLong.of(timestamps.get(last)))));
+      }
+    }
+  }
+
+  private static Set<Quad> applyPatch(Set<Quad> startQuads, String patch) {
+    assertThat(
+            patch
+                .lines()
+                .map(line -> line.startsWith("T") ? line : line.substring(0, 1))
+                .collect(Collectors.joining()))
+        .matches("(HHHTX \\.[AD]+TC \\.)*");
+    Set<Quad> quads = new HashSet<>(startQuads);
+    for (String line : patch.lines().toList()) {
+      if (line.startsWith("A ")) {
+        quads.addAll(AdminCluster.parseQuads(line.substring(2)));
+      } else if (line.startsWith("D ")) {
+        quads.removeAll(AdminCluster.parseQuads(line.substring(2)));
+      }
+    }
+    return quads;
+  }
+
+  private static String readPatch(
+      AdminCluster cluster, long afterTimestamp, long throughTimestamp) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (Snapshot after = cluster.getService().openSnapshot(OptionalLong.of(afterTimestamp));
+        Snapshot through = cluster.getService().openSnapshot(OptionalLong.of(throughTimestamp))) {
+      cluster.getService().writeChanges(after, through, output, _ -> false);
+    }
+    return output.toString(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,96 @@
+package org.nunatak.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.storage.LsmStore;
+import org.nunatak.storage.StatementStore;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.term.TermBytes;
+import org.nunatak.term.TermIds;
+
+class ConsistencyCheckerTest {
+  @TempDir Path directory;
+
+  @Test
+  void acceptsAConsistentClusterAndReportsEachKindOfViolation() throws IOException {
+    try (AdminCluster cluster = new AdminCluster(directory, 3)) {
+      cluster.loadText(AdminCluster.generateQuads(0, 500));
+      cluster.commitText(AdminCluster.generateQuads(500, 510), AdminCluster.generateQuads(0, 5));
+      CheckReport report = cluster.checkConsistency();
+      assertThat(report.problems()).isEmpty();
+      assertThat(report.statementCount()).isEqualTo(4 * 505);
+
+      long[] quad = Arrays.copyOf(cluster.internQuads(AdminCluster.generateQuads(0, 1)), 4);
+      long[] danglingQuad = quad.clone();
+      danglingQuad[2] = TermIds.createMintedId(TermBytes.STRING, 1_000_000, 7);
+      cluster.commitQuads(danglingQuad, new long[0]);
+      assertThat(cluster.checkConsistency().problems())
+          .containsExactly("ID " + danglingQuad[2] + " in OSP has no term");
+      cluster.commitQuads(new long[0], danglingQuad);
+
+      publishInOneOrder(cluster.getGateway().getBulkCommits(), IndexOrder.POS.getKey(quad, 0));
+      assertThat(cluster.checkConsistency().problems())
+          .singleElement()
+          .asString()
+          .startsWith("POS has 2021");
+
+      Futures.await(cluster.nodes.getNode(2).prepareShutdown());
+      cluster.nodes.stopNode(2);
+      assertThat(cluster.checkConsistency().problems())
+          .anyMatch(problem -> problem.contains("not verified"));
+
+      dropStoredRows(directory.resolve("node-2"), IndexOrder.OSP);
+      cluster.nodes.startNode(2);
+      cluster.startServices(2);
+      cluster.nodes.waitUntilSettled();
+      assertThat(cluster.checkConsistency().problems())
+          .anyMatch(problem -> problem.startsWith("the replicas of OSP differ"));
+    }
+  }
+
+  private static void publishInOneOrder(BulkCommits commits, Key key) {
+    SegmentEncoder encoder = new SegmentEncoder();
+    encoder.add(key.first(), key.second(), key.third(), key.fourth(), false);
+    BulkCommit commit = commits.beginLoad(List.of(), Duration.ZERO);
+    long loadId = Futures.await(commit.getLoadId());
+    BulkCommits.Receipt receipt =
+        Futures.await(
+            commits.stageSegment(loadId, Span.ofKey(Keyspace.POS, key), encoder.finish()));
+    Futures.await(commit.publishLoad(List.of(receipt), null, null, "loader"));
+  }
+
+  private static void dropStoredRows(Path nodeDirectory, IndexOrder order) throws IOException {
+    try (Stream<Path> paths = Files.walk(nodeDirectory)) {
+      Disk disk =
+          new FileDisk(paths.filter(path -> path.endsWith("statements")).findAny().orElseThrow());
+      try (SystemEnvironment environment = new SystemEnvironment(disk, _ -> {});
+          StatementStore store = LsmStore.open(environment, disk, 1 << 20)) {
+        store.dropInterval(order, KeyInterval.ALL);
+        Futures.await(
+            store.checkpoint(
+                store.getRecoveredMetadata(), CompletableFuture.completedFuture(null)));
+      }
+    }
+  }
+}

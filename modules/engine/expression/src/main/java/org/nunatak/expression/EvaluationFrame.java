@@ -1,0 +1,90 @@
+package org.nunatak.expression;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
+
+/** The batch that an evaluator tree is reading, and the registers of that tree. */
+final class EvaluationFrame {
+  private static final long[][] NO_COLUMNS = new long[0][];
+
+  private final List<Value> registers = new ArrayList<>();
+  private final List<Runnable> resetActions = new ArrayList<>();
+  private @Nullable QueryTerms terms;
+
+  /** A column of length 1 has that ID in every row. */
+  long[][] columns = NO_COLUMNS;
+
+  /** The selected rows, or null if all are selected. */
+  int @Nullable [] selection;
+
+  int selectedCount;
+
+  /** The index of the current row among the selected rows. */
+  int position;
+
+  int row;
+
+  /** Returns a register that is cleared after each batch. */
+  Value createRegister() {
+    Value register = new Value();
+    registers.add(register);
+    return register;
+  }
+
+  /** Registers an action that discards state after each batch. */
+  void addResetAction(Runnable action) {
+    resetActions.add(action);
+  }
+
+  QueryTerms getTerms() {
+    return requireNonNull(terms);
+  }
+
+  Deadline getDeadline() {
+    return getTerms().getDeadline();
+  }
+
+  void openBatch(long[][] newColumns, int @Nullable [] rows, int count, QueryTerms newTerms) {
+    columns = newColumns;
+    selection = rows;
+    selectedCount = count;
+    terms = newTerms;
+  }
+
+  void moveTo(int newPosition) {
+    position = newPosition;
+    row = getRow(newPosition);
+  }
+
+  int getRow(int selectedIndex) {
+    return selection == null ? selectedIndex : selection[selectedIndex];
+  }
+
+  long getId(int column, int rowIndex) {
+    long[] ids = columns[column];
+    return ids[ids.length == 1 ? 0 : rowIndex];
+  }
+
+  /** Returns a column with an element for every row. The frame selects at least one row. */
+  long[] expandColumn(int column) {
+    if (columns[column].length > 1) {
+      return columns[column];
+    }
+    long[] ids = new long[getRow(selectedCount - 1) + 1];
+    Arrays.fill(ids, columns[column][0]);
+    return ids;
+  }
+
+  void closeBatch() {
+    columns = NO_COLUMNS;
+    selection = null;
+    terms = null;
+    registers.forEach(Value::clear);
+    resetActions.forEach(Runnable::run);
+  }
+}

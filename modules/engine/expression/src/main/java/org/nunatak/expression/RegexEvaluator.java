@@ -1,0 +1,81 @@
+package org.nunatak.expression;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermKind;
+
+/** Evaluates REGEX and REPLACE, and recompiles the pattern only when it changes. */
+final class RegexEvaluator implements Evaluator {
+  private static final Text NO_FLAGS = new Text();
+
+  private final EvaluationFrame frame;
+  private final Value result;
+  private final Evaluator input;
+  private final Evaluator pattern;
+  private final @Nullable Evaluator replacement;
+  private final @Nullable Evaluator flags;
+
+  private final Text compiledPattern = new Text();
+  private final Text compiledFlags = new Text();
+  private @Nullable RegularExpression compiled;
+  private boolean isCompiled;
+
+  /** The arguments are input, pattern, the replacement if {@code replaces}, and optional flags. */
+  RegexEvaluator(EvaluationFrame frame, List<Evaluator> arguments, boolean replaces) {
+    this.frame = frame;
+    result = frame.createRegister();
+    input = arguments.get(0);
+    pattern = arguments.get(1);
+    replacement = replaces ? arguments.get(2) : null;
+    flags = arguments.size() > (replaces ? 3 : 2) ? arguments.getLast() : null;
+  }
+
+  @Override
+  public @Nullable Value evaluate() {
+    Value string = input.evaluate();
+    RegularExpression regex = getRegularExpression();
+    if (string == null || !string.isStringLiteral() || regex == null) {
+      return null;
+    }
+    if (replacement == null) {
+      return result.setBoolean(regex.findMatch(string.getText(), frame.getDeadline()));
+    }
+    Text replacementText = evaluateString(replacement);
+    String replaced =
+        replacementText == null
+            ? null
+            : regex.replaceMatches(
+                string.getText(), replacementText.toString(), frame.getDeadline());
+    return replaced == null ? null : result.setStringLike(string, replaced);
+  }
+
+  private @Nullable RegularExpression getRegularExpression() {
+    Text patternText = evaluateString(pattern);
+    Text flagsText = flags == null ? NO_FLAGS : evaluateString(flags);
+    if (patternText == null || flagsText == null) {
+      return null;
+    }
+    if (!isCompiled
+        || !patternText.equalsText(compiledPattern)
+        || !flagsText.equalsText(compiledFlags)) {
+      compiled =
+          RegularExpression.compilePattern(
+              patternText.toString(), flagsText.toString(), replacement != null);
+      isCompiled = true;
+      copyText(patternText, compiledPattern);
+      copyText(flagsText, compiledFlags);
+    }
+    return compiled;
+  }
+
+  private static @Nullable Text evaluateString(Evaluator evaluator) {
+    Value value = evaluator.evaluate();
+    return value != null && value.getKind() == TermKind.STRING ? value.getText() : null;
+  }
+
+  private static void copyText(Text source, Text target) {
+    target.setRange(
+        Arrays.copyOfRange(source.data, source.start, source.end), 0, source.getLength());
+  }
+}

@@ -1,0 +1,164 @@
+package org.nunatak.expression;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
+
+/** A compiled XPath regular expression whose matching obeys the deadline. Not thread-safe. */
+final class RegularExpression {
+  /** The bytes that the backtracking matcher reads in the time that an automaton takes to build. */
+  private static final int AUTOMATON_THRESHOLD_BYTES = 64 << 10;
+
+  private final RegexTranslation translation;
+  private final Matcher matcher;
+  private final MonitoredText input = new MonitoredText();
+  private final boolean quoted;
+  private final boolean ignoresCase;
+
+  /** Text that every match contains, in lower case if case is ignored. */
+  private final Text requiredText;
+
+  private final Text lowerCaseText = new Text();
+  private @Nullable Boolean matchesEmptyString;
+  private @Nullable AsciiAutomaton automaton;
+  private long searchedByteCount;
+
+  private RegularExpression(String pattern, String flags, boolean replaces) {
+    quoted = flags.contains("q");
+    translation = RegexTranslator.translatePattern(pattern, flags, !replaces);
+    ignoresCase = translation.ignoresCase();
+    matcher = Pattern.compile(translation.javaPattern()).matcher("");
+    matcher.useTransparentBounds(true);
+    requiredText = Text.wrapBytes(translation.findLongestText().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the compiled pattern, or null if {@code pattern} or {@code flags} is invalid. */
+  static @Nullable RegularExpression compilePattern(
+      String pattern, String flags, boolean replaces) {
+    try {
+      return new RegularExpression(pattern, flags, replaces);
+    } catch (PatternSyntaxException invalidPattern) {
+      return null;
+    }
+  }
+
+  boolean findMatch(Text text, Deadline deadline) {
+    if (requiredText.getLength() > 0
+        && (!ignoresCase || lowerCaseText.setConvertedCase(text, false))) {
+      Text searched = ignoresCase ? lowerCaseText : text;
+      if (translation.form() == RegexTranslation.Form.PREFIX) {
+        return searched.matchesAt(searched.start, requiredText);
+      }
+      boolean isFound = searched.findText(requiredText, deadline) >= 0;
+      if (!isFound || translation.form() == RegexTranslation.Form.SUBSTRING) {
+        return isFound;
+      }
+    }
+    AsciiAutomaton.Outcome outcome = runAutomaton(text);
+    if (outcome != AsciiAutomaton.Outcome.UNDECIDED) {
+      return outcome == AsciiAutomaton.Outcome.MATCH;
+    }
+    input.setText(text.toString(), deadline);
+    return runMatcher(matcher::find);
+  }
+
+  private AsciiAutomaton.Outcome runAutomaton(Text text) {
+    if (searchedByteCount < AUTOMATON_THRESHOLD_BYTES) {
+      searchedByteCount += text.getLength();
+      if (searchedByteCount >= AUTOMATON_THRESHOLD_BYTES) {
+        automaton = AsciiAutomaton.compileTokens(translation.tokens());
+      }
+    }
+    return automaton == null ? AsciiAutomaton.Outcome.UNDECIDED : automaton.searchText(text);
+  }
+
+  /** Implements fn:replace. Returns null if the pattern or the replacement is not allowed. */
+  @Nullable String replaceMatches(Text text, String replacement, Deadline deadline) {
+    if (matchesEmptyString == null) {
+      input.setText("", deadline);
+      matchesEmptyString = runMatcher(matcher::find);
+    }
+    ReplacementTemplate parts =
+        quoted
+            ? ReplacementTemplate.createLiteral(replacement)
+            : ReplacementTemplate.parseReplacement(replacement, translation.groupNumbers());
+    if (matchesEmptyString || parts == null) {
+      return null;
+    }
+    input.setText(text.toString(), deadline);
+    return runMatcher(() -> replaceAll(parts, deadline));
+  }
+
+  private String replaceAll(ReplacementTemplate replacement, Deadline deadline) {
+    StringBuilder result = new StringBuilder();
+    int copiedEnd = 0;
+    while (matcher.find()) {
+      result.append(input.text, copiedEnd, matcher.start());
+      replacement.appendTo(result, input.text, matcher, deadline);
+      copiedEnd = matcher.end();
+    }
+    return result.append(input.text, copiedEnd, input.text.length()).toString();
+  }
+
+  /** The matcher recurses once per repetition of a group, as in (A|C|G|T)+ on a long sequence. */
+  private <T> T runMatcher(Supplier<T> operation) {
+    try {
+      matcher.reset(input);
+      return operation.get();
+    } catch (StackOverflowError overflow) {
+      matcher.reset(input);
+      return DeepStack.runTask(
+          operation,
+          "a regular expression exceeded the stack size on a string of %d characters"
+              .formatted(input.text.length()));
+    }
+  }
+
+  /** Checks the deadline while the matcher reads. */
+  private static final class MonitoredText implements CharSequence {
+    private String text = "";
+    private @Nullable Deadline deadline;
+    private int accessCount;
+
+    void setText(String newText, Deadline newDeadline) {
+      text = newText;
+      deadline = newDeadline;
+    }
+
+    @Override
+    public int length() {
+      countAccess();
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      countAccess();
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not preempted.
+    private void countAccess() {
+      if ((++accessCount & 0x3FFFF) == 0) {
+        requireNonNull(deadline).checkActive();
+        Thread.yield();
+      }
+    }
+  }
+}

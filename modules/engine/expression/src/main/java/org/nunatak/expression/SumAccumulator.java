@@ -1,0 +1,232 @@
+package org.nunatak.expression;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.nunatak.term.InlineDecimals;
+import org.nunatak.term.InlineIntegers;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+
+/** SUM and AVG. Each numeric type has its own subtotal, so integers and decimals stay exact. */
+final class SumAccumulator implements Accumulator {
+  // The fields of a group in the states array.
+  private static final int COUNT = 0;
+  private static final int FLAGS = 1;
+  private static final int INTEGER_SUM = 2;
+  private static final int DECIMAL_SUM = 3;
+  private static final int DOUBLE_SUM = 4;
+  private static final int FIELD_COUNT = 5;
+
+  private static final long HAS_DECIMAL = 1;
+  private static final long HAS_FLOAT = 2;
+  private static final long HAS_DOUBLE = 4;
+  private static final long FAILED = 8;
+
+  /** A subtotal beyond this moves to {@link #bigSums}, so that adding two cannot overflow. */
+  private static final long SUBTOTAL_LIMIT = 1L << 61;
+
+  private final QueryTerms terms;
+  private final boolean averages;
+  private final EvaluationFrame frame = new EvaluationFrame();
+  private final Evaluator argument = new ColumnEvaluator(frame, 0);
+  private final Int2ObjectOpenHashMap<BigDecimal> bigSums = new Int2ObjectOpenHashMap<>();
+  private long[] states = new long[0];
+
+  SumAccumulator(QueryTerms terms, boolean averages) {
+    this.terms = terms;
+    this.averages = averages;
+  }
+
+  @Override
+  public void add(int[] groups, long[] values, int count) {
+    frame.openBatch(new long[][] {values}, null, count, terms);
+    for (int row = 0; row < count; row++) {
+      int group = groups[row];
+      int offset = reserveGroup(group);
+      states[offset + COUNT]++;
+      if (InlineIntegers.isInteger(values[row])) {
+        addExact(group, INTEGER_SUM, InlineIntegers.getValue(values[row]));
+      } else if (TermIds.getTag(values[row]) == TermIds.TAG_DECIMAL) {
+        addExact(group, DECIMAL_SUM, InlineDecimals.getUnscaledValue(values[row]));
+        states[offset + FLAGS] |= HAS_DECIMAL;
+      } else if (TermIds.isComputedNumber(values[row])
+          && !ComputedNumbers.isQuotient(values[row])) {
+        addDouble(group, ComputedNumbers.getDouble(values[row]));
+        states[offset + FLAGS] |=
+            ComputedNumbers.getType(values[row]) == NumberType.FLOAT ? HAS_FLOAT : HAS_DOUBLE;
+      } else {
+        frame.moveTo(row);
+        Value value = argument.evaluate();
+        states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value);
+      }
+    }
+    frame.closeBatch();
+  }
+
+  @Override
+  public void merge(Accumulator other, int[] groupMap) {
+    SumAccumulator source = (SumAccumulator) other;
+    for (int from = 0; from < source.states.length; from += FIELD_COUNT) {
+      if (source.states[from + COUNT] > 0) {
+        int group = groupMap[from / FIELD_COUNT];
+        int offset = reserveGroup(group);
+        states[offset + COUNT] += source.states[from + COUNT];
+        states[offset + FLAGS] |= source.states[from + FLAGS];
+        addExact(group, INTEGER_SUM, source.states[from + INTEGER_SUM]);
+        addExact(group, DECIMAL_SUM, source.states[from + DECIMAL_SUM]);
+        addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]));
+      }
+    }
+    source
+        .bigSums
+        .int2ObjectEntrySet()
+        .forEach(entry -> addBig(groupMap[entry.getIntKey()], entry.getValue()));
+  }
+
+  @Override
+  public long[] getResults(int groupCount, boolean needsStoreIds) {
+    return computeResults(groupCount, averages, needsStoreIds);
+  }
+
+  @Override
+  public long[] getPartialResults(int groupCount) {
+    return computeResults(groupCount, false, false);
+  }
+
+  @Override
+  public void setRowCount(int group, long rowCount) {
+    int offset = reserveGroup(group);
+    states[offset + COUNT] = rowCount;
+  }
+
+  private long[] computeResults(int groupCount, boolean isAverage, boolean needsStoreIds) {
+    long[] ids = new long[groupCount];
+    TermBatchBuilder otherResults = new TermBatchBuilder();
+    IntArrayList otherGroups = new IntArrayList();
+    Value result = new Value();
+    for (int group = 0; group < groupCount; group++) {
+      int offset = reserveGroup(group);
+      if ((states[offset + FLAGS] & FAILED) == 0) {
+        ids[group] = computeResult(group, isAverage, result).getId();
+        if (needsStoreIds ? !QueryTerms.isCanonical(ids[group]) : ids[group] == TermIds.UNBOUND) {
+          result.addTo(otherResults);
+          otherGroups.add(group);
+        }
+      }
+    }
+    TermBatch batch = otherResults.buildView();
+    long[] otherIds = needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
+    for (int index = 0; index < otherIds.length; index++) {
+      ids[otherGroups.getInt(index)] = otherIds[index];
+    }
+    return ids;
+  }
+
+  /** Groups whose values have one numeric type need no {@link BigDecimal}. */
+  private Value computeResult(int group, boolean isAverage, Value result) {
+    int offset = group * FIELD_COUNT;
+    long flags = states[offset + FLAGS];
+    long divisor = isAverage ? states[offset + COUNT] : 0;
+    long integerSum = states[offset + INTEGER_SUM];
+    long decimalSum = states[offset + DECIMAL_SUM];
+    if (!bigSums.containsKey(group)) {
+      if (flags == 0) {
+        return divisor == 0
+            ? result.setInteger(integerSum)
+            : result.setQuotient(integerSum, divisor);
+      }
+      if (flags == HAS_DECIMAL && integerSum == 0 && divisor < Integer.MAX_VALUE) {
+        return result.setQuotient(decimalSum, Math.max(1, divisor) * InlineDecimals.ONE);
+      }
+      if ((flags & (HAS_FLOAT | HAS_DOUBLE)) != 0 && integerSum == 0 && decimalSum == 0) {
+        double sum = Double.longBitsToDouble(states[offset + DOUBLE_SUM]);
+        return divideFloatingPointSum(flags, sum, divisor, result);
+      }
+    }
+    return computeMixedResult(group, divisor, result);
+  }
+
+  @Override
+  public long getSizeInBytes() {
+    return (long) Long.BYTES * states.length + 128L * bigSums.size();
+  }
+
+  /** Adds {@code value} to {@code group} and returns the flags that it sets. */
+  private long addValue(int group, Value value) {
+    NumberType type = value.isOversized() ? NumberType.NONE : value.getNumberType();
+    switch (type) {
+      case INTEGER -> addExact(group, INTEGER_SUM, value.getExactValue());
+      case DECIMAL -> addExact(group, DECIMAL_SUM, value.getExactValue());
+      case BIG -> addBig(group, value.getDecimal());
+      case FLOAT, DOUBLE -> addDouble(group, value.getDouble());
+      case NONE -> {}
+    }
+    return switch (type) {
+      case INTEGER -> 0;
+      case DECIMAL -> HAS_DECIMAL;
+      case BIG -> value.isInteger() ? 0 : HAS_DECIMAL;
+      case FLOAT -> HAS_FLOAT;
+      case DOUBLE -> HAS_DOUBLE;
+      case NONE -> FAILED;
+    };
+  }
+
+  /** {@code divisor} is 0 for a sum. */
+  private Value computeMixedResult(int group, long divisor, Value result) {
+    int offset = group * FIELD_COUNT;
+    long flags = states[offset + FLAGS];
+    BigDecimal exactSum =
+        bigSums
+            .getOrDefault(group, BigDecimal.ZERO)
+            .add(BigDecimal.valueOf(states[offset + INTEGER_SUM]))
+            .add(BigDecimal.valueOf(states[offset + DECIMAL_SUM], InlineDecimals.SCALE));
+    if ((flags & (HAS_FLOAT | HAS_DOUBLE)) == 0) {
+      if (divisor != 0) {
+        return result.setDecimal(Arithmetic.divideDecimals(exactSum, BigDecimal.valueOf(divisor)));
+      }
+      return flags == 0 ? result.setInteger(exactSum) : result.setDecimal(exactSum);
+    }
+    return divideFloatingPointSum(
+        flags,
+        Double.longBitsToDouble(states[offset + DOUBLE_SUM]) + exactSum.doubleValue(),
+        divisor,
+        result);
+  }
+
+  private static Value divideFloatingPointSum(long flags, double sum, long divisor, Value result) {
+    return (flags & HAS_DOUBLE) != 0
+        ? result.setFloatingPoint(NumberType.DOUBLE, sum / Math.max(1, divisor))
+        : result.setFloatingPoint(NumberType.FLOAT, (float) sum / (float) Math.max(1, divisor));
+  }
+
+  private void addExact(int group, int field, long value) {
+    int index = group * FIELD_COUNT + field;
+    states[index] += value;
+    if (Math.abs(states[index]) > SUBTOTAL_LIMIT) {
+      int scale = field == DECIMAL_SUM ? InlineDecimals.SCALE : 0;
+      addBig(group, BigDecimal.valueOf(states[index], scale));
+      states[index] = 0;
+    }
+  }
+
+  private void addDouble(int group, double value) {
+    int index = group * FIELD_COUNT + DOUBLE_SUM;
+    states[index] = Double.doubleToRawLongBits(Double.longBitsToDouble(states[index]) + value);
+  }
+
+  private void addBig(int group, BigDecimal value) {
+    bigSums.put(group, bigSums.getOrDefault(group, BigDecimal.ZERO).add(value));
+  }
+
+  /** Returns the offset of the fields of {@code group}. */
+  private int reserveGroup(int group) {
+    int offset = group * FIELD_COUNT;
+    if (offset >= states.length) {
+      states = Arrays.copyOf(states, Math.max(offset + FIELD_COUNT, 2 * states.length));
+    }
+    return offset;
+  }
+}

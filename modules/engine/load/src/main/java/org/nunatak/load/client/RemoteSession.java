@@ -1,0 +1,176 @@
+package org.nunatak.load.client;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.OpenedSession;
+import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.LoadMethods.Staging;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * A loader's session on one node. A failed request may have been applied in part, so it loses the
+ * whole session. Thread-safe.
+ */
+final class RemoteSession {
+  static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final LoadConnection connection;
+  private final OpenedSession session;
+  private final IntSupplier loadSessionCount;
+  private final BooleanSupplier hasConnectedNode;
+  private final BiConsumer<RemoteSession, StoreException> lossListener;
+  private final Set<Thread> requestThreads = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isLost = new AtomicBoolean();
+  private final Thread pollThread;
+  private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
+  private volatile boolean isFull;
+  private volatile @Nullable StagedData stagedData;
+
+  /**
+   * Opens a session. {@code lossListener} is called at most once.
+   *
+   * @param loadSessionCount estimates the sessions of the whole load
+   * @param hasConnectedNode whether some node has contact to the cluster, so that one without is
+   *     given up
+   */
+  RemoteSession(
+      LoadConnection connection,
+      long loaderId,
+      IntSupplier loadSessionCount,
+      BooleanSupplier hasConnectedNode,
+      BiConsumer<RemoteSession, StoreException> lossListener) {
+    this.connection = connection;
+    this.loadSessionCount = loadSessionCount;
+    this.hasConnectedNode = hasConnectedNode;
+    this.lossListener = lossListener;
+    session = connection.call(LoadMethods.OPEN_SESSION, loaderId, CONTROL_TIMEOUT);
+    pollThread = Thread.ofPlatform().name("load-poll").daemon().unstarted(this::pollUntilClosed);
+    pollThread.start();
+  }
+
+  /** Returns whether the input, rather than the node, caused {@code failure}. */
+  static boolean isCausedByInput(StoreException failure) {
+    return failure.getCode() == StoreException.Code.INVALID_INPUT
+        || failure.getCode() == StoreException.Code.LIMIT_EXCEEDED;
+  }
+
+  long getSessionId() {
+    return session.sessionId();
+  }
+
+  int getWorkerCount() {
+    return session.workerCount();
+  }
+
+  LoadConnection getConnection() {
+    return connection;
+  }
+
+  SessionProgress getProgress() {
+    return progress;
+  }
+
+  /** Returns whether the parts of this session must be sent again. */
+  boolean isLost() {
+    return isLost.get() && stagedData == null;
+  }
+
+  boolean acceptsParts() {
+    return !isLost.get() && !isFull && stagedData == null;
+  }
+
+  /** Makes the session take no more parts, so that it can be staged. */
+  void markFull() {
+    isFull = true;
+  }
+
+  boolean isFull() {
+    return isFull;
+  }
+
+  @Nullable StagedData getStagedData() {
+    return stagedData;
+  }
+
+  void stage(long loadId) {
+    stagedData = call(LoadMethods.STAGE_SESSION, new Staging(getSessionId(), loadId), _ -> {});
+  }
+
+  /**
+   * Returns the response, or null if the session is lost. Must run on a virtual thread, whose
+   * socket an interrupt closes.
+   *
+   * @throws StoreException if the input is at fault
+   */
+  <Q, R> @Nullable R call(RpcMethod<Q, R> method, Q request, LoadConnection.BodyWriter attachment) {
+    requestThreads.add(Thread.currentThread());
+    try {
+      return isLost.get() ? null : connection.call(method, request, attachment, Duration.ZERO);
+    } catch (StoreException failure) {
+      if (isCausedByInput(failure)) {
+        throw failure;
+      }
+      markLost(failure);
+      return null;
+    } finally {
+      requestThreads.remove(Thread.currentThread());
+    }
+  }
+
+  private void pollUntilClosed() {
+    try {
+      while (!isLost.get()) {
+        Thread.sleep(POLL_INTERVAL);
+        progress =
+            connection.call(
+                LoadMethods.POLL_SESSION,
+                new LoadMethods.Poll(getSessionId(), loadSessionCount.getAsInt()),
+                CONTROL_TIMEOUT);
+        if (progress.isPartitioned() && hasConnectedNode.getAsBoolean()) {
+          markLost(
+              new StoreException(
+                  StoreException.Code.UNAVAILABLE, "it has no contact to the cluster"));
+        }
+      }
+    } catch (StoreException failure) {
+      markLost(failure);
+    } catch (InterruptedException _) {
+      // The session is closed.
+    }
+  }
+
+  private void markLost(StoreException cause) {
+    if (isLost.compareAndSet(false, true)) {
+      requestThreads.forEach(Thread::interrupt);
+      lossListener.accept(this, cause);
+      Thread.startVirtualThread(this::sendClose);
+    }
+  }
+
+  void close() {
+    if (isLost.compareAndSet(false, true)) {
+      pollThread.interrupt();
+      requestThreads.forEach(Thread::interrupt);
+      sendClose();
+    }
+  }
+
+  private void sendClose() {
+    try {
+      connection.call(LoadMethods.CLOSE_SESSION, getSessionId(), CONTROL_TIMEOUT);
+    } catch (StoreException _) {
+      // The session expires by itself.
+    }
+  }
+}

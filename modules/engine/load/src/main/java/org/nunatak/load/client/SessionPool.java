@@ -1,0 +1,284 @@
+package org.nunatak.load.client;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Spreads parts over sessions. It opens a session on a further node only while all others are busy,
+ * so that a slow source or a small load uses few nodes. While failures destroy most of the work, it
+ * has each session staged after a few parts, as {@link SessionLosses} decides. Thread-safe.
+ */
+final class SessionPool implements AutoCloseable {
+  /** Every session stages a segment for every range, so more of them make segments smaller. */
+  static final int MAX_SESSION_COUNT = 16;
+
+  private static final int BUSY_PART_COUNT = 2;
+
+  private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * After this time, a node that does not answer no longer delays the opening of other sessions.
+   */
+  private static final Duration OPENING_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<LoadConnection> nodes;
+  private final long loaderId = ThreadLocalRandom.current().nextLong(1L << 40);
+  private final int partLimit;
+  private final int loaderCount;
+  private final Consumer<String> warningListener;
+  private final Map<RemoteSession, Integer> partCounts = new LinkedHashMap<>();
+  private final Map<LoadConnection, Long> failureNanos = new HashMap<>();
+  private final Map<LoadConnection, Long> openingNanos = new HashMap<>();
+  private final SessionLosses<RemoteSession> losses = new SessionLosses<>();
+  private final Consumer<RemoteSession> sessionStager;
+  private int stagingSessionCount;
+  private String lastFailure = "";
+  private @Nullable StoreException cancellation;
+
+  /**
+   * Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. {@code
+   * sessionStager} stages a full session, on a thread of its own.
+   */
+  SessionPool(
+      List<LoadConnection> nodes,
+      int partLimit,
+      int loaderCount,
+      Consumer<RemoteSession> sessionStager,
+      Consumer<String> warningListener) {
+    this.sessionStager = sessionStager;
+    this.nodes = nodes;
+    this.partLimit = partLimit;
+    this.loaderCount = loaderCount;
+    this.warningListener = warningListener;
+  }
+
+  /**
+   * Waits for a session that can take a part. It counts as {@code weight} parts until {@link
+   * #releaseSession}.
+   */
+  synchronized RemoteSession acquireSession(int weight) throws InterruptedException {
+    long lastAvailableNanos = System.nanoTime();
+    while (true) {
+      checkUsable();
+      List<RemoteSession> sessions =
+          partCounts.keySet().stream().filter(RemoteSession::acceptsParts).toList();
+      RemoteSession leastLoaded =
+          sessions.stream().min(Comparator.comparingInt(this::getPartCount)).orElse(null);
+      if (leastLoaded == null || getPartCount(leastLoaded) >= BUSY_PART_COUNT) {
+        startOpening(sessions);
+      }
+      if (leastLoaded != null) {
+        lastAvailableNanos = System.nanoTime();
+        if (getPartCount(leastLoaded) < leastLoaded.getWorkerCount()
+            && getTotalPartCount() < partLimit
+            && stagingSessionCount < MAX_SESSION_COUNT) {
+          if (weight > 0 && losses.addPart(leastLoaded)) {
+            leastLoaded.markFull();
+          }
+          partCounts.merge(leastLoaded, weight, Integer::sum);
+          return leastLoaded;
+        }
+      } else if (System.nanoTime() - lastAvailableNanos > OUTAGE_TIMEOUT.toNanos()) {
+        throw new StoreException(
+            StoreException.Code.UNAVAILABLE, "no node accepts the load: " + lastFailure);
+      }
+      TimeUnit.SECONDS.timedWait(this, 1);
+    }
+  }
+
+  synchronized void releaseSession(RemoteSession session, int weight) {
+    if (partCounts.merge(session, -weight, Integer::sum) == 0 && session.isFull()) {
+      stagingSessionCount++;
+      Thread.startVirtualThread(() -> stageSession(session));
+    }
+    notifyAll();
+  }
+
+  private void stageSession(RemoteSession session) {
+    try {
+      sessionStager.accept(session);
+    } catch (RuntimeException | Error failure) {
+      cancel(StoreException.from(failure));
+    } finally {
+      synchronized (this) {
+        stagingSessionCount--;
+        if (session.getStagedData() != null) {
+          losses.recordStaged(session);
+        }
+        notifyAll();
+      }
+    }
+  }
+
+  synchronized void awaitParts() throws InterruptedException {
+    while (getTotalPartCount() > 0 || stagingSessionCount > 0) {
+      wait();
+    }
+  }
+
+  /** Returns the sessions that are staged or may still be. */
+  synchronized List<RemoteSession> listSessions() {
+    return partCounts.keySet().stream().filter(session -> !session.isLost()).toList();
+  }
+
+  synchronized void checkUsable() {
+    if (cancellation != null) {
+      throw cancellation;
+    }
+    if (losses.hasStalled()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "giving up after %d node failures without progress; the last: %s"
+              .formatted(SessionLosses.MAX_CONSECUTIVE_LOSS_COUNT, lastFailure));
+    }
+  }
+
+  private int getPartCount(RemoteSession session) {
+    return partCounts.getOrDefault(session, 0);
+  }
+
+  private int getTotalPartCount() {
+    return partCounts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /**
+   * A node that has failed is tried again only if there is no session, or sessions are staged
+   * early.
+   */
+  private void startOpening(List<RemoteSession> sessions) {
+    long now = System.nanoTime();
+    if (openingNanos.values().stream().anyMatch(start -> now - start < OPENING_DELAY.toNanos())
+        || !needsSession(
+            sessions.stream().map(RemoteSession::getProgress).toList(),
+            nodes.size(),
+            loaderCount)) {
+      return;
+    }
+    Set<LoadConnection> usedNodes =
+        sessions.stream().map(RemoteSession::getConnection).collect(Collectors.toSet());
+    ToLongFunction<LoadConnection> getNanosSinceFailure =
+        node -> failureNanos.containsKey(node) ? now - failureNanos.get(node) : Long.MAX_VALUE;
+    nodes.stream()
+        .filter(node ->
+            !usedNodes.contains(node)
+                && !openingNanos.containsKey(node)
+                && (sessions.isEmpty() || losses.stagesEarly() || !failureNanos.containsKey(node))
+                && getNanosSinceFailure.applyAsLong(node) > NODE_RETRY_DELAY.toNanos())
+        .min(Comparator.comparingLong(getNanosSinceFailure).reversed())
+        .ifPresent(node -> {
+          openingNanos.put(node, now);
+          Thread.ofPlatform().name("load-open").daemon().start(() -> openSession(node));
+        });
+  }
+
+  /**
+   * Returns whether a loader has fewer sessions than its share of the nodes, or gets under half of
+   * that share because its nodes serve other sessions.
+   */
+  static boolean needsSession(List<SessionProgress> sessions, int nodeCount, int loaderCount) {
+    double nodeShare = (double) nodeCount / loaderCount;
+    return sessions.size() < MAX_SESSION_COUNT
+        && (sessions.size() < nodeShare
+            || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()
+                < nodeShare / 2);
+  }
+
+  private void openSession(LoadConnection node) {
+    try {
+      RemoteSession session =
+          new RemoteSession(
+              node,
+              loaderId,
+              () -> loaderCount * countUnstagedSessions(),
+              this::hasConnectedNode,
+              this::recordLoss);
+      if (!addSession(session)) {
+        session.close();
+      }
+    } catch (StoreException failure) {
+      recordFailure(node, failure);
+    } finally {
+      synchronized (this) {
+        openingNanos.remove(node);
+        notifyAll();
+      }
+    }
+  }
+
+  private int countUnstagedSessions() {
+    return (int) listSessions().stream().filter(session -> session.getStagedData() == null).count();
+  }
+
+  /** While the whole cluster is unavailable, the sessions keep their parts and wait. */
+  private boolean hasConnectedNode() {
+    for (LoadConnection node : nodes) {
+      try {
+        if (node.call(LoadMethods.LIST_NODES, Empty.INSTANCE, RemoteSession.CONTROL_TIMEOUT)
+            .isReady()) {
+          return true;
+        }
+      } catch (StoreException _) {
+        // The next node may answer.
+      }
+    }
+    return false;
+  }
+
+  private synchronized boolean addSession(RemoteSession session) {
+    partCounts.put(session, 0);
+    return cancellation == null;
+  }
+
+  private synchronized void recordFailure(LoadConnection node, StoreException failure) {
+    failureNanos.put(node, System.nanoTime());
+    lastFailure = node.getUrl() + ": " + failure.getMessage();
+  }
+
+  private synchronized void recordLoss(RemoteSession session, StoreException cause) {
+    recordFailure(session.getConnection(), cause);
+    if (session.isLost() && cancellation == null) {
+      losses.recordLoss(session);
+      warningListener.accept("sending the parts of a failed node again; " + lastFailure);
+    }
+    notifyAll();
+  }
+
+  /** Closes all sessions, which ends their requests, and makes later calls throw {@code cause}. */
+  void cancel(StoreException cause) {
+    List<RemoteSession> sessions;
+    synchronized (this) {
+      if (cancellation == null) {
+        cancellation = cause;
+      }
+      sessions = List.copyOf(partCounts.keySet());
+      notifyAll();
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      sessions.forEach(session -> executor.execute(session::close));
+    }
+  }
+
+  @Override
+  public void close() {
+    cancel(new StoreException(StoreException.Code.CANCELLED, "the load has ended"));
+  }
+}

@@ -1,0 +1,168 @@
+package org.nunatak.load.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The requests of a loader to the nodes.
+ *
+ * <p>A loader opens a session on each node that it uses and sends it parts of its input. The node
+ * parses and sorts them, and later stages them. A session lives in the node's memory: after any
+ * failure the loader abandons it and sends its parts to another. The loaders of one load are a
+ * group, which meets on one node to begin the load and to publish it. Each member repeats its whole
+ * state in every {@link #SYNCHRONIZE} request, so any node can take over.
+ */
+public final class LoadMethods {
+  public static final RpcMethod<Empty, NodeList> LIST_NODES =
+      RpcMethod.of("nodes", Empty.class, NodeList.class);
+
+  /** Takes a random ID that all sessions of one loader share. */
+  public static final RpcMethod<Long, OpenedSession> OPEN_SESSION =
+      RpcMethod.of("open", Long.class, OpenedSession.class);
+
+  /** Keeps a session open. */
+  public static final RpcMethod<Poll, SessionProgress> POLL_SESSION =
+      RpcMethod.of("poll", Poll.class, SessionProgress.class);
+
+  /** The bytes of the part follow the request. */
+  public static final RpcMethod<Part, PartResult> SEND_PART =
+      RpcMethod.of("part", Part.class, PartResult.class);
+
+  /** Returns the ID of a graph name. */
+  public static final RpcMethod<GraphName, Long> INTERN_GRAPH =
+      RpcMethod.of("intern", GraphName.class, Long.class);
+
+  /** Returns the number of statements. */
+  public static final RpcMethod<GraphRetraction, Long> RETRACT_GRAPHS =
+      RpcMethod.of("retract", GraphRetraction.class, Long.class);
+
+  /** Takes the timestamp of a commit. */
+  public static final RpcMethod<Long, Long> COUNT_RETRACTIONS =
+      RpcMethod.of("count", Long.class, Long.class);
+
+  public static final RpcMethod<Long, Samples> SORT_SESSION =
+      RpcMethod.of("sort", Long.class, Samples.class);
+  public static final RpcMethod<Staging, StagedData> STAGE_SESSION =
+      RpcMethod.of("stage", Staging.class, StagedData.class);
+  public static final RpcMethod<Long, Empty> CLOSE_SESSION =
+      RpcMethod.of("close", Long.class, Empty.class);
+
+  /** Returns when the group's state changes, or after a second. */
+  public static final RpcMethod<MemberState, GroupState> SYNCHRONIZE =
+      RpcMethod.of("synchronize", MemberState.class, GroupState.class);
+
+  /**
+   * The base URLs of the nodes in joining order.
+   *
+   * @param localIndex the index of the node that answered, or -1
+   * @param voterIndexes the log voters among the nodes
+   * @param isReady whether that node is in contact with the cluster
+   */
+  public record NodeList(
+      List<String> urls, int localIndex, List<Integer> voterIndexes, boolean isReady) {}
+
+  /** A new session and the number of parts that its node processes at a time. */
+  public record OpenedSession(long sessionId, int workerCount) {}
+
+  /**
+   * {@code loadSessionCount} estimates the sessions of all loaders, which share the guaranteed
+   * rate.
+   */
+  public record Poll(long sessionId, int loadSessionCount) {}
+
+  /**
+   * The row counts of a session over all index orders, and the state of its node.
+   *
+   * @param isPartitioned whether the node has lost contact to the cluster
+   * @param nodeSessionCount the sessions of all loaders on the node
+   */
+  public record SessionProgress(
+      long sortedRowCount, long stagedRowCount, boolean isPartitioned, int nodeSessionCount) {}
+
+  public record Part(long sessionId, RdfSource source, boolean skipsInvalidLines) {}
+
+  /**
+   * The outcome of parsing a part.
+   *
+   * @param graphIds the graphs in which it has statements
+   * @param invalidLines each skipped line after a comment with its error
+   * @param warning describes other input that was ignored
+   */
+  public record PartResult(
+      long quadCount,
+      long[] graphIds,
+      long invalidLineCount,
+      byte[] invalidLines,
+      @Nullable String warning) {}
+
+  public record GraphName(String iri) {}
+
+  /** Retracts the current contents of some graphs, given in ascending order. */
+  public record GraphRetraction(long sessionId, long[] graphIds) {}
+
+  /** {@code graphIri} is null for the default graph. */
+  public record ReplacedGraph(@Nullable String graphIri, long graphId) {}
+
+  /**
+   * What a loader has found in its input, and what it replaces.
+   *
+   * @param graphIds a bounded number of the graphs in which it has statements, its target first
+   */
+  public record InputSummary(
+      long[] graphIds,
+      long statementCount,
+      long invalidLineCount,
+      @Nullable ReplacedGraph replacedGraph,
+      boolean replacesNamedGraphs) {}
+
+  public record Samples(List<KeySample> samples) {}
+
+  public record Staging(long sessionId, long loadId) {}
+
+  public record StagedData(List<Receipt> receipts, @Nullable RetractionCheck check) {}
+
+  /** One of the {@code count} loaders of the load {@code groupName}; {@code index} starts at 0. */
+  public record Membership(String groupName, int index, int count) {}
+
+  /**
+   * The progress of a loader.
+   *
+   * @param processId a random ID that distinguishes two processes with one membership
+   * @param sequenceNumber orders the states of one process, whose requests may overtake each other
+   * @param input present once all input is sorted
+   * @param samples present once the loader needs a {@code loadId}, until it has one; without {@code
+   *     input}, they ask the group not to wait for the other loaders
+   * @param loadId 0 until the group has begun the load
+   * @param stagedData present once all input is staged
+   * @param failure present if the loader has failed, which aborts the load
+   */
+  public record MemberState(
+      Membership membership,
+      long processId,
+      int sequenceNumber,
+      @Nullable InputSummary input,
+      @Nullable Samples samples,
+      long loadId,
+      @Nullable StagedData stagedData,
+      @Nullable String failure) {}
+
+  /**
+   * The progress of a group.
+   *
+   * @param loadId 0 until the ranges are prepared for staging
+   * @param timestamp the commit timestamp, or 0 until the load is published
+   */
+  public record GroupState(
+      int sortedCount, int stagedCount, long loadId, long timestamp, @Nullable Failure failure) {}
+
+  public record Failure(StoreException.Code code, String message) {}
+
+  private LoadMethods() {}
+}

@@ -1,0 +1,260 @@
+package org.nunatak.load.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.NodeFactory;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.protocol.LoadMethods.NodeList;
+import org.nunatak.load.protocol.LoadMethods.OpenedSession;
+import org.nunatak.load.protocol.RequestFrames;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.write.RetractionCounter;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+
+/** Serves the {@link LoadMethods} on one node. Thread-safe. */
+public final class LoadService implements AutoCloseable {
+  private static final int MAX_SESSION_COUNT = 256;
+  private static final int MAX_GROUP_COUNT = 1024;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+
+  /** A node counts as cut off after this fraction of the timeout without contact to the cluster. */
+  private static final int PARTITION_TIMEOUT_DIVISOR = 6;
+
+  @FunctionalInterface
+  private interface Handler<Q, R> {
+    R handle(Q request, InputStream body, String user) throws IOException, InterruptedException;
+  }
+
+  private record Binding<Q, R>(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    byte[] handle(InputStream body, String user) throws IOException, InterruptedException {
+      return method
+          .responseCodec()
+          .encode(handler.handle(RequestFrames.readRequest(body, method), body, user));
+    }
+  }
+
+  private final BulkWriters writers;
+  private final Gateway gateway;
+  private final Duration timeout;
+  private final BooleanSupplier isNodeReady;
+
+  private final GraphScanner graphScanner;
+  private final RetractionCounter retractionCounter;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("load-timer").daemon().factory());
+  private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
+  private final Map<Long, LoadSession> sessions = new ConcurrentHashMap<>();
+  private final Map<String, LoadGroup> groups = new ConcurrentHashMap<>();
+  private volatile long lastReadyNanos = System.nanoTime();
+
+  /**
+   * Starts the service; every node must have exactly one.
+   *
+   * @param timeout how long a loader may be silent before its load is aborted
+   * @param isNodeReady whether the node is in contact with the cluster
+   */
+  public LoadService(
+      BulkWriters writers,
+      GraphScanner graphScanner,
+      Duration timeout,
+      BooleanSupplier isNodeReady) {
+    this.isNodeReady = isNodeReady;
+    this.writers = writers;
+    this.graphScanner = graphScanner;
+    this.timeout = timeout;
+    gateway = writers.getGateway();
+    retractionCounter = new RetractionCounter(gateway);
+    bindMethods();
+    timer.scheduleWithFixedDelay(
+        this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void bindMethods() {
+    bind(LoadMethods.LIST_NODES, (_, _, _) -> listNodes());
+    bind(LoadMethods.OPEN_SESSION, (loaderId, _, _) -> openSession(loaderId));
+    bind(LoadMethods.POLL_SESSION, (poll, _, _) -> pollSession(poll));
+    bind(
+        LoadMethods.SEND_PART, (part, body, _) -> getSession(part.sessionId()).addPart(part, body));
+    bind(LoadMethods.INTERN_GRAPH, (graph, _, _) -> internGraphName(graph.iri()));
+    bind(
+        LoadMethods.RETRACT_GRAPHS,
+        (request, _, _) ->
+            getSession(request.sessionId()).retractGraphs(request.graphIds(), graphScanner));
+    bind(
+        LoadMethods.COUNT_RETRACTIONS,
+        (timestamp, _, _) -> retractionCounter.countRetractions(timestamp));
+    bind(LoadMethods.SORT_SESSION, (sessionId, _, _) -> getSession(sessionId).sort());
+    bind(
+        LoadMethods.STAGE_SESSION,
+        (request, _, _) -> getSession(request.sessionId()).stage(request.loadId()));
+    bind(LoadMethods.CLOSE_SESSION, (sessionId, _, _) -> closeSession(sessionId));
+    bind(
+        LoadMethods.SYNCHRONIZE,
+        (state, _, user) -> getGroup(state.membership(), user).synchronize(state));
+  }
+
+  private <Q, R> void bind(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    bindings.put(method.name(), new Binding<>(method, handler));
+  }
+
+  public Set<String> getMethodNames() {
+    return bindings.keySet();
+  }
+
+  /** Returns the encoded response to a request in the form of {@link RequestFrames}. Blocks. */
+  public byte[] handleRequest(String methodName, InputStream body, String user) throws IOException {
+    try {
+      return requireNonNull(bindings.get(methodName), methodName).handle(body, user);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted in the load request " + methodName);
+    }
+  }
+
+  public List<LoadStatus> listLoads() {
+    return sessions.values().stream().map(LoadSession::getStatus).toList();
+  }
+
+  private NodeList listNodes() {
+    List<NodeInfo> nodes =
+        gateway.getClusterState().getNodes().stream()
+            .filter(node -> node.state() != NodeInfo.State.LOST)
+            .toList();
+    return new NodeList(
+        Lists.transform(nodes, NodeInfo::httpUrl),
+        Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
+        IntStream.range(0, nodes.size())
+            .filter(index ->
+                gateway.getClusterState().getLogVoters().contains(nodes.get(index).getNodeId()))
+            .boxed()
+            .toList(),
+        isNodeReady.getAsBoolean());
+  }
+
+  private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll) {
+    LoadSession session = getSession(poll.sessionId());
+    session.setLoadSessionCount(poll.loadSessionCount());
+    return session.getProgress(isPartitioned(), sessions.size());
+  }
+
+  private boolean isPartitioned() {
+    return !isNodeReady.getAsBoolean()
+        && System.nanoTime() - lastReadyNanos > timeout.toNanos() / PARTITION_TIMEOUT_DIVISOR;
+  }
+
+  private void checkNotPartitioned() {
+    if (isPartitioned()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "the node has no contact to the cluster");
+    }
+  }
+
+  private OpenedSession openSession(long loaderId) {
+    checkNotPartitioned();
+    checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
+    long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
+    sessions.put(sessionId, new LoadSession(loaderId, writers));
+    return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
+  }
+
+  private static void checkCount(String subject, int count, int limit) {
+    if (count >= limit) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the node has reached its limit of %d %s".formatted(limit, subject));
+    }
+  }
+
+  private LoadSession getSession(long sessionId) {
+    LoadSession session = sessions.get(sessionId);
+    if (session == null) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "load session %d has expired, or the node has restarted".formatted(sessionId));
+    }
+    session.recordContact();
+    return session;
+  }
+
+  private long internGraphName(String iri) {
+    RdfSource.checkAbsolute("graph", iri);
+    TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
+    return gateway.getRetrier()
+        .retryBlocking(RetryPolicy.BULK, () -> gateway.getDictionary().internTerms(terms))[0];
+  }
+
+  private Empty closeSession(long sessionId) {
+    LoadSession session = sessions.remove(sessionId);
+    if (session != null) {
+      session.close();
+    }
+    return Empty.INSTANCE;
+  }
+
+  private LoadGroup getGroup(Membership membership, String user) {
+    checkNotPartitioned();
+    dropIdleGroups();
+    return groups.computeIfAbsent(
+        membership.groupName(),
+        _ -> {
+          checkCount("loads", groups.size(), MAX_GROUP_COUNT);
+          return new LoadGroup(gateway.getBulkCommits(), membership.count(), timeout, user);
+        });
+  }
+
+  /** A group ends before its members time out, since they may all have moved to another node. */
+  private void dropIdleGroups() {
+    groups.forEach((name, group) -> {
+      if (group.isIdleFor(timeout.dividedBy(2)) && groups.remove(name, group)) {
+        group.releaseLoad();
+      }
+    });
+  }
+
+  private void maintainState() {
+    if (isNodeReady.getAsBoolean()) {
+      lastReadyNanos = System.nanoTime();
+    }
+    dropIdleGroups();
+    groups.values().forEach(LoadGroup::keepAlive);
+    sessions.forEach((sessionId, session) -> {
+      if (session.isIdleFor(timeout)) {
+        Thread.startVirtualThread(() -> closeSession(sessionId));
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    retractionCounter.close();
+    groups.values().forEach(LoadGroup::releaseLoad);
+    List.copyOf(sessions.keySet()).forEach(this::closeSession);
+  }
+}

@@ -1,0 +1,191 @@
+package org.nunatak.load.service;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.parse.InvalidLineHandler;
+import org.nunatak.load.protocol.LoadMethods.Part;
+import org.nunatak.load.protocol.LoadMethods.PartResult;
+import org.nunatak.load.protocol.LoadMethods.Samples;
+import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.DocumentEncoder;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+
+/** The parts that one loader has sent to this node. Thread-safe. */
+final class LoadSession implements AutoCloseable {
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
+
+  private final long loaderId;
+  private final Gateway gateway;
+  private final DocumentEncoder encoder;
+  private final BulkWriter writer;
+  private final long startNanos = System.nanoTime();
+  private final LongAdder quadCount = new LongAdder();
+  private volatile long lastContactNanos = startNanos;
+  private volatile String phase = "parsing";
+  private volatile long loadId;
+
+  /** Keeps the retracted versions readable until the load is validated. */
+  private @Nullable Snapshot retractionSnapshot;
+
+  private boolean isClosed;
+
+  LoadSession(long loaderId, BulkWriters writers) {
+    this.loaderId = loaderId;
+    gateway = writers.getGateway();
+    encoder = writers.getDocumentEncoder();
+    writer = writers.createWriter();
+  }
+
+  PartResult addPart(Part part, InputStream input) {
+    LongAdder partQuadCount = new LongAdder();
+    LongSet graphIds = new LongOpenHashSet();
+    LongAdder invalidLineCount = new LongAdder();
+    ByteArrayOutputStream invalidLines = new ByteArrayOutputStream();
+    InvalidLineHandler skipLine =
+        (message, data, start, end) -> {
+          if (invalidLines.size() > MAX_INVALID_LINE_BYTES) {
+            throw new StoreException(
+                StoreException.Code.LIMIT_EXCEEDED,
+                message + "; too many lines are invalid to skip them");
+          }
+          invalidLineCount.increment();
+          invalidLines.writeBytes(
+              ("# " + message.replaceAll("[\r\n]", " ") + "\n").getBytes(StandardCharsets.UTF_8));
+          invalidLines.write(data, start, end - start);
+          invalidLines.write('\n');
+        };
+    String warning =
+        encoder.encodePart(
+            input,
+            part.source(),
+            part.skipsInvalidLines() ? skipLine : null,
+            quads -> {
+              int count = quads.length / WIDTH;
+              writer.addQuads(quads, count);
+              addGraphIds(quads, graphIds);
+              partQuadCount.add(count);
+              quadCount.add(count);
+            });
+    return new PartResult(
+        partQuadCount.sum(),
+        graphIds.toLongArray(),
+        invalidLineCount.sum(),
+        invalidLines.toByteArray(),
+        warning);
+  }
+
+  private static void addGraphIds(long[] quads, LongSet graphIds) {
+    for (int index = WIDTH - 1; index < quads.length; index += WIDTH) {
+      if (index < WIDTH || quads[index] != quads[index - WIDTH]) {
+        graphIds.add(quads[index]);
+      }
+    }
+  }
+
+  /** Returns the number of statements. All calls read the same snapshot. */
+  long retractGraphs(long[] graphIds, GraphScanner scanner) {
+    if (getBaseSnapshot() == 0) {
+      keepSnapshot(
+          Futures.await(
+              gateway
+                  .getRetrier()
+                  .retryAsync(RetryPolicy.BULK, () -> gateway.openSnapshot(SNAPSHOT_TIMEOUT))));
+    }
+    writer.markReplacement();
+    LongAdder retractedCount = new LongAdder();
+    scanner.scanGraphs(
+        graphIds,
+        getBaseSnapshot(),
+        quads -> {
+          writer.retractQuads(quads, quads.length / WIDTH);
+          retractedCount.add(quads.length / WIDTH);
+        });
+    return retractedCount.sum();
+  }
+
+  private synchronized void keepSnapshot(Snapshot snapshot) {
+    if (isClosed) {
+      snapshot.close();
+      throw new StoreException(StoreException.Code.CANCELLED, "the session is closed");
+    }
+    if (retractionSnapshot == null) {
+      retractionSnapshot = snapshot;
+    } else {
+      snapshot.close();
+    }
+  }
+
+  Samples sort() {
+    Samples samples = new Samples(writer.finishSorting());
+    phase = "sorted";
+    return samples;
+  }
+
+  StagedData stage(long stagedLoadId) {
+    loadId = stagedLoadId;
+    phase = "staging";
+    Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
+    StagedData stagedData =
+        new StagedData(writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()));
+    phase = "staged";
+    writer.close();
+    return stagedData;
+  }
+
+  private synchronized long getBaseSnapshot() {
+    return retractionSnapshot == null ? 0 : retractionSnapshot.getTimestamp();
+  }
+
+  SessionProgress getProgress(boolean isPartitioned, int nodeSessionCount) {
+    return new SessionProgress(
+        writer.getSortedRowCount(), writer.getStagedRowCount(), isPartitioned, nodeSessionCount);
+  }
+
+  LoadStatus getStatus() {
+    return new LoadStatus(
+        loadId,
+        loaderId,
+        phase,
+        quadCount.sum(),
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+  }
+
+  void setLoadSessionCount(int count) {
+    writer.setRateShare(1.0 / Math.max(1, count));
+  }
+
+  void recordContact() {
+    lastContactNanos = System.nanoTime();
+  }
+
+  boolean isIdleFor(Duration timeout) {
+    return System.nanoTime() - lastContactNanos > timeout.toNanos();
+  }
+
+  @Override
+  public synchronized void close() {
+    writer.close();
+    if (retractionSnapshot != null && !isClosed) {
+      retractionSnapshot.close();
+    }
+    isClosed = true;
+  }
+}

@@ -1,0 +1,265 @@
+package org.nunatak.load.write;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.protocol.ChangeScope;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.segment.SegmentEncoder;
+
+/**
+ * Collects any number of quads to add or retract, sorts them to disk in bounded memory, and commits
+ * them atomically. An add wins over a retraction of the same quad. Thread-safe; methods block.
+ * Closing it before the commit discards everything.
+ */
+public final class BulkWriter implements AutoCloseable {
+  /** The number of key samples per index order that pre-split the ranges. */
+  public static final int SAMPLE_COUNT = 2048;
+
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final int ROWS_PER_SAMPLE = 1024;
+
+  private final BulkWriters node;
+  private final RunFile file;
+  private final KeySampler sampler = new KeySampler();
+  private final Queue<RunFile.Run> runs = new ConcurrentLinkedQueue<>();
+  private final LongAdder sortedRowCount = new LongAdder();
+  private final LongAdder stagedRowCount = new LongAdder();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final PendingQuads adds = new PendingQuads(false);
+  private final PendingQuads retractions = new PendingQuads(true);
+  private final List<CompletableFuture<Void>> sorts = new ArrayList<>();
+  private @Nullable ChangeScope retractionScope;
+  private boolean isReplacement;
+
+  BulkWriter(BulkWriters node, RunFile file) {
+    this.node = node;
+    this.file = file;
+  }
+
+  /** Adds a copy of the first {@code quadCount} quads: subject, predicate, object and graph IDs. */
+  public void addQuads(long[] quads, int quadCount) {
+    appendQuads(adds, quads, quadCount);
+  }
+
+  /** Like {@link #addQuads}, for quads to retract. */
+  public void retractQuads(long[] quads, int quadCount) {
+    if (quadCount == 0) {
+      return;
+    }
+    synchronized (this) {
+      if (retractionScope == null) {
+        retractionScope = ChangeScope.createEmpty();
+      }
+      for (int index = 0; index < quadCount; index++) {
+        retractionScope.addQuad(quads, index * WIDTH);
+      }
+    }
+    appendQuads(retractions, quads, quadCount);
+  }
+
+  /**
+   * Promises that every retracted quad is present at the base snapshot. A quad that is also added
+   * then gets no new version.
+   */
+  public synchronized void markReplacement() {
+    isReplacement = true;
+  }
+
+  private void checkOpen() {
+    if (isClosed.get()) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the load was cancelled");
+    }
+  }
+
+  private void appendQuads(PendingQuads pending, long[] quads, int quadCount) {
+    checkOpen();
+    node.getThrottle().acquire(quadCount);
+    for (int start = 0; start < quadCount; ) {
+      int end = Math.min(quadCount, start + node.getPendingQuadLimit());
+      pending.append(Arrays.copyOfRange(quads, start * WIDTH, end * WIDTH));
+      start = end;
+    }
+  }
+
+  /**
+   * Commits everything and returns the commit timestamp.
+   *
+   * @throws StoreException {@code CONFLICT} if a retracted quad changed after {@code baseSnapshot}
+   */
+  public long commit(long baseSnapshot, @Nullable IdempotencyKey idempotencyKey, String user) {
+    return commit(baseSnapshot, idempotencyKey, user, Deadline.createUnlimited());
+  }
+
+  /**
+   * Like the other form, within {@code deadline}. If that ends the wait for the publication, the
+   * outcome is unknown; if it ends an earlier step, nothing commits.
+   */
+  public long commit(
+      long baseSnapshot, @Nullable IdempotencyKey idempotencyKey, String user, Deadline deadline) {
+    BulkCommit commit =
+        node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
+    List<Receipt> receipts;
+    try {
+      receipts = stage(Futures.await(commit.getLoadId(), deadline), deadline);
+      deadline.checkActive();
+    } catch (RuntimeException | Error failure) {
+      commit.abortLoad(StoreException.from(failure));
+      throw failure;
+    }
+    // A cancellation would claim that nothing was applied, so only the time limit still counts.
+    return Futures.await(
+        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey, user),
+        new Deadline(deadline.getRemaining()));
+  }
+
+  /** Sorts all quads so far to disk and returns their key samples. A step of {@link #commit}. */
+  public synchronized List<KeySample> finishSorting() {
+    adds.startSort();
+    retractions.startSort();
+    sorts.forEach(Futures::await);
+    sorts.clear();
+    return sampler.getSamples(SAMPLE_COUNT);
+  }
+
+  /** Stages all quads so far in an open load. A step of {@link #commit}. */
+  public List<Receipt> stage(long loadId) {
+    return stage(loadId, Deadline.createUnlimited());
+  }
+
+  private List<Receipt> stage(long loadId, Deadline deadline) {
+    finishSorting();
+    return runs.isEmpty()
+        ? List.of()
+        : new RunMerger(node, file, deadline, isClosed::get, stagedRowCount::add)
+            .stageRuns(loadId, List.copyOf(runs), sampler);
+  }
+
+  /** Returns the condition for publishing the retractions, or null if there are none. */
+  public synchronized @Nullable RetractionCheck getRetractionCheck(long baseSnapshot) {
+    return retractionScope == null
+        ? null
+        : new RetractionCheck(baseSnapshot, retractionScope, isReplacement);
+  }
+
+  /**
+   * Sets the fraction of a load, and so of its guaranteed rate, that this writer has. Initially 1.
+   */
+  public void setRateShare(double share) {
+    node.updateRateShare(this, share);
+  }
+
+  /** Returns the number of rows on disk, in all index orders. */
+  public long getSortedRowCount() {
+    return sortedRowCount.sum();
+  }
+
+  /** Returns the number of distinct rows that {@link #stage} has sent, in all index orders. */
+  public long getStagedRowCount() {
+    return stagedRowCount.sum();
+  }
+
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      node.releaseWriter(this);
+      file.close();
+    }
+  }
+
+  private void writeRun(
+      QuadSorter sorter, IndexOrder order, int firstRow, int endRow, boolean isRetraction) {
+    int first = order.getQuadColumn(0);
+    int second = order.getQuadColumn(1);
+    int third = order.getQuadColumn(2);
+    int fourth = order.getQuadColumn(3);
+    SegmentEncoder encoder = new SegmentEncoder();
+    for (int row = firstRow; row < endRow; row++) {
+      encoder.add(
+          sorter.getColumn(row, first),
+          sorter.getColumn(row, second),
+          sorter.getColumn(row, third),
+          sorter.getColumn(row, fourth),
+          isRetraction);
+    }
+    sortedRowCount.add(encoder.getRowCount());
+    byte[] segment = encoder.finish();
+    IntFunction<Key> getKey =
+        row ->
+            new Key(
+                sorter.getColumn(row, first),
+                sorter.getColumn(row, second),
+                sorter.getColumn(row, third),
+                sorter.getColumn(row, fourth));
+    runs.add(
+        new RunFile.Run(
+            order,
+            List.of(
+                file.appendSegment(segment, getKey.apply(firstRow), getKey.apply(endRow - 1)))));
+    List<KeySample> samples = new ArrayList<>();
+    for (int row = firstRow; row < endRow; row += ROWS_PER_SAMPLE) {
+      long byteCount =
+          (long) segment.length * Math.min(ROWS_PER_SAMPLE, endRow - row) / (endRow - firstRow);
+      samples.add(new KeySample(Keyspace.of(order), getKey.apply(row), byteCount));
+    }
+    sampler.addSamples(samples);
+  }
+
+  /** The unsorted adds or retractions, guarded by the writer. */
+  private final class PendingQuads {
+    private final boolean isRetraction;
+    private List<long[]> batches = new ArrayList<>();
+    private int quadCount;
+
+    PendingQuads(boolean isRetraction) {
+      this.isRetraction = isRetraction;
+    }
+
+    void append(long[] quads) {
+      synchronized (BulkWriter.this) {
+        checkOpen();
+        if (quadCount + quads.length / WIDTH > node.getPendingQuadLimit()) {
+          startSort();
+        }
+        batches.add(quads);
+        quadCount += quads.length / WIDTH;
+      }
+    }
+
+    /** Holds the writer's lock while all sorters are busy, which stops the producers. */
+    void startSort() {
+      // A failed sort stays in the list, so that every later call fails too.
+      sorts.removeIf(sort -> sort.isDone() && !sort.isCompletedExceptionally());
+      sorts.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(Futures::await);
+      if (quadCount > 0) {
+        List<long[]> input = batches;
+        sorts.add(
+            node.startSort(sorter ->
+                sorter.sortQuads(
+                    input,
+                    (order, firstRow, endRow) ->
+                        writeRun(sorter, order, firstRow, endRow, isRetraction))));
+        batches = new ArrayList<>();
+        quadCount = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.nunatak.load.write;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.jena.sys.JenaSystem;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.segment.SegmentEncoder;
+
+/** Creates the {@link BulkWriter}s of one node, which share its threads, memory and throttle. */
+public final class BulkWriters implements AutoCloseable {
+  static {
+    // Jena's class initializers deadlock if two threads are the first to use it.
+    JenaSystem.init();
+  }
+
+  private static final int MIN_RUN_QUAD_COUNT = 4096;
+  private static final int QUAD_BYTES = IndexOrder.COLUMN_COUNT * Long.BYTES;
+
+  /** The unsorted quads of all writers together fill at most this many runs. */
+  private static final int PENDING_RUN_COUNT = 2;
+
+  private static final int SERVING_MERGE_THREAD_COUNT = 2;
+
+  private final Gateway gateway;
+  private final Disk directory;
+  private final long memoryByteLimit;
+  private final DocumentEncoder documentEncoder;
+  private final int sorterCount;
+  private final int runQuadCount;
+  private final ExecutorService sortExecutor;
+  private final ExecutorService mergeExecutor;
+  private final Semaphore sortPermits;
+  private final ThreadLocal<QuadSorter> sorters = ThreadLocal.withInitial(QuadSorter::new);
+  private final LoadThrottle throttle = new LoadThrottle();
+  private final AtomicLong nextFileNumber = new AtomicLong();
+
+  /** The open writers. */
+  private final Map<BulkWriter, Double> rateShares = new ConcurrentHashMap<>();
+
+  /**
+   * Empties {@code scratchDirectory}, which it uses exclusively. Sorting takes two thirds of {@code
+   * memoryPool}; the rest is for parsers.
+   */
+  public BulkWriters(Gateway gateway, Disk scratchDirectory, MemoryPool memoryPool) {
+    this.gateway = gateway;
+    directory = scratchDirectory;
+    directory.listNames().forEach(directory::delete);
+    memoryByteLimit = memoryPool.getLimitBytes();
+    documentEncoder = new DocumentEncoder(gateway, throttle, memoryByteLimit / 3);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
+    long bytesPerQuad =
+        (long) sorterCount * (QuadSorter.BYTES_PER_QUAD + QUAD_BYTES)
+            + PENDING_RUN_COUNT * QUAD_BYTES;
+    runQuadCount =
+        Math.clamp(
+            memoryByteLimit * 2 / 3 / bytesPerQuad,
+            MIN_RUN_QUAD_COUNT,
+            SegmentEncoder.TARGET_ROW_COUNT);
+    sortPermits = new Semaphore(sorterCount, true);
+    sortExecutor = LoadThreads.createPool("load-sort-", sorterCount);
+    mergeExecutor = LoadThreads.createPool("load-merge-", getMergerCount());
+  }
+
+  public BulkWriter createWriter() {
+    RunFile file = new RunFile(directory, nextFileNumber.getAndIncrement() + ".runs");
+    BulkWriter writer = new BulkWriter(this, file);
+    rateShares.put(writer, 1.0);
+    updateThrottle();
+    return writer;
+  }
+
+  public LoadThrottle getThrottle() {
+    return throttle;
+  }
+
+  public Gateway getGateway() {
+    return gateway;
+  }
+
+  public DocumentEncoder getDocumentEncoder() {
+    return documentEncoder;
+  }
+
+  /** Returns the number of unsorted quads at which a writer must sort them. */
+  int getPendingQuadLimit() {
+    return Math.clamp(
+        PENDING_RUN_COUNT * runQuadCount / Math.max(1, rateShares.size()),
+        MIN_RUN_QUAD_COUNT,
+        runQuadCount);
+  }
+
+  /** Waits for an idle sorter and then runs {@code task} with it in the background. */
+  CompletableFuture<Void> startSort(Consumer<QuadSorter> task) {
+    sortPermits.acquireUninterruptibly();
+    return CompletableFuture.runAsync(() -> task.accept(sorters.get()), sortExecutor)
+        .whenComplete((_, _) -> sortPermits.release());
+  }
+
+  int getMergerCount() {
+    return Math.clamp(memoryByteLimit >> 24, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Returns the threads with which this node's replicas may merge staged segments now. */
+  public int getMergeThreadLimit() {
+    // One background thread stays free for flushes and compactions.
+    return throttle.isServingClients()
+        ? SERVING_MERGE_THREAD_COUNT
+        : SystemEnvironment.BACKGROUND_THREAD_COUNT - 1;
+  }
+
+  Executor getMergeExecutor() {
+    return mergeExecutor;
+  }
+
+  void updateRateShare(BulkWriter writer, double share) {
+    rateShares.replace(writer, share);
+    updateThrottle();
+  }
+
+  void releaseWriter(BulkWriter writer) {
+    rateShares.remove(writer);
+    updateThrottle();
+  }
+
+  private synchronized void updateThrottle() {
+    double sum = rateShares.values().stream().mapToDouble(Double::doubleValue).sum();
+    throttle.setGuaranteedShare(sum == 0 ? 1 : Math.min(1, sum));
+  }
+
+  @Override
+  public void close() {
+    documentEncoder.close();
+    sortExecutor.shutdown();
+    mergeExecutor.shutdown();
+  }
+}

@@ -1,0 +1,194 @@
+package org.nunatak.load.write;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.encode.QuadEncoder;
+import org.nunatak.load.parse.DocumentPiece;
+import org.nunatak.load.parse.InvalidLineHandler;
+import org.nunatak.load.parse.JsonLdContext;
+import org.nunatak.load.parse.RdfParser;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+
+/** Turns documents into quads of term IDs on the parser threads of a node. Thread-safe. */
+public final class DocumentEncoder {
+  /** The buffers of a worker, apart from its term cache. */
+  private static final long WORKER_BUFFER_BYTES = 4 << 20;
+
+  private static final long MIN_CACHE_BYTES = 1 << 20;
+  private static final long MAX_CACHE_BYTES = 8 << 20;
+
+  /** Enough batches for a whole part of a loader to need only one lexicon request. */
+  private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
+
+  /** A small machine in a large cluster needs this many workers to hide the lexicon's latency. */
+  private static final int MIN_WORKER_LIMIT = 16;
+
+  private static final int MAX_PIECES_PER_DOCUMENT = 8;
+
+  /** Passes batches of parsed quads to its argument. */
+  @FunctionalInterface
+  private interface BatchSource {
+    void readBatches(Consumer<TermBatch> consumer) throws IOException;
+  }
+
+  private final TermDictionary dictionary;
+  private final InternBatcher internBatcher;
+  private final int workerCount;
+  private final ExecutorService workers;
+  private final ThreadLocal<QuadEncoder> encoders;
+  private final Semaphore piecePermits;
+  private volatile List<JsonLdContext> nodeContexts = List.of();
+
+  DocumentEncoder(Gateway gateway, LoadThrottle throttle, long memoryByteLimit) {
+    dictionary = gateway.getDictionary();
+    internBatcher =
+        new InternBatcher(
+            terms ->
+                gateway
+                    .getRetrier()
+                    .retryBlocking(RetryPolicy.BULK, () -> dictionary.internTerms(terms)),
+            () -> gateway.getClusterState().getNodes().size(),
+            throttle::isServingClients);
+    // Workers wait for input and for the lexicon about half of the time.
+    workerCount =
+        Math.clamp(
+            memoryByteLimit / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
+            2,
+            Math.max(MIN_WORKER_LIMIT, 2 * Runtime.getRuntime().availableProcessors()));
+    long cacheBytes =
+        Math.clamp(
+            memoryByteLimit / workerCount - WORKER_BUFFER_BYTES, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
+    workers = LoadThreads.createPool("load-parse-", workerCount);
+    encoders =
+        ThreadLocal.withInitial(() -> new QuadEncoder(internBatcher::internTerms, cacheBytes));
+    piecePermits = new Semaphore(workerCount, true);
+  }
+
+  public void setNodeContexts(List<JsonLdContext> contexts) {
+    nodeContexts = contexts;
+  }
+
+  /** Returns {@code source} with the JSON-LD contexts of this node's settings. */
+  public RdfSource addNodeContexts(RdfSource source) {
+    return source.addContexts(nodeContexts);
+  }
+
+  public int getWorkerCount() {
+    return workerCount;
+  }
+
+  /**
+   * Reads and encodes {@code input} on one worker, which also calls the handler and the consumer.
+   * Returns a warning about ignored input, or null.
+   */
+  public @Nullable String encodePart(
+      InputStream input,
+      RdfSource source,
+      @Nullable InvalidLineHandler invalidLineHandler,
+      Consumer<long[]> consumer) {
+    AtomicReference<@Nullable String> warning = new AtomicReference<>();
+    BatchSource batches =
+        batchConsumer ->
+            warning.set(
+                RdfParser.parseDocument(
+                    input, addNodeContexts(source), batchConsumer, invalidLineHandler));
+    Futures.await(CompletableFuture.runAsync(() -> encodeBatches(batches, consumer), workers));
+    return warning.get();
+  }
+
+  /**
+   * Encodes {@code input} on several workers, and passes the quads to {@code consumer} in document
+   * order on the calling thread. A small document needs no worker.
+   */
+  public void encodeDocument(
+      InputStream input, RdfSource source, Deadline deadline, Consumer<long[]> consumer)
+      throws IOException {
+    Queue<CompletableFuture<List<long[]>>> results = new ArrayDeque<>();
+    AtomicBoolean isFirstPiece = new AtomicBoolean(true);
+    RdfParser.splitDocument(
+        input,
+        addNodeContexts(source),
+        piece -> {
+          if (isFirstPiece.getAndSet(false) || piece.isOversized()) {
+            drainResults(results, 0, deadline, consumer);
+            QuadEncoder encoder = new QuadEncoder(dictionary);
+            piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
+          } else {
+            results.add(startPiece(piece));
+            drainResults(results, MAX_PIECES_PER_DOCUMENT, deadline, consumer);
+          }
+        });
+    drainResults(results, 0, deadline, consumer);
+  }
+
+  private static void drainResults(
+      Queue<CompletableFuture<List<long[]>>> results,
+      int remainingCount,
+      Deadline deadline,
+      Consumer<long[]> consumer) {
+    while (results.size() > remainingCount) {
+      Futures.await(results.remove(), deadline).forEach(consumer);
+    }
+  }
+
+  private CompletableFuture<List<long[]>> startPiece(DocumentPiece piece) {
+    piecePermits.acquireUninterruptibly();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            List<long[]> quads = new ArrayList<>();
+            encodeBatches(piece::parsePiece, quads::add);
+            return quads;
+          } finally {
+            piecePermits.release();
+          }
+        },
+        workers);
+  }
+
+  private void encodeBatches(BatchSource source, Consumer<long[]> consumer) {
+    QuadEncoder encoder = encoders.get();
+    List<long[]> unresolvedQuads = new ArrayList<>();
+    Runnable resolveQuads =
+        () -> {
+          encoder.resolveNewTerms(unresolvedQuads);
+          unresolvedQuads.forEach(consumer);
+          unresolvedQuads.clear();
+        };
+    try {
+      source.readBatches(batch -> {
+        unresolvedQuads.add(encoder.encodeKnownTerms(batch));
+        if (encoder.hasNewTerms(internBatcher.getTargetTermCount())
+            || unresolvedQuads.size() == MAX_UNRESOLVED_BATCH_COUNT) {
+          resolveQuads.run();
+        }
+      });
+    } catch (IOException failure) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "cannot read the document: " + failure.getMessage());
+    }
+    resolveQuads.run();
+  }
+
+  void close() {
+    workers.shutdown();
+  }
+}

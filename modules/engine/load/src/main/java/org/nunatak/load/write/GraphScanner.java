@@ -1,0 +1,141 @@
+package org.nunatak.load.write;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.RangeMap;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.Span;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.StatementCursor;
+
+/** Reads all statements of some graphs from the cluster, a page at a time. */
+public final class GraphScanner implements AutoCloseable {
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final int PAGE_ROW_COUNT = 1 << 15;
+  private static final int REQUEST_SPAN_COUNT = 4096;
+  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The first rows of some spans as quads, and the parts of the spans that follow them. */
+  record Page(long[] quads, List<Span> remainingSpans) {}
+
+  private final Gateway gateway;
+  private final ExecutorService executor = LoadThreads.createPool("load-scan-", 2);
+  private final RangeReader.Operation<Empty, Page> pageRead;
+
+  /** Registers its read, so every node must create exactly one. */
+  public GraphScanner(Gateway gateway) {
+    this.gateway = gateway;
+    pageRead =
+        gateway
+            .getRangeReader()
+            .register(
+                RpcMethod.ofBulk("load.scanGraph", Empty.class, Page.class),
+                executor,
+                (read, spans, _) -> readPage(read, spans));
+  }
+
+  /** Passes the quads of {@code graphIds}, which ascend, to {@code consumer}. Blocks. */
+  public void scanGraphs(long[] graphIds, long snapshot, Consumer<long[]> consumer) {
+    List<Span> namedSpans = new ArrayList<>();
+    for (long graphId : graphIds) {
+      if (graphId == IndexOrder.DEFAULT_GRAPH) {
+        scanSpans(List.of(Span.ofAll(Keyspace.SPO)), snapshot, consumer);
+      } else {
+        namedSpans.add(
+            Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)));
+      }
+    }
+    scanSpans(namedSpans, snapshot, consumer);
+  }
+
+  /** Reads one range at a time, which bounds the pages in memory. */
+  private void scanSpans(List<Span> spans, long snapshot, Consumer<long[]> consumer) {
+    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
+    Map<Span, List<Span>> spansByRange = new LinkedHashMap<>();
+    for (Span span : spans) {
+      rangeMap
+          .findRanges(span)
+          .forEach(range ->
+              spansByRange
+                  .computeIfAbsent(range.span(), _ -> new ArrayList<>())
+                  .add(range.span().intersect(span)));
+    }
+    Deque<List<Span>> requests = new ArrayDeque<>();
+    spansByRange
+        .values()
+        .forEach(rangeSpans -> requests.addAll(Lists.partition(rangeSpans, REQUEST_SPAN_COUNT)));
+    while (!requests.isEmpty()) {
+      List<Span> requestedSpans = List.copyOf(requests.remove());
+      CompletableFuture<List<RangeReader.Part<Page>>> parts =
+          gateway
+              .getRetrier()
+              .retryAsync(
+                  RetryPolicy.BULK,
+                  () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
+      for (RangeReader.Part<Page> part : Futures.await(parts)) {
+        consumer.accept(part.response().quads());
+        if (!part.response().remainingSpans().isEmpty()) {
+          requests.add(part.response().remainingSpans());
+        }
+      }
+    }
+  }
+
+  /** Of the subject order, it returns only the default graph. */
+  private static Page readPage(LocalRead read, List<Span> spans) {
+    IndexOrder order = spans.getFirst().keyspace().getOrder();
+    StatementCursor cursor = read.openCursor(order);
+    long[][] columns = new long[WIDTH][PAGE_ROW_COUNT + 1];
+    Deque<Span> remainingSpans = new ArrayDeque<>(spans);
+    int rowCount = 0;
+    while (rowCount < PAGE_ROW_COUNT && !remainingSpans.isEmpty()) {
+      Span span = remainingSpans.remove();
+      cursor.seek(span.getStart().toArray(), span.getEnd().toArray());
+      rowCount += cursor.read(columns, rowCount, PAGE_ROW_COUNT + 1 - rowCount);
+      if (rowCount > PAGE_ROW_COUNT) {
+        rowCount--;
+        Key nextKey =
+            new Key(
+                columns[0][rowCount],
+                columns[1][rowCount],
+                columns[2][rowCount],
+                columns[3][rowCount]);
+        remainingSpans.addFirst(Span.of(span.keyspace(), nextKey, span.getEnd()));
+      }
+    }
+    long[] quads = new long[rowCount * WIDTH];
+    int length = 0;
+    for (int row = 0; row < rowCount; row++) {
+      for (int column = 0; column < WIDTH; column++) {
+        quads[length + order.getQuadColumn(column)] = columns[column][row];
+      }
+      if (order == IndexOrder.GSPO || quads[length + WIDTH - 1] == IndexOrder.DEFAULT_GRAPH) {
+        length += WIDTH;
+      }
+    }
+    return new Page(Arrays.copyOf(quads, length), List.copyOf(remainingSpans));
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}

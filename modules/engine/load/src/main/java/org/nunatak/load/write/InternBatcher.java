@@ -1,0 +1,125 @@
+package org.nunatak.load.write;
+
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Futures;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+
+/**
+ * Combines the new terms of concurrent workers. A request to the lexicon sends messages to every
+ * node, so its size must grow with the cluster. Thread-safe.
+ */
+final class InternBatcher {
+  private static final int TERMS_PER_NODE = 1000;
+  private static final int MAX_TERM_COUNT = 100_000;
+  private static final int MAX_BYTE_COUNT = 8 << 20;
+
+  /** A batch that is not full starts only while fewer than this many run. */
+  private static final int MIN_CONCURRENCY = 2;
+
+  /**
+   * The requests in flight while the node serves clients. Replicas apply the log in order, so a
+   * commit waits for all that are ahead of it.
+   */
+  private static final int SERVING_CONCURRENCY = 2;
+
+  private static final int IDLE_CONCURRENCY = 64;
+
+  private static final class Batch {
+    final TermBatchBuilder terms = new TermBatchBuilder();
+    final CompletableFuture<long[]> ids = new CompletableFuture<>();
+  }
+
+  private final Function<TermBatch, long[]> internFunction;
+  private final IntSupplier nodeCount;
+  private final Semaphore requestPermits = new Semaphore(IDLE_CONCURRENCY, true);
+  private final BooleanSupplier isServingClients;
+  private @Nullable Batch openBatch;
+  private int runningCount;
+
+  InternBatcher(
+      Function<TermBatch, long[]> internFunction,
+      IntSupplier nodeCount,
+      BooleanSupplier isServingClients) {
+    this.isServingClients = isServingClients;
+    this.internFunction = internFunction;
+    this.nodeCount = nodeCount;
+  }
+
+  /** Returns the number of terms that fills a request. */
+  int getTargetTermCount() {
+    return Math.min(MAX_TERM_COUNT, TERMS_PER_NODE * nodeCount.getAsInt());
+  }
+
+  long[] internTerms(TermBatch terms) {
+    if (isFull(terms.getCount(), terms.getStart(terms.getCount()))) {
+      return sendRequest(terms);
+    }
+    Batch batch;
+    int offset;
+    synchronized (this) {
+      batch = openBatch != null ? openBatch : new Batch();
+      openBatch = batch;
+      offset = batch.terms.getCount();
+      for (int index = 0; index < terms.getCount(); index++) {
+        batch.terms.addTerm(terms, index);
+      }
+      if (isFull(batch.terms.getCount(), batch.terms.getSizeInBytes())) {
+        openBatch = null;
+        notifyAll();
+      }
+    }
+    if (offset == 0) {
+      runBatch(batch);
+    }
+    return Arrays.copyOfRange(Futures.await(batch.ids), offset, offset + terms.getCount());
+  }
+
+  private long[] sendRequest(TermBatch terms) {
+    int permitCount = isServingClients.getAsBoolean() ? IDLE_CONCURRENCY / SERVING_CONCURRENCY : 1;
+    requestPermits.acquireUninterruptibly(permitCount);
+    try {
+      return internFunction.apply(terms);
+    } finally {
+      requestPermits.release(permitCount);
+    }
+  }
+
+  private boolean isFull(int termCount, int byteCount) {
+    return termCount >= getTargetTermCount() || byteCount >= MAX_BYTE_COUNT;
+  }
+
+  /** Runs on the thread that added the first term. */
+  private void runBatch(Batch batch) {
+    try {
+      awaitStart(batch);
+      TermBatch terms = batch.terms.buildView();
+      batch.ids.complete(sendRequest(terms));
+    } catch (RuntimeException | InterruptedException failure) {
+      batch.ids.completeExceptionally(failure);
+    } finally {
+      synchronized (this) {
+        runningCount--;
+        notifyAll();
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void awaitStart(Batch batch) throws InterruptedException {
+    try {
+      while (openBatch == batch && runningCount >= MIN_CONCURRENCY) {
+        wait();
+      }
+    } finally {
+      openBatch = openBatch == batch ? null : openBatch;
+      runningCount++;
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package org.nunatak.load;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.riot.out.NodeFmtLib;
+import org.apache.jena.sparql.core.Quad;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.client.LoadConnection;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.service.LoadService;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.node.LocalCluster;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+
+/** In-process nodes with a load service each, and connections that call them directly. */
+public final class TestCluster implements AutoCloseable {
+  /** Small enough for a few thousand quads to make several runs. */
+  private static final long LOAD_MEMORY_BYTES = 1 << 20;
+
+  private final LocalCluster cluster;
+  private final List<BulkWriters> writers = new ArrayList<>();
+  private final List<GraphScanner> scanners = new ArrayList<>();
+  private final List<LoadService> services = new ArrayList<>();
+  private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> partitionedNodes = ConcurrentHashMap.newKeySet();
+  private volatile BiConsumer<Integer, String> requestListener = (_, _) -> {};
+
+  public TestCluster(Path directory, int nodeCount) {
+    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount);
+    cluster.waitUntilSettled();
+    for (int index = 0; index < nodeCount; index++) {
+      int nodeIndex = index;
+      writers.add(
+          new BulkWriters(
+              cluster.getGateway(index),
+              new FileDisk(directory.resolve("scratch-" + index)),
+              new MemoryPool("loads", LOAD_MEMORY_BYTES)));
+      scanners.add(new GraphScanner(cluster.getGateway(index)));
+      services.add(
+          new LoadService(
+              writers.getLast(),
+              scanners.getLast(),
+              Duration.ofSeconds(30),
+              () -> !partitionedNodes.contains(nodeIndex)));
+    }
+  }
+
+  public BulkWriters getWriters(int index) {
+    return writers.get(index);
+  }
+
+  public GraphScanner getGraphScanner(int index) {
+    return scanners.get(index);
+  }
+
+  public LoadService getService(int index) {
+    return services.get(index);
+  }
+
+  /** Calls {@code listener} with the node index and method name after each handled request. */
+  public void setRequestListener(BiConsumer<Integer, String> listener) {
+    requestListener = listener;
+  }
+
+  public void stopNode(int index) {
+    if (stoppedNodes.add(index)) {
+      cluster.stopNode(index);
+    }
+  }
+
+  /** Stops the protocols of a node, which keeps answering loaders. */
+  public void partitionNode(int index) {
+    if (partitionedNodes.add(index)) {
+      cluster.stopNode(index);
+    }
+  }
+
+  public LoadConnection connect(int index) {
+    return new DirectConnection(index);
+  }
+
+  public long getSnapshot(int nodeIndex) {
+    Gateway gateway = cluster.getGateway(nodeIndex);
+    try (Snapshot snapshot =
+        gateway
+            .getRetrier()
+            .retryAsync(RetryPolicy.BULK, () -> gateway.openSnapshot(Duration.ofSeconds(30)))
+            .join()) {
+      return snapshot.getTimestamp();
+    }
+  }
+
+  /** Returns the statements of a graph as N-Triples lines without the final dot. */
+  public List<String> readGraph(int nodeIndex, String graphIri) {
+    TermDictionary dictionary = cluster.getGateway(nodeIndex).getDictionary();
+    long graphId =
+        graphIri == null
+            ? 0
+            : dictionary
+                .internTerms(TermBatch.fromNodes(List.of(NodeFactory.createURI(graphIri))))[0];
+    List<String> lines = new ArrayList<>();
+    getGraphScanner(nodeIndex)
+        .scanGraphs(
+            new long[] {graphId},
+            getSnapshot(nodeIndex),
+            quads -> {
+              for (Quad quad : ParsedQuads.toQuads(dictionary.getTerms(quads, quads.length))) {
+                lines.add(
+                    NodeFmtLib.strNodesNT(
+                        quad.getSubject(), quad.getPredicate(), quad.getObject()));
+              }
+            });
+    return lines;
+  }
+
+  @Override
+  public void close() {
+    services.forEach(LoadService::close);
+    scanners.forEach(GraphScanner::close);
+    writers.forEach(BulkWriters::close);
+    cluster.close();
+  }
+
+  private final class DirectConnection implements LoadConnection {
+    private final int index;
+
+    DirectConnection(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
+      try {
+        checkRunning();
+        if (methodName.equals(LoadMethods.LIST_NODES.name())) {
+          // In-process nodes have no URL, so their index stands for it.
+          return LoadMethods.LIST_NODES
+              .responseCodec()
+              .encode(
+                  new LoadMethods.NodeList(
+                      IntStream.range(0, services.size()).mapToObj(String::valueOf).toList(),
+                      index,
+                      List.of(),
+                      !partitionedNodes.contains(index)));
+        }
+        ByteArrayOutputStream request = new ByteArrayOutputStream();
+        body.writeBody(request);
+        byte[] response =
+            handleInterruptibly(methodName, new ByteArrayInputStream(request.toByteArray()));
+        requestListener.accept(index, methodName);
+        checkRunning();
+        return response;
+      } catch (IOException failure) {
+        throw new StoreException(StoreException.Code.UNAVAILABLE, failure.toString());
+      }
+    }
+
+    private byte[] handleInterruptibly(String methodName, InputStream body) throws IOException {
+      FutureTask<byte[]> task =
+          new FutureTask<>(() -> services.get(index).handleRequest(methodName, body, "loader"));
+      Thread.startVirtualThread(task);
+      try {
+        return task.get();
+      } catch (ExecutionException failure) {
+        throw StoreException.from(failure);
+      } catch (InterruptedException failure) {
+        throw new IOException(failure);
+      }
+    }
+
+    private void checkRunning() throws IOException {
+      if (stoppedNodes.contains(index)) {
+        throw new IOException("node " + index + " is stopped");
+      }
+    }
+
+    @Override
+    public LoadConnection connectTo(String url) {
+      return connect(Integer.parseInt(url));
+    }
+
+    @Override
+    public String getUrl() {
+      return "node " + index;
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package org.nunatak.query;
+
+import com.google.common.annotations.VisibleForTesting;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.query.access.ClusterSource;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.access.LocalSource;
+import org.nunatak.query.access.OverlaySource;
+import org.nunatak.query.access.SpanOperations;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.distributed.ExchangePacer;
+import org.nunatak.query.distributed.NodeServices;
+import org.nunatak.query.distributed.PlannedQuery;
+import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.distributed.StageServer;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.planner.Statistics;
+import org.nunatak.query.planner.TextPlanner;
+import org.nunatak.query.schedule.QueryScheduler;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.table.ArrayPool;
+import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.text.TextSearch;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.ThreadClass;
+
+/**
+ * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
+ * Every node needs one from its start. Failures are thrown as {@link StoreException}.
+ */
+public final class QueryEngine implements AutoCloseable {
+  private static final long SPILL_BYTE_LIMIT = 16L << 30;
+
+  private final Gateway gateway;
+  private final MemoryLimits memoryLimits;
+  private final ArrayPool arrayPool;
+  private final QueryScheduler scheduler;
+
+  private final ExecutorService bulkReadExecutor;
+  private final SpanOperations spanOperations;
+  private final Statistics statistics = new Statistics();
+  private final StageCoordinator coordinator;
+  private final StageServer stageServer;
+  private final TextSearch textSearch;
+  private volatile BiFunction<Snapshot, Deadline, QueryTerms> termsFactory;
+
+  /** Creates an engine whose queries each hold at most half of {@code pool}. */
+  public QueryEngine(Gateway gateway, MemoryPool pool, Path spillDirectory) {
+    this(
+        gateway,
+        new MemoryLimits(pool, pool.getLimitBytes() / 2, SPILL_BYTE_LIMIT, spillDirectory));
+  }
+
+  public QueryEngine(Gateway gateway, MemoryLimits memoryLimits) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    this.gateway = gateway;
+    this.memoryLimits = memoryLimits;
+    this.arrayPool = new ArrayPool(memoryLimits.pool().getLimitBytes() / 4);
+    this.scheduler =
+        new QueryScheduler(
+            coreCount, memoryLimits.pool().getLimitBytes(), this::countColocatedNodes);
+    this.bulkReadExecutor =
+        Executors.newFixedThreadPool(
+            Math.max(1, coreCount / 2), ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
+    this.spanOperations = new SpanOperations(gateway, bulkReadExecutor);
+    this.termsFactory =
+        (snapshot, deadline) ->
+            new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
+    ExchangePacer pacer = new ExchangePacer(scheduler::isServingShortQueries, System::nanoTime);
+    this.textSearch = new TextSearch(gateway, memoryLimits.spillDirectory());
+    this.coordinator = new StageCoordinator(gateway, pacer);
+    this.stageServer =
+        new StageServer(
+            new NodeServices(
+                gateway,
+                scheduler,
+                pacer,
+                coordinator,
+                this::createMemory,
+                (read, copyRead, deadline) -> openSource(read, copyRead, null, deadline),
+                (snapshot, deadline) -> termsFactory.apply(snapshot, deadline)));
+  }
+
+  /** Returns the coordinator of the stages that this node's queries run on other nodes. */
+  public StageCoordinator getCoordinator() {
+    return coordinator;
+  }
+
+  public TextSearch getTextSearch() {
+    return textSearch;
+  }
+
+  /** Sets the source of the dictionaries with which stages of other nodes' queries run. */
+  public void setTermsFactory(BiFunction<Snapshot, Deadline, QueryTerms> factory) {
+    termsFactory = factory;
+  }
+
+  /**
+   * Prepares unoptimized SPARQL algebra. Each of {@code parameters} stands for a constant wherever
+   * it occurs, except inside a property path or SERVICE.
+   */
+  public PreparedQuery prepareQuery(Op op, List<Var> resultVariables, List<Var> parameters) {
+    return new PreparedQuery(
+        new QueryAlgebra(op, resultVariables, parameters),
+        statistics,
+        memoryLimits.heapByteLimit());
+  }
+
+  /** Runs a query to its end. A long one calls {@code sink} on other threads. */
+  public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
+    try (RunningQuery running = admitQuery(request);
+        QueryMemory memory = createMemory()) {
+      new PlanRun(coordinator, scheduler, planQuery(query, request), request, running, memory)
+          .runPlan(sink);
+    }
+  }
+
+  /** Returns the plan that {@link #executeQuery} would use, with estimated row counts. */
+  public String explainQuery(PreparedQuery query, QueryRequest request) {
+    PlannedQuery planned = planQuery(query, request);
+    return new PlanFormatter(query.getQuery().symbols(), planned.bindings(), null, Map.of())
+        .formatPlan(planned.plan(), coordinator.planStages(planned).fragments());
+  }
+
+  /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
+  public String analyzeQuery(PreparedQuery query, QueryRequest request) {
+    try (RunningQuery running = admitQuery(request);
+        QueryMemory memory = createMemory()) {
+      PlannedQuery planned = planQuery(query, request);
+      long planningNanos = running.getElapsedNanos();
+      long[] rowCount = {0};
+      String steps =
+          new PlanRun(coordinator, scheduler, planned, request, running, memory)
+              .analyzePlan((_, count) -> {
+                rowCount[0] += count;
+                return true;
+              });
+      long messageCount =
+          planned.bindings().source() instanceof ClusterSource source
+              ? source.getMessageCount()
+              : 0L;
+      return steps
+          + String.format(
+              Locale.ROOT,
+              "Result rows %d, planning %.3f ms, execution %.3f ms, messages %d, spilled bytes %d\n",
+              rowCount[0],
+              planningNanos / 1e6,
+              (running.getElapsedNanos() - planningNanos) / 1e6,
+              messageCount,
+              memory.getPeakSpillByteCount());
+    }
+  }
+
+  @VisibleForTesting
+  public Statistics getStatistics() {
+    return statistics;
+  }
+
+  @VisibleForTesting
+  int getRunningQueryCount() {
+    return scheduler.getQueryCount();
+  }
+
+  private int countColocatedNodes() {
+    return gateway.getClusterState().countColocatedNodes(gateway.getNodeId());
+  }
+
+  private RunningQuery admitQuery(QueryRequest request) {
+    Deadline deadline = request.terms().getDeadline();
+    deadline.checkActive();
+    return scheduler.admitQuery(deadline);
+  }
+
+  /** Returns an account in the query memory of this node. The caller closes it. */
+  public QueryMemory createMemory() {
+    return new QueryMemory(memoryLimits, arrayPool);
+  }
+
+  private StatementSource openSource(
+      LocalRead read,
+      @Nullable LocalRead copyRead,
+      @Nullable ReadCopies copies,
+      Deadline deadline) {
+    return read.getServedSpans().isComplete()
+        ? new LocalSource(read)
+        : new ClusterSource(
+            spanOperations,
+            read,
+            copyRead,
+            copies,
+            gateway.getClusterState().getRangeMap(),
+            deadline);
+  }
+
+  private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
+    Bindings bindings = bindRequest(query, request);
+    PlannedQuery planned = planQuery(query, bindings, bindings.source().isLocal());
+    // The terms that a transaction has added may be newer than its snapshot.
+    if (request.addedQuads().length == 0
+        && TextPlanner.findCandidates(
+            planned.plan(),
+            query.getPlans(),
+            bindings,
+            textSearch,
+            request.snapshot().getTimestamp())) {
+      planned = planQuery(query, bindings, bindings.source().isLocal());
+    }
+    if (!coordinator.needsPartitionedPlan(planned.plan())) {
+      return planned;
+    }
+    PlannedQuery partitioned = planQuery(query, bindings, false);
+    return coordinator.planStages(partitioned).fragments().isEmpty() ? planned : partitioned;
+  }
+
+  private PlannedQuery planQuery(PreparedQuery query, Bindings bindings, boolean isLocal) {
+    return new PlannedQuery(
+        query.getAlgebra(),
+        query.getQuery(),
+        query.getPlans().getPlan(bindings, isLocal, this::createMemory),
+        bindings);
+  }
+
+  private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
+    StatementSource source =
+        openSource(
+            request.snapshot().getLocalRead(),
+            request.snapshot().getCopyRead(),
+            gateway.getReadCopies(),
+            request.terms().getDeadline());
+    if (request.addedQuads().length + request.retractedQuads().length > 0) {
+      source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
+    }
+    return new Bindings(
+        source,
+        request.terms(),
+        query.resolveConstants(request.parameterIds(), request.terms()),
+        GraphSet.of(request.dataset().defaultGraphs(), true),
+        GraphSet.of(request.dataset().namedGraphs(), false),
+        new HashMap<>());
+  }
+
+  /** Cancels the running queries and stops the engine's threads. */
+  @Override
+  public void close() {
+    stageServer.close();
+    scheduler.close();
+    textSearch.close();
+    spanOperations.close();
+
+    bulkReadExecutor.shutdown();
+  }
+}

@@ -1,0 +1,286 @@
+package org.nunatak.query.distributed;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.access.OverlaySource;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.exchange.StageInput;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.PlanPart;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.planner.Plan;
+import org.nunatak.query.stage.ClusterShape;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.StagePlanner;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+
+/** Runs the fragments of this node's queries on the cluster. Thread-safe. */
+public final class StageCoordinator {
+
+  private static final int MAX_PLAN_COUNT = 1024;
+
+  /** About 40 ms on four cores, which is what the rounds of stages on partitioned data take. */
+  private static final double MIN_PARTITIONED_PLAN_NANOS = 160e6;
+
+  /** The same for stages on read copies, which usually take one round. */
+  private static final double MIN_SLICED_PLAN_NANOS = 40e6;
+
+  /** A run whose stages processed fewer rows did not need them. */
+  private static final long MIN_STAGED_ROW_COUNT = 200_000;
+
+  /** How the last run of a plan differed from its estimates. */
+  private enum ObservedSize {
+    SMALL,
+    OVERRUN
+  }
+
+  /** The fragments that ran on the cluster, and a report for each of their exchanges. */
+  public record StagedRun(List<Fragment> fragments, Map<Step, StageReport> reports) {
+    public static final StagedRun NONE = new StagedRun(List.of(), Map.of());
+  }
+
+  private final Gateway gateway;
+  private final FragmentRunner runner;
+  private final ScanSamples samples = new ScanSamples();
+  private final Cache<Plan, StagedPlan> ownerPlans = createPlanCache();
+  private final Cache<Plan, StagedPlan> slicedPlans = createPlanCache();
+  private final Map<Plan, ObservedSize> sizesByPlan = new MapMaker().weakKeys().makeMap();
+  private final LongAdder finishedFragmentCount = new LongAdder();
+
+  private volatile DistributionMode mode = DistributionMode.AUTO;
+
+  public StageCoordinator(Gateway gateway, ExchangePacer pacer) {
+    this.gateway = gateway;
+    this.runner = new FragmentRunner(gateway, pacer, samples);
+  }
+
+  private static Cache<Plan, StagedPlan> createPlanCache() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .weakKeys()
+        .maximumSize(MAX_PLAN_COUNT)
+        .build();
+  }
+
+  FragmentRunner getRunner() {
+    return runner;
+  }
+
+  /** Returns whether so many nodes were last known to have all statements that stages use those. */
+  public boolean hasCopyHolders() {
+    return runner.getDirectory().hasRequiredHolders();
+  }
+
+  public void setMode(DistributionMode mode) {
+    this.mode = mode;
+    ownerPlans.invalidateAll();
+    slicedPlans.invalidateAll();
+  }
+
+  /** Returns the number of fragments that have run on the cluster. */
+  public long getFinishedFragmentCount() {
+    return finishedFragmentCount.sum();
+  }
+
+  /** Returns the number of attempts that had to be repeated, on the cluster or on this node. */
+  public long getFailedAttemptCount() {
+    return runner.getFailedAttemptCount();
+  }
+
+  /** Returns how many of the failed attempts ended because a node answered no probe in time. */
+  public long getSilenceFailureCount() {
+    return runner.getSilenceFailureCount();
+  }
+
+  /**
+   * Records that a run of the plan of {@code planned} far exceeded its estimates, and returns
+   * whether the plan now has stages. It keeps them until a run proves small.
+   */
+  public boolean recordOverrun(PlannedQuery planned) {
+    if (runner.isFullyReplicated()) {
+      return false;
+    }
+    if (!sizesByPlan.remove(planned.plan(), ObservedSize.SMALL)
+        || planStages(planned).fragments().isEmpty()) {
+      sizesByPlan.put(planned.plan(), ObservedSize.OVERRUN);
+    }
+    return !planStages(planned).fragments().isEmpty();
+  }
+
+  /** Lets the estimates decide again for a plan that has returned rows from a large run. */
+  public void recordLargeRun(Plan plan) {
+    sizesByPlan.remove(plan, ObservedSize.SMALL);
+  }
+
+  /**
+   * Returns whether {@code plan}, which is for a node that has all statements, is so costly that it
+   * should be planned again in a join order that suits stages.
+   */
+  public boolean needsPartitionedPlan(Plan plan) {
+    return plan.inputs().isLocal()
+        && plan.cost() >= MIN_SLICED_PLAN_NANOS
+        && mode != DistributionMode.NEVER
+        && !runner.isFullyReplicated()
+        && (plan.cost() >= MIN_PARTITIONED_PLAN_NANOS
+            || runner.refreshDirectory().hasRequiredHolders());
+  }
+
+  private boolean isCandidate(Plan plan) {
+    return StagePlanner.isCandidate(plan)
+        && (!plan.inputs().isLocal() || runner.isFullyReplicated());
+  }
+
+  /** Further processes on one machine add no cores. */
+  private static boolean isOnOneMachine(List<NodeInfo> nodes) {
+    return nodes.stream().map(node -> node.peer().host()).distinct().count() == 1;
+  }
+
+  /** Returns the fragments of the plan that should run on the cluster, which may be none. */
+  public StagedPlan planStages(PlannedQuery planned) {
+    Plan plan = planned.plan();
+    boolean isForced = mode == DistributionMode.ALWAYS;
+    ObservedSize size = sizesByPlan.get(plan);
+    boolean isOverrun = size == ObservedSize.OVERRUN;
+    if (mode == DistributionMode.NEVER
+        || plan.size().isOversized()
+        || !(isForced || isOverrun || (size == null && isCandidate(plan)))
+        || planned.bindings().source() instanceof OverlaySource) {
+      return StagedPlan.NONE;
+    }
+    List<NodeInfo> nodes = gateway.getClusterState().getNodes();
+    if (!isForced && planned.bindings().source().isLocal() && isOnOneMachine(nodes)) {
+      return StagedPlan.NONE;
+    }
+    ClusterShape.Basis basis =
+        isForced
+            ? ClusterShape.Basis.FORCED
+            : isOverrun ? ClusterShape.Basis.OVERRUN : ClusterShape.Basis.ESTIMATES;
+    if (runner.isFullyReplicated()) {
+      return getStagedPlan(planned, basis, true);
+    }
+    if ((isForced || isOverrun || plan.cost() >= MIN_SLICED_PLAN_NANOS)
+        && runner.refreshDirectory().hasRequiredHolders()) {
+      StagedPlan sliced = getStagedPlan(planned, basis, true);
+      if (!sliced.fragments().isEmpty() || planned.bindings().source().isLocal()) {
+        return sliced;
+      }
+    }
+    return getStagedPlan(planned, basis, false);
+  }
+
+  private StagedPlan getStagedPlan(
+      PlannedQuery planned, ClusterShape.Basis basis, boolean isFullyReplicated) {
+    Plan plan = planned.plan();
+    LogicalQuery query = planned.query();
+    int nodeCount = gateway.getClusterState().getNodes().size();
+    ClusterShape shape =
+        new ClusterShape(
+            isFullyReplicated
+                ? Math.min(nodeCount, FragmentRunner.MAX_SLICE_NODE_COUNT)
+                : nodeCount,
+            samples.getStatementCount(planned.bindings().source()),
+            isFullyReplicated,
+            basis);
+    Cache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
+    StagedPlan staged = stagedPlans.getIfPresent(plan);
+    if (staged == null || !staged.shape().equals(shape)) {
+      List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
+      PlanDescription description =
+          fragments.isEmpty()
+              ? null
+              : PlanDescription.describePlan(planned.algebra(), query, plan, shape, fragments);
+      staged =
+          new StagedPlan(
+              description == null ? List.of() : fragments,
+              query.symbols().getSlotCount(),
+              plan.batchRowLimit(),
+              shape,
+              description == null ? new byte[0] : PlanDescription.CODEC.encode(description));
+      stagedPlans.put(plan, staged);
+    }
+    return staged;
+  }
+
+  /**
+   * Runs the fragments {@code plan} of {@code planned} and makes {@code execution} continue from
+   * their rows. If they fail on read copies, they run on the owners. A fragment that fails there
+   * too runs as it would without stages.
+   */
+  public StagedRun runFragments(
+      PlannedQuery planned, StagedPlan plan, long snapshot, Execution execution) {
+    List<Fragment> finished = new ArrayList<>();
+    Map<Step, StageReport> reports = new HashMap<>();
+    for (int index = 0; index < plan.fragments().size(); index++) {
+      Fragment fragment = plan.fragments().get(index);
+      SessionContext context = createContext(plan, index, snapshot, execution);
+      FragmentRunner.Result result;
+      try {
+        result = runner.runFragment(plan, context, execution, execution.getMemory());
+      } catch (StoreException _) {
+        execution.getTerms().getDeadline().checkActive();
+        if (finished.isEmpty() && plan.shape().isFullyReplicated() && !runner.isFullyReplicated()) {
+          StagedPlan onOwners = getStagedPlan(planned, plan.shape().basis(), false);
+          return runFragments(planned, onOwners, snapshot, execution);
+        }
+        continue;
+      }
+      BlockBuffer rows = result.rows();
+      StageInput input = new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0));
+      fragment.stages().getLast().output().setInput(execution, input);
+      finishedFragmentCount.increment();
+      finished.add(fragment);
+      reports.putAll(result.reports());
+    }
+    if (!reports.isEmpty()
+        && reports.values().stream().mapToLong(StageReport::processedRowCount).sum()
+            < MIN_STAGED_ROW_COUNT
+        && !runner.isFullyReplicated()) {
+      sizesByPlan.put(planned.plan(), ObservedSize.SMALL);
+    }
+    Map<Step, Pipeline> substitutes =
+        finished.stream().collect(Collectors.toMap(Fragment::replacedStep, Fragment::remainder));
+    execution.setPlanPart(new PlanPart(substitutes, Map.of(), Map.of(), Set.of(), false));
+    return new StagedRun(finished, reports);
+  }
+
+  /** Each attempt sets its own session ID. */
+  private static SessionContext createContext(
+      StagedPlan plan, int fragmentIndex, long snapshot, Execution execution) {
+    Bindings bindings = execution.getBindings();
+    return new SessionContext(
+        0,
+        plan.description(),
+        fragmentIndex,
+        snapshot,
+        bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
+        decodeGraphs(bindings.terms(), bindings.defaultGraphs()),
+        decodeGraphs(bindings.terms(), bindings.namedGraphs()),
+        bindings.textCandidates(),
+        execution.getProfile() != null,
+        false);
+  }
+
+  private static @Nullable TermBatch decodeGraphs(QueryTerms terms, GraphSet graphs) {
+    long[] ids = graphs.graphIds();
+    return ids == null ? null : terms.getTerms(ids, ids.length);
+  }
+}

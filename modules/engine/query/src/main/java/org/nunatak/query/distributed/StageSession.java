@@ -1,0 +1,296 @@
+package org.nunatak.query.distributed;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.distributed.StageMessages.TaskId;
+import org.nunatak.query.distributed.StageMessages.TaskInput;
+import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.exchange.StageInput;
+import org.nunatak.query.exchange.StageOutput;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.PlanPart;
+import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.stage.Stage;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.term.TermBatch;
+
+/** One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe. */
+final class StageSession implements SessionTable.Session {
+  private final NodeServices services;
+  private final Executor taskThreads;
+  private final BiFunction<byte[], Deadline, StagedPlan> planFactory;
+  private final Deadline deadline;
+  private final QueryMemory outputMemory;
+  private final Map<TaskId, List<BlockBuffer>> outputsByTask = new HashMap<>();
+
+  /** Held while the first task opens the snapshot, which network threads must not wait for. */
+  private final Object snapshotLock = new Object();
+
+  private volatile @Nullable Snapshot snapshot;
+  private int userCount = 1;
+  private boolean isClosed;
+
+  /** {@code planFactory} derives the plan of an encoded {@link PlanDescription}. */
+  StageSession(
+      NodeServices services,
+      Executor taskThreads,
+      BiFunction<byte[], Deadline, StagedPlan> planFactory,
+      Duration timeout) {
+    this.services = services;
+    this.taskThreads = taskThreads;
+    this.planFactory = planFactory;
+    this.deadline = new Deadline(timeout);
+    this.outputMemory = services.memoryFactory().get();
+  }
+
+  /** Coordinating is little work but must react at once, so it has the priority of a request. */
+  @Override
+  public CompletableFuture<TaskResult> startTask(TaskRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> runTask(request),
+        request.context().isDelegated() ? Thread::startVirtualThread : taskThreads);
+  }
+
+  private TaskResult runTask(TaskRequest request) {
+    SessionContext context = request.context();
+    StagedPlan plan = planFactory.apply(context.plan(), deadline);
+    addUser();
+    try (RunningQuery query = services.scheduler().admitQuery(deadline);
+        QueryMemory memory = services.memoryFactory().get()) {
+      query.markLong();
+      releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageIndex()));
+      Execution execution =
+          new Execution(
+              openBindings(context, plan.shape().isFullyReplicated() && !context.isDelegated()),
+              plan.slotCount(),
+              plan.batchRowLimit(),
+              query,
+              memory,
+              (_, _, _) -> {
+                throw new IllegalStateException("a stage must not call a SERVICE");
+              },
+              context.isProfiled() ? new Profile() : null);
+      return context.isDelegated()
+          ? coordinateFragment(plan, request, execution, query)
+          : runStage(plan, request, execution, query);
+    } finally {
+      removeUser();
+    }
+  }
+
+  private TaskResult coordinateFragment(
+      StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
+    FragmentRunner.Result result =
+        services
+            .coordinator()
+            .getRunner()
+            .runFragment(plan, request.context(), execution, outputMemory);
+    return publishOutput(
+        request,
+        List.of(result.rows()),
+        Buffers.NO_LONGS,
+        query.getElapsedNanos(),
+        result.reports().values().stream().mapToLong(StageReport::processedRowCount).sum());
+  }
+
+  private TaskResult runStage(
+      StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
+    List<Stage> stages = plan.fragments().get(request.context().fragmentIndex()).stages();
+    Stage stage = stages.get(request.taskId().stageIndex());
+    if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
+      query.markRemote();
+    }
+    assignInput(execution, stage, request);
+    StageOutput output =
+        new StageOutput(
+            outputMemory,
+            stage.output().getFormat(),
+            stage.output().getExchange().slot(),
+            request.outputRouting(),
+            stage.rowLimit());
+    PipelineRun.runPipeline(
+        stage.output().getProducer(),
+        execution.createUnitBatch(),
+        new Worker(execution),
+        stage.rowLimit(),
+        output::createWriter);
+    output.flushWriters();
+    return publishOutput(
+        request,
+        output.getBuffers(),
+        listStepTotals(stage, execution.getProfile()),
+        query.getElapsedNanos(),
+        query.getProcessedRowCount());
+  }
+
+  @Override
+  public long[] readPage(PageRequest request, int pageWordCount) {
+    List<BlockBuffer> buffers;
+    synchronized (this) {
+      buffers = outputsByTask.get(request.taskId());
+    }
+    return buffers == null
+        ? Buffers.NO_LONGS
+        : buffers.get(request.destination()).readPage(request.offset(), pageWordCount);
+  }
+
+  @Override
+  public synchronized void closeSession() {
+    if (!isClosed) {
+      isClosed = true;
+      deadline.cancel();
+      removeUser();
+    }
+  }
+
+  private Snapshot getSnapshot(long timestamp, boolean needsAllStatements) {
+    synchronized (snapshotLock) {
+      Snapshot opened = snapshot;
+      if (opened == null) {
+        opened =
+            needsAllStatements
+                ? StageSnapshots.openCompleteSnapshot(services, timestamp, deadline)
+                : StageSnapshots.openSnapshot(services, timestamp, deadline);
+        snapshot = opened;
+      }
+      return opened;
+    }
+  }
+
+  private Bindings openBindings(SessionContext context, boolean needsAllStatements) {
+    Snapshot opened = getSnapshot(context.snapshot(), needsAllStatements);
+    QueryTerms terms = services.termsFactory().apply(opened, deadline);
+    return new Bindings(
+        StageSnapshots.openSource(services, opened, deadline),
+        terms,
+        terms.resolveTerms(context.constants()),
+        resolveGraphs(terms, context.defaultGraphs(), true),
+        resolveGraphs(terms, context.namedGraphs(), false),
+        context.textCandidates());
+  }
+
+  private static GraphSet resolveGraphs(
+      QueryTerms terms, @Nullable TermBatch names, boolean includesDefaultGraph) {
+    return GraphSet.of(names == null ? null : terms.resolveTerms(names), includesDefaultGraph);
+  }
+
+  private void assignInput(Execution execution, Stage stage, TaskRequest request) {
+    IdentityHashMap<Step, ScanKeys> scanKeys = new IdentityHashMap<>();
+    for (int i = 0; i < stage.scans().size(); i++) {
+      scanKeys.put(stage.scans().get(i).step(), request.scanKeys().get(i));
+    }
+    execution.setPlanPart(
+        new PlanPart(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups(), true));
+    execution.enableParallelism();
+    List<ExchangeStep> exchanges = stage.listInputs();
+    for (int i = 0; i < exchanges.size(); i++) {
+      TaskInput input = request.inputs().get(i);
+      PageFetcher pages =
+          new PageFetcher(
+              services.gateway().getTransport(),
+              execution.getMemory(),
+              input,
+              services.pacer().getPageWordCount(),
+              deadline::checkActive);
+      // A scan may have no row on this node, and then never reads a broadcast table.
+      if (stage.source() != null
+          || !(exchanges.get(i).getExchange() instanceof Exchange.Broadcast)) {
+        pages.requestPages();
+      }
+      exchanges
+          .get(i)
+          .setInput(
+              execution,
+              new StageInput(
+                  pages,
+                  input.rowCount(),
+                  i == 0 && stage.source() != null
+                      ? request.inputRouting()
+                      : Routing.fromNodes(0)));
+    }
+  }
+
+  private synchronized void releaseOutputs(Predicate<TaskId> isReleased) {
+    Map<TaskId, List<BlockBuffer>> released = Maps.filterKeys(outputsByTask, isReleased::test);
+    released.values().forEach(buffers -> buffers.forEach(BlockBuffer::close));
+    released.clear();
+  }
+
+  private static long[] listStepTotals(Stage stage, @Nullable Profile profile) {
+    return profile == null
+        ? Buffers.NO_LONGS
+        : stage.listSteps().stream()
+            .map(profile::getCounters)
+            .flatMapToLong(
+                counters -> LongStream.of(counters.getOutputRowCount(), counters.getNanos()))
+            .toArray();
+  }
+
+  private TaskResult publishOutput(
+      TaskRequest request,
+      List<BlockBuffer> buffers,
+      long[] stepTotals,
+      long elapsedNanos,
+      long processedRowCount) {
+    int wordLimit = request.inlineWordLimit();
+    long[] wordCounts = buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray();
+    TaskResult result =
+        new TaskResult(
+            buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
+            wordCounts,
+            Arrays.stream(wordCounts).sum() <= wordLimit
+                ? buffers.stream().map(buffer -> buffer.readPage(0, wordLimit)).toList()
+                : List.of(),
+            stepTotals,
+            elapsedNanos,
+            processedRowCount);
+    synchronized (this) {
+      outputsByTask.put(request.taskId(), buffers);
+    }
+    return result;
+  }
+
+  private synchronized void addUser() {
+    deadline.checkActive();
+    userCount++;
+  }
+
+  private synchronized void removeUser() {
+    if (--userCount == 0) {
+      // A closed buffer returns no blocks, so a late reader never sees memory that has been reused.
+      releaseOutputs(_ -> true);
+      outputMemory.close();
+      Optional.ofNullable(snapshot).ifPresent(Snapshot::close);
+    }
+  }
+}

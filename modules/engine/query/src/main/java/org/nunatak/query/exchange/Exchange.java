@@ -1,0 +1,42 @@
+package org.nunatak.query.exchange;
+
+import java.util.List;
+import org.nunatak.query.table.Batch;
+import org.nunatak.storage.key.IndexOrder;
+
+/** How the output of a stage is divided among the nodes of the next. */
+public sealed interface Exchange {
+  /** Returns the slot whose value decides where a row goes; an unbound one if none does. */
+  default int slot() {
+    return Batch.ROW_NUMBER_SLOT;
+  }
+
+  /** All rows go to the node that received the query. */
+  record Gather() implements Exchange {}
+
+  /** Every node of the next stage gets all rows. */
+  record Broadcast() implements Exchange {}
+
+  /** Rows are spread evenly, over the same nodes for all such exchanges of a fragment. */
+  record ByHash(int slot) implements Exchange {}
+
+  /**
+   * Each node gets intervals of the IDs in {@code slot}. Nodes that have all statements can start a
+   * scan in this partitioning, so that it needs no exchange.
+   */
+  record ByInterval(int slot) implements Exchange {}
+
+  /**
+   * A row goes to a replica of the keys of {@code order} that have the constants {@code
+   * prefixOperands} and then the value of {@code slot}.
+   */
+  record ByOwner(int slot, IndexOrder order, List<Integer> prefixOperands) implements Exchange {
+    public static ByOwner ofSubject(int slot) {
+      return new ByOwner(slot, IndexOrder.SPO, List.of());
+    }
+
+    public boolean isBySubject() {
+      return equals(ofSubject(slot));
+    }
+  }
+}

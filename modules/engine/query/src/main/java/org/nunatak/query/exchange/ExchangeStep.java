@@ -1,0 +1,218 @@
+package org.nunatak.query.exchange;
+
+import com.google.common.primitives.Ints;
+import java.util.function.IntFunction;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Starts a pipeline with the rows that an earlier stage sent to this node. Rows for lookups are
+ * sorted in long runs, so that each batch reads a narrow part of the index.
+ */
+public final class ExchangeStep extends Step {
+  private static final int MAX_RUN_ROW_COUNT = 1 << 18;
+  private static final int UNSORTED_RUN_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
+  private static final int SORT_ARRAY_COUNT = 2;
+
+  /** A batch of this size ends with its chunk, because the next chunk is on another replica. */
+  private static final int MIN_CHUNK_ROW_COUNT = 1024;
+
+  private final Exchange exchange;
+  private final RowFormat format;
+  private final Pipeline producer;
+
+  public ExchangeStep(Exchange exchange, RowFormat format, Pipeline producer) {
+    this.exchange = exchange;
+    this.format = format;
+    this.producer = producer;
+  }
+
+  public Exchange getExchange() {
+    return exchange;
+  }
+
+  public RowFormat getFormat() {
+    return format;
+  }
+
+  /** Returns the pipeline that runs on the sending nodes. */
+  public Pipeline getProducer() {
+    return producer;
+  }
+
+  /** Supplies the rows of this step in {@code execution}, before it starts. */
+  public void setInput(Execution execution, StageInput input) {
+    execution.getSharedValues().getValue(this, StageInput.class, () -> input);
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    return Demand.of(SlotSet.EMPTY, false);
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return switch (exchange) {
+      case Exchange.Gather _ -> "Gather";
+      case Exchange.Broadcast _ -> "Broadcast";
+      case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
+      case Exchange.ByInterval byInterval ->
+          "Exchange by interval of " + formatOperand.apply(byInterval.slot());
+      case Exchange.ByOwner byOwner ->
+          "Exchange to the %s owner of %s"
+              .formatted(byOwner.order(), formatOperand.apply(byOwner.slot()));
+    };
+  }
+
+  @Override
+  protected Operator createOperator(PipelineDriver driver, Operator next) {
+    return new Receiver(driver, next);
+  }
+
+  private final class Receiver implements Operator {
+    private final PipelineDriver driver;
+    private final Operator next;
+    private final int entryIndex;
+    private final StageInput input;
+    private final BlockCodec codec;
+    private final Batch output;
+    private final int[] slots = format.slots();
+    private final long[][] runColumns = new long[slots.length][];
+    private final long[][] outputColumns = new long[slots.length][];
+    private final RunSorter sorter = new RunSorter();
+    private final int[] rows;
+    private int runRowLimit;
+
+    Receiver(PipelineDriver driver, Operator next) {
+      Execution execution = driver.getExecution();
+      this.driver = driver;
+      this.next = next;
+      this.entryIndex = driver.addEntryPoint(this);
+      this.input =
+          execution
+              .getSharedValues()
+              .getValue(
+                  ExchangeStep.this,
+                  StageInput.class,
+                  () -> {
+                    throw new IllegalStateException("the input of an exchange was not set");
+                  });
+      this.codec = new BlockCodec(format, execution.getTerms());
+      this.output = execution.createBatch();
+      this.rows = new int[(int) Math.min(execution.getBatchRowLimit(), input.getRowCount())];
+    }
+
+    @Override
+    public boolean pushBatch(Batch unit) {
+      int threadCount =
+          Math.clamp(
+              input.getRowCount() / Batch.MAX_ROW_COUNT,
+              1,
+              Math.min(driver.getParallelism(), Runtime.getRuntime().availableProcessors()));
+      long threadRowCount = Math.ceilDiv(input.getRowCount(), threadCount);
+      int runRowCount =
+          (int) Math.ceilDiv(threadRowCount, Math.ceilDiv(threadRowCount + 1, MAX_RUN_ROW_COUNT));
+      for (int i = 0; i < threadCount; i++) {
+        driver.deferWork(
+            ExchangeStep.this,
+            entryIndex,
+            Receiver.class,
+            receiver -> receiver.pushRuns(runRowCount));
+      }
+      return true;
+    }
+
+    private boolean pushRuns(int preferredRowCount) {
+      boolean isSorted = input.getRouting().chunkBits() > 0;
+      if (runRowLimit == 0) {
+        long byteCount = (long) preferredRowCount * Long.BYTES * (slots.length + SORT_ARRAY_COUNT);
+        runRowLimit =
+            isSorted && driver.getExecution().getMemory().tryReserveBytes(byteCount)
+                ? preferredRowCount
+                : UNSORTED_RUN_ROW_COUNT;
+      }
+      for (int count = readRun(); count > 0; count = readRun()) {
+        if (!(isSorted ? pushSortedRows(count) : pushUnsortedRows(count))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private int readRun() {
+      int count = 0;
+      while (count < runRowLimit) {
+        StageInput.Block block = input.takeBlock();
+        if (block == null) {
+          break;
+        }
+        for (int column = 0; column < slots.length && count == 0; column++) {
+          runColumns[column] =
+              Buffers.ensureLength(
+                  runColumns[column],
+                  (int) Math.min(input.getRowCount(), runRowLimit + Batch.MAX_ROW_COUNT));
+        }
+        codec.decodeBlock(block.page(), block.start(), runColumns, count);
+        count += BlockCodec.getRowCount(block.page()[block.start()]);
+      }
+      driver.getWorker().addWork(count);
+      return count;
+    }
+
+    private boolean pushUnsortedRows(int count) {
+      for (int start = 0; start < count; start += rows.length) {
+        int batchRowCount = Math.min(rows.length, count - start);
+        for (int i = 0; i < batchRowCount; i++) {
+          rows[i] = start + i;
+        }
+        if (!pushRows(batchRowCount)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** A batch stays within an interval of the routing, so that it spans no key of another node. */
+    private boolean pushSortedRows(int count) {
+      long[] keys = runColumns[Ints.indexOf(slots, exchange.slot())];
+      long[] order = sorter.sortRows(keys, count);
+      Routing routing = input.getRouting();
+      for (int position = 0; position < count; ) {
+        long endKey = routing.findIntervalEnd(keys[(int) order[position]]);
+        int limit = Math.min(rows.length, count - position);
+        int batchRowCount = 0;
+        for (long key; batchRowCount < limit && (key = keys[(int) order[position]]) < endKey; ) {
+          rows[batchRowCount++] = (int) order[position++];
+          if (batchRowCount == MIN_CHUNK_ROW_COUNT) {
+            endKey = Math.min(endKey, (key | ((1L << routing.chunkBits()) - 1)) + 1);
+          }
+        }
+        if (!pushRows(batchRowCount)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** A column without a bound value is absent, as it would be in the sending pipeline. */
+    private boolean pushRows(int count) {
+      for (int column = 0; column < slots.length; column++) {
+        long[] values = Buffers.ensureLength(outputColumns[column], count);
+        outputColumns[column] = values;
+        Buffers.gatherValues(runColumns[column], rows, count, values, 0);
+        output.setColumn(
+            slots[column],
+            values[0] != 0 || Buffers.countBoundValues(values, count) > 0 ? values : null);
+      }
+      output.setRowCount(count);
+      return next.pushBatch(output);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.nunatak.query.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+
+/**
+ * Maps a term ID to one of the nodes of the next stage. Equal IDs have equal destinations, which is
+ * all that correctness needs; a node that does not store a key reads it from one that does.
+ *
+ * @param starts the first ID of each interval, from 0 on
+ * @param destinations the node indexes that share each interval
+ * @param chunkBits IDs that differ only in this many low bits stay together
+ */
+public record Routing(long[] starts, int[][] destinations, int chunkBits) {
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  /** Returns the routing that spreads all IDs over {@code nodeIndexes} by hash. */
+  public static Routing fromNodes(int... nodeIndexes) {
+    return new Routing(new long[1], new int[][] {nodeIndexes}, 0);
+  }
+
+  /** Returns a number above every node index. */
+  public int getDestinationLimit() {
+    return Arrays.stream(destinations).flatMapToInt(Arrays::stream).max().orElse(0) + 1;
+  }
+
+  /** Returns the keys whose first ID goes to {@code nodeIndex}, if each interval has one node. */
+  public List<KeyInterval> listIntervals(int nodeIndex) {
+    return IntStream.range(0, starts.length)
+        .filter(interval -> destinations[interval][0] == nodeIndex)
+        .mapToObj(interval ->
+            new KeyInterval(new Key(starts[interval], 0, 0, 0), new Key(getEnd(interval), 0, 0, 0)))
+        .toList();
+  }
+
+  void findDestinations(long[] ids, int count, int[] target) {
+    long start = 1;
+    long end = 0;
+    int[] nodes = Buffers.NO_INTS;
+    for (int row = 0; row < count; row++) {
+      long id = ids[row];
+      if (id < start || id >= end) {
+        int interval = findInterval(id);
+        start = starts[interval];
+        end = getEnd(interval);
+        nodes = destinations[interval];
+      }
+      long hash = ((id >>> chunkBits) * GOLDEN_RATIO) >>> 32;
+      target[row] = nodes[(int) ((hash * nodes.length) >>> 32)];
+    }
+  }
+
+  /** Returns the first ID after the interval of {@code id}. */
+  long findIntervalEnd(long id) {
+    return getEnd(findInterval(id));
+  }
+
+  private long getEnd(int interval) {
+    return interval + 1 < starts.length ? starts[interval + 1] : Long.MAX_VALUE;
+  }
+
+  private int findInterval(long id) {
+    int first = 0;
+    for (int length = starts.length; length > 1; length -= length / 2) {
+      first += starts[first + length / 2] <= id ? length / 2 : 0;
+    }
+    return first;
+  }
+}

@@ -1,0 +1,188 @@
+package org.nunatak.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.Batch;
+
+/**
+ * One thread's operators for a pipeline run. Every driver of a run creates the same operators in
+ * the same order, so work that one driver defers can continue at the same operator of another.
+ */
+public final class PipelineDriver {
+  private static final int MIN_FORKED_ROW_COUNT = 512;
+  private static final int MAX_MORSEL_COUNT = 2048;
+
+  /** The least estimated work, about 0.05 ms, that is worth a task of its own. */
+  private static final double MIN_TASK_NANOS = 48_000;
+
+  private final Worker worker;
+  private final int firstBatchRowCount;
+
+  /** Null in a nested pipeline, whose caller needs all output before the push returns. */
+  private final @Nullable PipelineRun run;
+
+  private final List<Object> entryPoints = new ArrayList<>();
+
+  private @Nullable LongPredicate isRowDecided;
+
+  PipelineDriver(Worker worker, int firstBatchRowCount, @Nullable PipelineRun run) {
+    this.worker = worker;
+    this.firstBatchRowCount = firstBatchRowCount;
+    this.run = run;
+  }
+
+  public Worker getWorker() {
+    return worker;
+  }
+
+  public Execution getExecution() {
+    return worker.getExecution();
+  }
+
+  public Bindings getBindings() {
+    return getExecution().getBindings();
+  }
+
+  /** Returns the size of an operator's first output batch, which is small under a LIMIT. */
+  public int getFirstBatchRowCount() {
+    return firstBatchRowCount;
+  }
+
+  /** Creates the operators of a pipeline that continues in {@code next}, in this driver. */
+  public Operator createChain(Pipeline pipeline, Operator next) {
+    Profile profile = getExecution().getProfile();
+    Operator operator = next;
+    double rowCost = 0;
+    for (Step step : getExecution().getPlanPart().getSteps(pipeline).reversed()) {
+      Operator link = new Link(operator, rowCost);
+      rowCost = step.getInputRowCost();
+      if (profile == null) {
+        operator = step.createOperator(this, link);
+      } else {
+        Profile.Counters counters = profile.getCounters(step);
+        operator = counters.measureInput(step.createOperator(this, counters.measureOutput(link)));
+      }
+    }
+    return operator;
+  }
+
+  /** Creates the operators of a pipeline that delivers all output before each push returns. */
+  public Operator createNestedChain(Pipeline pipeline, Operator terminal) {
+    return (run == null ? this : new PipelineDriver(worker, firstBatchRowCount, null))
+        .createChain(pipeline, terminal);
+  }
+
+  /**
+   * Creates the operators of a nested pipeline that needs no further output for the row numbers
+   * that {@code isDecided} accepts. No step of the pipeline may renumber or combine rows.
+   */
+  public Operator createTestChain(Pipeline pipeline, Operator terminal, LongPredicate isDecided) {
+    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, null);
+    driver.isRowDecided = isDecided;
+    return driver.createChain(pipeline, terminal);
+  }
+
+  /** Returns the predicate of {@link #createTestChain}, or null in any other driver. */
+  public @Nullable LongPredicate findDecidedRows() {
+    return isRowDecided;
+  }
+
+  /** Returns an operator that passes batches to {@code next}, in this driver or in idle ones. */
+  public Operator createLink(Operator next, double rowCost) {
+    return new Link(next, rowCost);
+  }
+
+  /** Returns the values that the drivers of the run share, or null in a nested pipeline. */
+  public @Nullable SharedValues findRunValues() {
+    return run == null ? null : run.getSharedValues();
+  }
+
+  /** Keeps the rest of the run on this thread, so that rows stay in order. */
+  public void preserveOrder() {
+    if (run != null) {
+      run.preserveOrder();
+    }
+  }
+
+  /** Returns the number of threads that may take deferred work now; 1 if none may be deferred. */
+  public int getParallelism() {
+    return run == null ? 1 : run.getParallelism();
+  }
+
+  /**
+   * Returns whether a scan for {@code inputRowCount} rows may be split and deferred. Deferred work
+   * holds a copy of its input, so a cross product would otherwise queue all of its rows.
+   */
+  public boolean acceptsMorsels(int inputRowCount) {
+    int parallelism = getParallelism();
+    return run != null
+        && parallelism > 1
+        && run.getPendingTaskCount() < (inputRowCount == 1 ? MAX_MORSEL_COUNT : parallelism);
+  }
+
+  /** Registers an operator at which deferred work can continue, and returns its index. */
+  public int addEntryPoint(Object operator) {
+    if (run != null) {
+      entryPoints.add(operator);
+    }
+    return entryPoints.size() - 1;
+  }
+
+  /** Queues {@code action} of {@code step} for the entry point {@code index} of any driver. */
+  public <T> void deferWork(@Nullable Step step, int index, Class<T> type, Predicate<T> action) {
+    Profile profile = getExecution().getProfile();
+    requireNonNull(run)
+        .submitTask(driver -> {
+          T operator = type.cast(driver.entryPoints.get(index));
+          return (profile == null || step == null)
+              ? action.test(operator)
+              : profile.getCounters(step).measureTime(() -> action.test(operator), 1);
+        });
+  }
+
+  /** Connects two operators. If threads are idle, it divides a large or costly batch among them. */
+  private final class Link implements Operator {
+    private final Operator next;
+    private final int index = addEntryPoint(this);
+
+    private final double rowCost;
+
+    Link(Operator next, double rowCost) {
+      this.next = next;
+      this.rowCost = getBindings().source().isLocal() ? rowCost : 0;
+    }
+
+    @Override
+    public boolean pushBatch(Batch batch) {
+      int rowCount = batch.getRowCount();
+      worker.addWork(rowCount);
+      if (run != null) {
+        if (run.isStopped()) {
+          return false;
+        }
+        int taskCount = (int) Math.min(rowCount, rowCount * rowCost / MIN_TASK_NANOS);
+        if ((rowCount >= MIN_FORKED_ROW_COUNT || taskCount > 1) && run.needsTasks(next)) {
+          int idleCount = run.getParallelism() - run.getPendingTaskCount();
+          deferParts(batch, Math.max(1, Math.min(taskCount, 2 * idleCount - 1)));
+          return true;
+        }
+      }
+      return next.pushBatch(batch);
+    }
+
+    private void deferParts(Batch batch, int partCount) {
+      for (int part = 0; part < partCount; part++) {
+        Batch copy =
+            batch.copyRange(
+                batch.getRowCount() * part / partCount,
+                batch.getRowCount() * (part + 1) / partCount);
+        deferWork(null, index, Link.class, link -> link.next.pushBatch(copy));
+      }
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package org.nunatak.query.operator;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.RunFilter;
+import org.nunatak.query.access.ValueRanges;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.PairWriter;
+import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.KeyGroups;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.KeyInterval;
+
+/** Joins batches with a triple pattern through one access path, on one thread. */
+final class IndexJoin {
+  /** The cost of positioning a cursor, in scanned rows. */
+  private static final int SEEK_WORK = 4;
+
+  private static final int MIN_COLLAPSED_ROW_COUNT = 32;
+
+  private static final int SORTED_ROWS_PER_SEEK = 8;
+
+  private final PipelineDriver driver;
+  private final BoundQuad quad;
+  private final AccessPath path;
+  private final BatchWriter writer;
+  private final PrefixBuilder prefixBuilder;
+  private final StatementFilter filter;
+  private final RowReader reader;
+
+  /** The statements read, by key column and, in {@link #matches}, by slot. */
+  private final long[][] columns = new long[IndexOrder.COLUMN_COUNT][];
+
+  private final Batch matches;
+  private final int readColumnMask;
+  private final int outputColumnMask;
+
+  /** Whether one match per key suffices, because nothing reads the statements or counts rows. */
+  private final boolean testsExistence;
+
+  /** Null unless the plan reads only leading key columns and accepts one row for several. */
+  private final @Nullable RunCollapser collapser;
+
+  private final boolean ignoresDuplicates;
+
+  /** Whether replicas return one row per run, so that one message reads a large pattern. */
+  private final boolean skipsRunsRemotely;
+
+  private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
+  private int[] prefixIndexes = Buffers.NO_INTS;
+  private @Nullable PairWriter pairs;
+
+  /** The intervals being read; null if whole prefixes are. */
+  private @Nullable List<KeyInterval> intervals;
+
+  IndexJoin(
+      PipelineDriver driver,
+      BoundQuad quad,
+      AccessPath path,
+      RowReader reader,
+      Demand demand,
+      BatchWriter writer) {
+    this.driver = driver;
+    this.quad = quad;
+    this.path = path;
+    this.writer = writer;
+    this.prefixBuilder = new PrefixBuilder(quad, path);
+    this.filter = new StatementFilter(quad, path);
+    this.reader = reader;
+    if (path.order() == IndexOrder.SPO
+        && path.prefixLength() == 0
+        && quad.isConstant(Pattern.Quad.PREDICATE)) {
+      reader.setFilterHint(quad.values[Pattern.Quad.PREDICATE]);
+    }
+    this.matches = driver.getExecution().createBatch();
+    int mask = 0;
+    for (int column = path.prefixLength(); column < columns.length; column++) {
+      int position = path.order().getQuadColumn(column);
+      if (demand.slots().contains(quad.operands[position]) && !quad.isBoundVariable(position)) {
+        mask |= 1 << column;
+      }
+    }
+    this.outputColumnMask = mask;
+    this.readColumnMask = mask | filter.getCheckedColumns();
+    this.testsExistence = mask == 0 && demand.ignoresDuplicates() && !filter.dependsOnInput();
+    this.ignoresDuplicates = demand.ignoresDuplicates();
+    int runLength = path.prefixLength() + Integer.bitCount(mask);
+    boolean hasRuns =
+        runLength < IndexOrder.COLUMN_COUNT - 1
+            && mask >> runLength == 0
+            && !filter.dependsOnInput();
+    boolean acceptsRuns = ignoresDuplicates || demand.slots().contains(Batch.WEIGHT_SLOT);
+    this.collapser = hasRuns && acceptsRuns ? new RunCollapser(mask) : null;
+    this.skipsRunsRemotely =
+        hasRuns
+            && ignoresDuplicates
+            && mask != 0
+            && quad.variableMask == 0
+            && filter.checksOnlyGraph()
+            && reader.setRunFilter(new RunFilter(runLength, quad.getMatchedGraphs()));
+  }
+
+  AccessPath getPath() {
+    return path;
+  }
+
+  /** Computes the keys of {@code input}, which the next call joins. */
+  void groupInput(Batch input) {
+    prefixes = prefixBuilder.buildPrefixes(input);
+  }
+
+  /** Returns whether the input has one key whose matches can be read in separate parts. */
+  boolean isSplittable() {
+    return prefixes.count() == 1
+        && !testsExistence
+        && !skipsRunsRemotely
+        && !quad.isUnsatisfiable();
+  }
+
+  /** Returns the seeks for the input. Sorted input that merges reads the pattern once at most. */
+  long estimateSeekCount(Batch input) {
+
+    if (Batch.isAllRows(prefixBuilder.getGroups().getSortedRows())) {
+      return reader.canMerge(prefixes) ? 0 : prefixes.count();
+    }
+    return (long) prefixes.count() + input.getRowCount() / SORTED_ROWS_PER_SEEK;
+  }
+
+  /** Returns the intervals that the one key of the input matches. */
+  List<KeyInterval> getIntervals() {
+    return ValueRanges.getIntervals(quad.ranges, path, prefixes);
+  }
+
+  boolean joinInput(Batch input) {
+    if (quad.isUnsatisfiable()) {
+      return true;
+    }
+    if (quad.ranges != null) {
+      return joinIntervals(input, getIntervals());
+    }
+    intervals = null;
+    reader.seekPrefixes(prefixes, 0);
+    driver.getWorker().addWork((long) SEEK_WORK * prefixes.count());
+    return readMatches(input);
+  }
+
+  /** Joins with one part of a large scan. */
+  boolean joinMorsel(Batch input, List<KeyInterval> morsel) {
+    reader.expectManyRows();
+    return joinIntervals(input, morsel);
+  }
+
+  private boolean joinIntervals(Batch input, List<KeyInterval> newIntervals) {
+    intervals = newIntervals;
+    reader.seekIntervals(newIntervals);
+    return readMatches(input);
+  }
+
+  private boolean readMatches(Batch input) {
+    filter.startRead();
+    int limit = Math.max(prefixIndexes.length, prefixes.count() + prefixes.count() / 2 + 7);
+    while (true) {
+      limit = Math.min(limit, Math.max(writer.getFlushRowCount(), prefixes.count() + 1));
+      limit = Math.min(limit, Batch.MAX_ROW_COUNT);
+      reserveRows(limit);
+      int readCount = reader.readRows(columns, prefixIndexes, limit);
+      driver.getWorker().addWork(readCount);
+      boolean isLast = readCount < limit;
+      int count = filter.removeMismatches(columns, prefixIndexes, readCount);
+      if (testsExistence && count > 0) {
+        count = keepFirstMatches(count);
+        int nextPrefix = prefixIndexes[count - 1] + 1;
+        isLast |= nextPrefix == prefixes.count();
+        if (!isLast) {
+          reader.seekPrefixes(prefixes, nextPrefix);
+        }
+      } else {
+        limit *= 4;
+        count = collapseRuns(input, count);
+        if (ignoresDuplicates && count == 1 && !isLast && collapser != null && skipRun()) {
+          limit = MIN_COLLAPSED_ROW_COUNT;
+        }
+      }
+      if (!writeMatches(input, count, isLast)) {
+        return false;
+      }
+      if (isLast) {
+        return writer.flushRows();
+      }
+    }
+  }
+
+  /** Rows that already have weights are not collapsed, because the weights would multiply. */
+  private int collapseRuns(Batch input, int count) {
+    matches.setColumn(Batch.WEIGHT_SLOT, null);
+    if (collapser == null
+        || count < MIN_COLLAPSED_ROW_COUNT
+        || input.findColumn(Batch.WEIGHT_SLOT) != null) {
+      return count;
+    }
+    int runCount = collapser.collapseRows(columns, prefixIndexes, count);
+    matches.setColumn(Batch.WEIGHT_SLOT, ignoresDuplicates ? null : collapser.getWeights());
+    return runCount;
+  }
+
+  /**
+   * Continues a scan after the rows that have the same first output column as the first row, and
+   * returns whether it could.
+   */
+  private boolean skipRun() {
+    if (prefixes.count() != 1 || Integer.bitCount(outputColumnMask) != 1) {
+      return false;
+    }
+    KeyInterval rest = prefixes.getInterval(columns[path.prefixLength()][0] + 1, Long.MAX_VALUE);
+    List<KeyInterval> scanned = intervals == null ? getIntervals() : intervals;
+    reader.seekIntervals(scanned.stream().filter(rest::overlaps).map(rest::intersect).toList());
+    return true;
+  }
+
+  private void reserveRows(int count) {
+    if (prefixIndexes.length >= count) {
+      return;
+    }
+    prefixIndexes = new int[count];
+    for (int column = path.prefixLength(); column < columns.length; column++) {
+      if ((readColumnMask >> column & 1) != 0) {
+        columns[column] = new long[count];
+      }
+      if ((outputColumnMask >> column & 1) != 0) {
+        matches.setColumn(quad.operands[path.order().getQuadColumn(column)], columns[column]);
+      }
+    }
+  }
+
+  private int keepFirstMatches(int count) {
+    int keptCount = 1;
+    for (int row = 1; row < count; row++) {
+      if (prefixIndexes[row] != prefixIndexes[keptCount - 1]) {
+        prefixIndexes[keptCount++] = prefixIndexes[row];
+      }
+    }
+    return keptCount;
+  }
+
+  private boolean writeMatches(Batch input, int count, boolean isLast) {
+    KeyGroups groups = prefixBuilder.getGroups();
+    if (!groups.isDistinct() || filter.dependsOnInput()) {
+      return writePairs(input, count);
+    }
+    int[] inputRows = prefixIndexes;
+    int[] sortedRows = groups.getSortedRows();
+    if (input.getRowCount() == 1) {
+      inputRows = Batch.FIRST_ROW;
+    } else if (!Batch.isAllRows(sortedRows)) {
+      for (int row = 0; row < count; row++) {
+        inputRows[row] = sortedRows[inputRows[row]];
+      }
+    } else if (Arrays.equals(inputRows, 0, count, Batch.ALL_ROWS, 0, count)) {
+      inputRows = Batch.ALL_ROWS;
+    }
+    return isLast
+        ? writer.pushRows(input, inputRows, matches, Batch.ALL_ROWS, count)
+        : writer.appendRows(input, inputRows, matches, Batch.ALL_ROWS, count);
+  }
+
+  private boolean writePairs(Batch input, int count) {
+    if (pairs == null) {
+      pairs = new PairWriter(writer);
+    }
+    KeyGroups groups = prefixBuilder.getGroups();
+    int[] sortedRows = groups.getSortedRows();
+    boolean checksInput = filter.dependsOnInput();
+    for (int row = 0; row < count; row++) {
+      int start = groups.getGroupStart(prefixIndexes[row]);
+      int end = groups.getGroupEnd(prefixIndexes[row]);
+      if (checksInput) {
+        driver.getWorker().addWork(end - start);
+      }
+      for (int i = start; i < end; i++) {
+        if ((!checksInput || filter.matchesInput(columns, row, input, sortedRows[i]))
+            && !pairs.addPair(input, sortedRows[i], matches, row)) {
+          return false;
+        }
+      }
+    }
+    return pairs.appendPairs(input, matches);
+  }
+}

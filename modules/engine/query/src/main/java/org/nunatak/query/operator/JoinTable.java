@@ -1,0 +1,134 @@
+package org.nunatak.query.operator;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.table.RowStore;
+import org.nunatak.term.TermIds;
+
+/**
+ * The rows of the build side of a hash join. The first columns are the variables that the sides
+ * share. Threads first add rows at once, and after that probe at once.
+ */
+final class JoinTable implements AutoCloseable {
+  /** Further shared variables are compared after the index lookup. */
+  static final int MAX_KEY_COUNT = 16;
+
+  private final QueryMemory memory;
+  private final RowStore rows;
+  private final int[] slots;
+  private final int sharedCount;
+
+  /** Held shared to write rows, and exclusively to move them. */
+  private final StampedLock resizeLock = new StampedLock();
+
+  private final Map<Integer, JoinIndex> indexesByKeyMask = new HashMap<>();
+
+  /** For each possible key column, the bits that are set in some row, and those set in all. */
+  private final long[] bitsInAnyRow;
+
+  private final long[] bitsInAllRows;
+
+  /** The shared columns that are unbound in some row, and so cannot be keys. */
+  private int partialColumnMask;
+
+  JoinTable(QueryMemory memory, int[] slots, int sharedCount, int expectedRowCount) {
+    this.memory = memory;
+    this.rows = new RowStore(memory, slots.length);
+    this.slots = slots;
+    this.sharedCount = sharedCount;
+    this.bitsInAnyRow = new long[Math.min(sharedCount, MAX_KEY_COUNT)];
+    this.bitsInAllRows = new long[bitsInAnyRow.length];
+    Arrays.fill(bitsInAllRows, -1);
+    rows.reserveRows(expectedRowCount);
+  }
+
+  int getSharedCount() {
+    return sharedCount;
+  }
+
+  int getRowCount() {
+    return rows.getRowCount();
+  }
+
+  /** Returns the sorted, distinct values of a shared column, or null if a row does not bind it. */
+  long @Nullable [] findKeys(int column) {
+    long[][] columns = new long[slots.length][];
+    rows.readColumn(column, 0, rows.getRowCount(), columns);
+    long[] keys = columns[column];
+    int count = Buffers.sortDistinct(keys);
+    return count > 0 && keys[0] == TermIds.UNBOUND ? null : Arrays.copyOf(keys, count);
+  }
+
+  boolean addRows(Batch batch) {
+    int rowCount = batch.getRowCount();
+    long[][] columns = batch.getColumns(slots, new long[slots.length][]);
+    for (int column = 0; column < bitsInAnyRow.length; column++) {
+      long[] ids = columns[column];
+      long anyBits = 0;
+      long allBits = -1;
+      for (int row = 0; row < rowCount; row++) {
+        anyBits |= ids[row];
+        allBits &= ids[row];
+      }
+      recordBits(
+          column,
+          anyBits,
+          allBits,
+          allBits == 0 && Buffers.countBoundValues(ids, rowCount) < rowCount);
+    }
+    int firstRow = claimRows(rowCount);
+    long stamp = resizeLock.readLock();
+    try {
+      rows.writeRows(firstRow, columns, Batch.ALL_ROWS, rowCount);
+    } finally {
+      resizeLock.unlockRead(stamp);
+    }
+    return true;
+  }
+
+  private synchronized void recordBits(int column, long anyBits, long allBits, boolean isPartial) {
+    bitsInAnyRow[column] |= anyBits;
+    bitsInAllRows[column] &= allBits;
+    partialColumnMask |= isPartial ? 1 << column : 0;
+  }
+
+  /** Appends empty rows and returns the index of the first. */
+  private synchronized int claimRows(int count) {
+    if (!rows.hasCapacity(count)) {
+      long stamp = resizeLock.writeLock();
+      try {
+        rows.reserveRows(count);
+      } finally {
+        resizeLock.unlockWrite(stamp);
+      }
+    }
+    rows.addEmptyRows(count);
+    return rows.getRowCount() - count;
+  }
+
+  /** Returns the index for probes that bind the shared columns in {@code boundMask}. */
+  synchronized JoinIndex getIndex(int boundMask, boolean isOverlapTested, Worker worker) {
+    return indexesByKeyMask.computeIfAbsent(
+        boundMask & ~partialColumnMask,
+        keyMask -> {
+          KeyPositions positions =
+              new KeyPositions(keyMask, bitsInAnyRow, bitsInAllRows, rows.getRowCount());
+          boolean needsRows = isOverlapTested || !positions.isExact(slots.length);
+          return new JoinIndex(memory, rows, slots.length, positions, needsRows, worker);
+        });
+  }
+
+  /** Releases the memory of a table that ends before its query. */
+  @Override
+  public synchronized void close() {
+    indexesByKeyMask.values().forEach(JoinIndex::close);
+    rows.close();
+  }
+}

@@ -1,0 +1,204 @@
+package org.nunatak.query.operator;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.op.OpFilter;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.engine.binding.BindingBuilder;
+import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.apache.jena.sparql.expr.E_Bound;
+import org.apache.jena.sparql.expr.E_LogicalNot;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/** Joins rows with the solutions of a remote endpoint, to which it sends their bound values. */
+public final class ServiceStep extends Step {
+  private static final int MAX_INPUT_ROW_COUNT = 512;
+
+  /**
+   * What the rows of one call have in common. All bind the same variables, so that each solution
+   * matches one input.
+   *
+   * @param sentIndexes the indexes of the variables whose values are sent
+   * @param blankIndexes the indexes of the variables that are bound to blank nodes
+   */
+  private record Target(long endpoint, IntList sentIndexes, IntList blankIndexes) {}
+
+  private final Pattern.Service service;
+
+  public ServiceStep(Pattern.Service service) {
+    this.service = service;
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    return demand.addSlots(service.scope().possible());
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    return "Service " + formatOperand.apply(service.endpoint());
+  }
+
+  @Override
+  protected Operator createOperator(PipelineDriver driver, Operator next) {
+    BatchWriter writer = new BatchWriter(driver, getLiveSlots(), next);
+    return batch -> {
+      for (Map.Entry<Target, Map<LongList, IntList>> group : groupRows(driver, batch).entrySet()) {
+        for (List<IntList> inputs :
+            Iterables.partition(group.getValue().values(), MAX_INPUT_ROW_COUNT)) {
+          if (!joinInputs(driver, batch, group.getKey(), inputs, writer)) {
+            return false;
+          }
+        }
+      }
+      return true;
+    };
+  }
+
+  /** Returns the row indexes of {@code batch}, by target and then by the values that are sent. */
+  private Map<Target, Map<LongList, IntList>> groupRows(PipelineDriver driver, Batch batch) {
+    Map<Target, Map<LongList, IntList>> groups = new LinkedHashMap<>();
+    int[] slots = service.slots();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      Target target =
+          new Target(
+              Operands.isVariable(service.endpoint())
+                  ? batch.getColumn(service.endpoint())[row]
+                  : driver.getBindings().getConstant(service.endpoint()),
+              new IntArrayList(),
+              new IntArrayList());
+      LongList values = new LongArrayList();
+      for (int index = 0; index < slots.length; index++) {
+        long id = batch.getColumn(slots[index])[row];
+        if (TermIds.isBlank(id)) {
+          target.blankIndexes.add(index);
+        } else if (id != TermIds.UNBOUND) {
+          target.sentIndexes.add(index);
+          values.add(id);
+        }
+      }
+      groups
+          .computeIfAbsent(target, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(values, _ -> new IntArrayList())
+          .add(row);
+    }
+    return groups;
+  }
+
+  /** Joins the rows of {@code inputs} with one reply, or in halves if that reply is too large. */
+  private boolean joinInputs(
+      PipelineDriver driver, Batch batch, Target target, List<IntList> inputs, BatchWriter writer) {
+    QueryTerms terms = driver.getBindings().terms();
+    List<Binding> bindings = createBindings(terms, batch, target, inputs);
+    List<Binding> solutions;
+    try {
+      solutions = callService(driver, target, bindings);
+    } catch (StoreException failure) {
+      terms.getDeadline().checkActive();
+      if (failure.getCode() == StoreException.Code.LIMIT_EXCEEDED && inputs.size() > 1) {
+        int half = inputs.size() / 2;
+        return joinInputs(driver, batch, target, inputs.subList(0, half), writer)
+            && joinInputs(driver, batch, target, inputs.subList(half, inputs.size()), writer);
+      }
+      if (!service.op().getSilent()) {
+        throw failure;
+      }
+      solutions = List.of(BindingFactory.empty());
+    }
+    int[] rows = inputs.stream().flatMapToInt(IntList::intStream).toArray();
+    return joinSolutions(driver, batch.selectRows(rows, rows.length), solutions, writer);
+  }
+
+  private boolean joinSolutions(
+      PipelineDriver driver, Batch batch, List<Binding> solutions, BatchWriter writer) {
+    int[] slots = service.slots();
+    Execution execution = driver.getExecution();
+    JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length, 0);
+    Batch results = execution.createBatch();
+    for (List<Binding> part : Lists.partition(solutions, Batch.MAX_ROW_COUNT)) {
+      for (int i = 0; i < slots.length; i++) {
+        int column = i;
+        List<Node> nodes =
+            part.stream().map(row -> row.get(service.variables().get(column))).toList();
+        long[] boundIds =
+            execution.getTerms().resolveNodes(nodes.stream().filter(Objects::nonNull).toList());
+        long[] ids = new long[nodes.size()];
+        for (int row = 0, index = 0; row < ids.length; row++) {
+          ids[row] = nodes.get(row) == null ? 0 : boundIds[index++];
+        }
+        results.setColumn(slots[i], ids);
+      }
+      results.setRowCount(part.size());
+      table.addRows(results);
+    }
+    try (table) {
+      return new JoinProbe(driver, table, slots, writer, null, false).pushBatch(batch);
+    }
+  }
+
+  private List<Binding> callService(PipelineDriver driver, Target target, List<Binding> inputs) {
+    OpService op = service.op();
+    if (!TermIds.isIri(target.endpoint)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the SERVICE endpoint " + op.getService() + " is not bound to an IRI");
+    }
+    // A blank node equals no remote term, so only solutions without its variable can match.
+    ExprList conditions = new ExprList();
+    for (int index : target.blankIndexes.toIntArray()) {
+      conditions.add(new E_LogicalNot(new E_Bound(new ExprVar(service.variables().get(index)))));
+    }
+    return driver
+        .getExecution()
+        .getServiceCaller()
+        .callService(
+            driver.getBindings().terms().getNode(target.endpoint),
+            conditions.isEmpty()
+                ? op
+                : new OpService(
+                    op.getService(),
+                    OpFilter.filterDirect(conditions, op.getSubOp()),
+                    op.getSilent()),
+            inputs);
+  }
+
+  private List<Binding> createBindings(
+      QueryTerms terms, Batch batch, Target target, List<IntList> inputs) {
+    List<BindingBuilder> builders = Stream.generate(Binding::builder).limit(inputs.size()).toList();
+    for (int index : target.sentIndexes.toIntArray()) {
+      long[] column = batch.getColumn(service.slots()[index]);
+      long[] ids = inputs.stream().mapToLong(rows -> column[rows.getInt(0)]).toArray();
+      TermBatch values = terms.getTerms(ids, ids.length);
+      for (int row = 0; row < ids.length; row++) {
+        builders.get(row).add(service.variables().get(index), values.getNode(row));
+      }
+    }
+    return builders.stream().map(BindingBuilder::build).distinct().toList();
+  }
+}

@@ -1,0 +1,198 @@
+package org.nunatak.query.operator.group;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.operator.ResultEmitter;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.DistinctRows;
+import org.nunatak.query.table.HashPartitioner;
+import org.nunatak.query.table.RowTable;
+
+/**
+ * The shared state of one grouping. The first groups are numbered in one table, and each thread
+ * aggregates them privately. Once that table is full, further groups go to hash partitions, which
+ * all threads update under locks, so that many groups need no merge at the end.
+ */
+final class Aggregation implements AutoCloseable {
+  static final int MAX_COMMON_GROUP_COUNT = 2048;
+
+  record Partitions(RowTable[] tables, GroupStates[] states, ReentrantLock[] locks) {}
+
+  final Execution execution;
+  final int[] keySlots;
+  final GroupPhase phase;
+  final List<Pattern.AggregateCall> calls;
+
+  /** For each DISTINCT aggregate, the combinations of keys and arguments that were seen. */
+  final @Nullable DistinctRows[] seenArguments;
+
+  /** Guarded by this object until {@link #partitions} is set, and read-only after that. */
+  final RowTable commonGroups;
+
+  private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
+  private volatile @Nullable Partitions partitions;
+
+  Aggregation(
+      Execution execution, int[] keySlots, List<Pattern.AggregateCall> calls, GroupPhase phase) {
+    this.phase = phase;
+    this.execution = execution;
+    this.keySlots = keySlots;
+    this.calls = calls;
+    this.commonGroups = new RowTable(execution.getMemory(), keySlots.length);
+    this.seenArguments = new DistinctRows[calls.size()];
+    for (int i = 0; i < seenArguments.length; i++) {
+      if (calls.get(i).isDistinct()) {
+        int width = keySlots.length + calls.get(i).argumentSlots().length;
+        seenArguments[i] = new DistinctRows(execution.getMemory(), width);
+      }
+    }
+  }
+
+  /** Returns the terminal of one thread. */
+  synchronized Operator createAggregator(Worker worker) {
+    aggregators.add(new ThreadAggregator(this, worker));
+    return aggregators.getLast();
+  }
+
+  @Nullable Partitions findPartitions() {
+    return partitions;
+  }
+
+  /**
+   * Stores the common group of each of {@code rows[0..count)} in {@code groups}, indexed by row, or
+   * {@link RowTable#ABSENT} if it belongs in a partition.
+   */
+  synchronized void assignCommonGroups(
+      long[][] keys, long[] hashes, int[] rows, int count, int[] groups) {
+    if (partitions == null && commonGroups.getRowCount() >= MAX_COMMON_GROUP_COUNT) {
+      RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
+      GroupStates[] states = new GroupStates[tables.length];
+      Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));
+      Arrays.setAll(states, _ -> new GroupStates(execution, calls, true));
+      partitions = new Partitions(tables, states, HashPartitioner.createLocks());
+    }
+    boolean isFull = partitions != null;
+    if (!isFull) {
+      commonGroups.reserveRows(count);
+    }
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      groups[row] =
+          isFull
+              ? commonGroups.findRow(keys, row, hashes[row])
+              : commonGroups.insertRow(keys, row, hashes[row]);
+    }
+  }
+
+  boolean emitGroups(Worker worker, ResultEmitter emitter, IntPredicate needsStoreIds) {
+    GroupStates commonStates = aggregators.getFirst().getStates();
+    // The partial result of no rows would be unbound, which stands for an error.
+    if (phase == GroupPhase.PARTIAL && aggregators.stream().noneMatch(ThreadAggregator::hasRows)) {
+      return true;
+    }
+    int commonCount = keySlots.length == 0 ? 1 : commonGroups.getRowCount();
+    for (ThreadAggregator aggregator : aggregators.subList(1, aggregators.size())) {
+      commonStates.mergeStates(aggregator.getStates(), commonCount);
+    }
+    int[] resultSlots = getResultSlots();
+    boolean needsMoreRows =
+        emitTable(
+            commonGroups,
+            commonCount,
+            resultSlots,
+            computeResults(commonStates, commonCount, resultSlots, needsStoreIds),
+            emitter);
+    Partitions current = partitions;
+    // Counts need no computation, and deferred values return to the heap one partition at a time.
+    int waveSize =
+        current == null
+                || calls.stream().allMatch(call -> call.function() == null)
+                || Arrays.stream(current.states()).anyMatch(GroupStates::isDeferring)
+            ? 1
+            : HashPartitioner.PARTITION_COUNT;
+    for (int next = 0;
+        current != null && next < current.tables().length && needsMoreRows;
+        next += waveSize) {
+      int first = next;
+      long[][][] results = new long[waveSize][][];
+      PipelineRun.runTasks(
+          worker,
+          waveSize,
+          (index, helper) -> {
+            int groupCount = current.tables()[first + index].getRowCount();
+            results[index] =
+                computeResults(
+                    current.states()[first + index], groupCount, resultSlots, needsStoreIds);
+            current.states()[first + index].close();
+            helper.addWork(groupCount);
+          });
+      for (int index = 0; index < waveSize && needsMoreRows; index++) {
+        RowTable table = current.tables()[first + index];
+        needsMoreRows = emitTable(table, table.getRowCount(), resultSlots, results[index], emitter);
+        table.close();
+      }
+    }
+    return needsMoreRows && emitter.flushRows();
+  }
+
+  private int[] getResultSlots() {
+    boolean omitsRowCount =
+        phase == GroupPhase.MERGE
+            && !calls.isEmpty()
+            && calls.getLast().resultSlot() == Batch.WEIGHT_SLOT;
+    int[] resultSlots = new int[calls.size() - (omitsRowCount ? 1 : 0)];
+    Arrays.setAll(resultSlots, call -> calls.get(call).resultSlot());
+    return resultSlots;
+  }
+
+  private long[][] computeResults(
+      GroupStates states, int groupCount, int[] resultSlots, IntPredicate needsStoreIds) {
+    long[][] results = new long[resultSlots.length][];
+    Arrays.setAll(
+        results,
+        call ->
+            states.computeResults(call, groupCount, phase, needsStoreIds.test(resultSlots[call])));
+    return results;
+  }
+
+  private boolean emitTable(
+      RowTable table, int groupCount, int[] resultSlots, long[][] results, ResultEmitter emitter) {
+    int[] slots = Ints.concat(keySlots, resultSlots);
+    long[][] columns = new long[slots.length][];
+    for (int start = 0; start < groupCount; start += Batch.MAX_ROW_COUNT) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, groupCount - start);
+      table.getRows().readRows(start, count, columns);
+      for (int i = 0; i < results.length; i++) {
+        columns[keySlots.length + i] =
+            start == 0 && count == groupCount
+                ? results[i]
+                : Arrays.copyOfRange(results[i], start, start + count);
+      }
+      if (!emitter.appendRows(slots, columns, count)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    commonGroups.close();
+    aggregators.forEach(aggregator -> aggregator.getStates().close());
+    for (DistinctRows rows : seenArguments) {
+      if (rows != null) {
+        rows.close();
+      }
+    }
+  }
+}

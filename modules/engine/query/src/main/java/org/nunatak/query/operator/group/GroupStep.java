@@ -1,0 +1,146 @@
+package org.nunatak.query.operator.group;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ResultEmitter;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.SlotSet;
+
+/** Groups the output of a pipeline and computes aggregates. */
+public final class GroupStep extends Step {
+  private final Pipeline pipeline;
+  private final List<Pattern.AggregateCall> calls;
+  private final IntPredicate needsStoreIds;
+  private final GroupPhase phase;
+  private int[] keySlots;
+
+  /** {@code needsStoreIds} tells for a result slot whether a later step compares it by ID. */
+  public GroupStep(Pipeline pipeline, Pattern.Group group, IntPredicate needsStoreIds) {
+    this(pipeline, group.keySlots(), group.calls(), needsStoreIds, GroupPhase.COMPLETE);
+  }
+
+  private GroupStep(
+      Pipeline pipeline,
+      int[] keySlots,
+      List<Pattern.AggregateCall> calls,
+      IntPredicate needsStoreIds,
+      GroupPhase phase) {
+    this.pipeline = pipeline;
+    this.keySlots = keySlots;
+    this.calls = calls;
+    this.needsStoreIds = needsStoreIds;
+    this.phase = phase;
+  }
+
+  public int[] getKeySlots() {
+    return keySlots;
+  }
+
+  public List<Pattern.AggregateCall> getCalls() {
+    return calls;
+  }
+
+  public boolean hasOnlyCounts() {
+    return calls.stream().allMatch(call -> call.function() == null);
+  }
+
+  /** Returns the output slots of the partial phase. */
+  public int[] getPartialSlots() {
+    return SlotSet.of(keySlots)
+        .add(listPartialCalls().stream().mapToInt(Pattern.AggregateCall::resultSlot).toArray())
+        .toArray();
+  }
+
+  /** Returns a step that does {@code newPhase} of this grouping on the output of {@code input}. */
+  public GroupStep copyStep(Pipeline input, GroupPhase newPhase) {
+    List<Pattern.AggregateCall> phaseCalls =
+        switch (newPhase) {
+          case COMPLETE -> calls;
+          case PARTIAL -> listPartialCalls();
+          case MERGE ->
+              listPartialCalls().stream()
+                  .map(call ->
+                      new Pattern.AggregateCall(
+                          call.resultSlot(),
+                          call.function(),
+                          new int[] {call.resultSlot()},
+                          false,
+                          false))
+                  .toList();
+        };
+    return new GroupStep(input, keySlots, phaseCalls, needsStoreIds, newPhase);
+  }
+
+  /** Unless all calls are counts, a last one counts the rows, by which an average divides. */
+  private List<Pattern.AggregateCall> listPartialCalls() {
+    Pattern.AggregateCall rowCount =
+        new Pattern.AggregateCall(Batch.WEIGHT_SLOT, null, Buffers.NO_INTS, false, true);
+    return hasOnlyCounts() ? calls : Stream.concat(calls.stream(), Stream.of(rowCount)).toList();
+  }
+
+  @Override
+  protected Demand propagateDemand(Demand demand) {
+    if (keySlots.length > 0 && demand.slots().contains(Batch.ROW_NUMBER_SLOT)) {
+      keySlots = SlotSet.of(keySlots).add(Batch.ROW_NUMBER_SLOT).toArray();
+    }
+    SlotSet inputSlots = SlotSet.of(keySlots);
+    for (Pattern.AggregateCall call : calls) {
+      inputSlots = inputSlots.add(call.argumentSlots());
+    }
+    boolean ignoresDuplicates = calls.stream().allMatch(Pattern.AggregateCall::ignoresDuplicates);
+    if (!ignoresDuplicates
+        && calls.stream().allMatch(c -> c.ignoresDuplicates() || c.function() == null)) {
+      inputSlots = inputSlots.add(Batch.WEIGHT_SLOT);
+    }
+    int sortSlot = keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT;
+    Demand inputDemand = pipeline.applyDemand(new Demand(inputSlots, ignoresDuplicates, sortSlot));
+    return Demand.of(demand.slots().union(inputDemand.slots()), false);
+  }
+
+  @Override
+  public String describeStep(IntFunction<String> formatOperand) {
+    String label =
+        switch (phase) {
+          case COMPLETE -> "Group";
+          case PARTIAL -> "PartialGroup";
+          case MERGE -> "MergeGroup";
+        };
+    long distinctCount = calls.stream().filter(Pattern.AggregateCall::isDistinct).count();
+    return "%s by %s, %d aggregates%s"
+        .formatted(
+            label,
+            formatOperands(keySlots, formatOperand),
+            calls.size(),
+            distinctCount == 0 ? "" : " (" + distinctCount + " distinct)");
+  }
+
+  @Override
+  public List<Pipeline> getChildren() {
+    return List.of(pipeline);
+  }
+
+  @Override
+  protected Operator createOperator(PipelineDriver driver, Operator next) {
+    BatchWriter writer = new BatchWriter(driver, getLiveSlots(), next);
+    return seed -> {
+      try (Aggregation aggregation =
+          new Aggregation(driver.getExecution(), keySlots, calls, phase)) {
+        PipelineRun.runPipeline(
+            pipeline, seed, driver.getWorker(), Long.MAX_VALUE, aggregation::createAggregator);
+        return aggregation.emitGroups(
+            driver.getWorker(), new ResultEmitter(driver, writer, seed), needsStoreIds);
+      }
+    };
+  }
+}

@@ -1,0 +1,123 @@
+package org.nunatak.query.operator.sort;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.expression.TermOrder;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.RowWindow;
+import org.nunatak.query.execution.Worker;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
+
+/** Selects the first rows of an order. Each thread discards the rows after its last needed one. */
+final class TopSorter implements Sorter {
+  private static final int MIN_BUFFER_ROW_COUNT = 256;
+
+  private final QueryTerms terms;
+  private final List<Pattern.SortKey> keys;
+  private final int[] slots;
+  private final int rowLimit;
+  private final LongConsumer cutoffReporter;
+  private final List<TopBuffer> buffers = new ArrayList<>(1);
+
+  /** {@code cutoffReporter} receives the first key of a row after which none is needed. */
+  TopSorter(
+      QueryTerms terms,
+      List<Pattern.SortKey> keys,
+      int[] slots,
+      int rowLimit,
+      LongConsumer cutoffReporter) {
+    this.cutoffReporter = cutoffReporter;
+    this.terms = terms;
+    this.keys = keys;
+    this.slots = slots;
+    this.rowLimit = rowLimit;
+  }
+
+  @Override
+  public synchronized Operator createBuffer(Worker worker) {
+    TopBuffer buffer = new TopBuffer();
+    buffers.add(buffer);
+    long[][] columns = new long[slots.length][];
+    return batch -> buffer.addRows(batch.getColumns(slots, columns), batch.getRowCount(), worker);
+  }
+
+  @Override
+  public void emitRows(Worker worker, RowWindow window) {
+    TopBuffer combined = buffers.getFirst();
+    for (TopBuffer buffer : buffers.subList(1, buffers.size())) {
+      SortedColumns.readRows(
+          buffer.columns, buffer.rowCount, (rows, count) -> combined.addRows(rows, count, worker));
+    }
+    combined.sortRows(worker);
+    SortedColumns.readRows(combined.columns, combined.rowCount, window::pushRows);
+  }
+
+  private final class TopBuffer {
+    private final long[][] columns = new long[slots.length][];
+    private final int capacity = Math.max(MIN_BUFFER_ROW_COUNT, 2 * rowLimit);
+    private int rowCount;
+
+    /** The keys of the last row that is needed so far; null until the buffer has been full. */
+    private long @Nullable [] cutoff;
+
+    boolean addRows(long[][] source, int count, Worker worker) {
+      int start = 0;
+      if (cutoff == null) {
+        start = Math.min(count, capacity - rowCount);
+        appendRows(source, Batch.ALL_ROWS, start, worker);
+      }
+      if (start < count && cutoff != null) {
+        int[] rows = Arrays.copyOfRange(Batch.ALL_ROWS, start, count);
+        appendRows(source, rows, selectCandidates(source, rows, cutoff), worker);
+      }
+      return rowLimit > 0;
+    }
+
+    void sortRows(Worker worker) {
+      worker.addWork(4L * rowCount);
+      rowCount = SortedColumns.sortColumns(terms, keys, columns, rowCount, rowLimit);
+    }
+
+    private void appendRows(long[][] source, int[] rows, int count, Worker worker) {
+      for (int column = 0; column < columns.length; column++) {
+        columns[column] = Buffers.ensureLength(columns[column], rowCount + count);
+        Buffers.gatherValues(source[column], rows, count, columns[column], rowCount);
+      }
+      rowCount += count;
+      if (rowCount >= capacity && rowLimit > 0) {
+        sortRows(worker);
+        cutoff = IntStream.range(0, keys.size()).mapToLong(k -> columns[k][rowCount - 1]).toArray();
+        cutoffReporter.accept(cutoff[0]);
+      }
+    }
+
+    /** Keeps those of {@code rows} that precede {@code lastKeys}, and returns their number. */
+    private int selectCandidates(long[][] source, int[] rows, long[] lastKeys) {
+      int[] tiedRows = rows.clone();
+      int tiedCount = rows.length;
+      int selectedCount = 0;
+      for (int key = 0; key < lastKeys.length && tiedCount > 0; key++) {
+        long[] ids = new long[tiedCount];
+        Buffers.gatherValues(source[key], tiedRows, tiedCount, ids, 0);
+        int[] orders = TermOrder.compareTerms(terms, ids, lastKeys[key]);
+        int sign = keys.get(key).isDescending() ? -1 : 1;
+        tiedCount = 0;
+        for (int i = 0; i < ids.length; i++) {
+          if (orders[i] == 0) {
+            tiedRows[tiedCount++] = tiedRows[i];
+          } else if (sign * orders[i] < 0) {
+            rows[selectedCount++] = tiedRows[i];
+          }
+        }
+      }
+      return selectedCount;
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.nunatak.query.planner;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.KeyInterval;
+
+/**
+ * Recent row counts of key intervals. An old count of data on other nodes is still used while its
+ * successor is measured, so that no query waits a round trip for it. Thread-safe.
+ */
+final class RowCounts {
+  private static final int MAX_ENTRY_COUNT = 65_536;
+  private static final long LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A count of this size takes messages to many nodes, and rarely changes its magnitude. */
+  private static final long LARGE_ROW_COUNT = 100_000;
+
+  private static final long LARGE_COUNT_LIFETIME_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** After this time a count is not used at all. */
+  private static final long MAX_AGE_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** The keys in sorted, disjoint {@code intervals}. */
+  record KeySet(IndexOrder order, List<KeyInterval> intervals) {}
+
+  private record Entry(long rowCount, long measuredNanos, AtomicLong lastRequestNanos) {}
+
+  private final Cache<KeySet, Entry> entries =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_ENTRY_COUNT).build();
+
+  /** Returns the count, which is incomplete only if it has to come from another node. */
+  CompletableFuture<Long> requestRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
+    Entry entry = entries.getIfPresent(keys);
+    long nowNanos = System.nanoTime();
+    if (entry == null
+        || nowNanos - entry.measuredNanos > (source.isLocal() ? LIFETIME_NANOS : MAX_AGE_NANOS)) {
+      return measureRowCount(source, keys, cachesZero);
+    }
+    long lifetimeNanos =
+        entry.rowCount < LARGE_ROW_COUNT ? LIFETIME_NANOS : LARGE_COUNT_LIFETIME_NANOS;
+    long requestNanos = entry.lastRequestNanos.get();
+    if (nowNanos - requestNanos > lifetimeNanos
+        && entry.lastRequestNanos.compareAndSet(requestNanos, nowNanos)) {
+      measureRowCount(source, keys, cachesZero);
+    }
+    return CompletableFuture.completedFuture(entry.rowCount);
+  }
+
+  private CompletableFuture<Long> measureRowCount(
+      StatementSource source, KeySet keys, boolean cachesZero) {
+    return source
+        .requestRowCount(keys.order, keys.intervals)
+        .thenApply(rowCount -> {
+          if (rowCount > 0 || cachesZero) {
+            long nowNanos = System.nanoTime();
+            entries.put(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos)));
+          } else {
+            entries.invalidate(keys);
+          }
+          return rowCount;
+        });
+  }
+}

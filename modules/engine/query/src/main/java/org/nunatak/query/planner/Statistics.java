@@ -1,0 +1,259 @@
+package org.nunatak.query.planner;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
+import com.google.common.annotations.VisibleForTesting;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Futures;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.access.Caches;
+import org.nunatak.query.access.Keys;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.KeyInterval;
+
+/**
+ * Counts and join sizes of triple patterns, measured on the live indexes and cached for all
+ * queries. A join size comes from looking up a sample of one pattern in the other, so it reflects
+ * skew and the correlation between the two. Thread-safe.
+ */
+public final class Statistics {
+  private static final int SAMPLE_SIZE = 64;
+
+  private static final int MIN_EFFECTIVE_SAMPLE_SIZE = 16;
+
+  private static final int MIN_PREDICTING_MATCH_COUNT = 2;
+
+  private static final Duration MIN_LIFETIME = Duration.ofMinutes(10);
+  private static final int LIFETIME_SPREAD = 6;
+
+  /** The matches assumed in a sample that has none. */
+  private static final double MIN_SAMPLE_MATCH_COUNT = 0.3;
+
+  /** A pattern whose size changes by a factor of 2 gets new samples. */
+  private record Column(TriplePattern pattern, int sizeClass, int position) {}
+
+  private record JoinKey(Column smaller, Column larger) {}
+
+  private final RowCounts rowCounts = new RowCounts();
+  private final Cache<Column, long[]> samples = createCache(4096);
+  private final Cache<JoinKey, Double> selectivities = createCache(32_768);
+  private final Cache<Column, Double> distinctCounts = createCache(8192);
+
+  private volatile @Nullable LongUnaryOperator rowCountDistortion;
+
+  /** Passes each pattern's row count through {@code distortion}, so that other plans are chosen. */
+  @VisibleForTesting
+  public void setRowCountDistortion(@Nullable LongUnaryOperator distortion) {
+    rowCountDistortion = distortion;
+  }
+
+  QuadEstimate distortEstimate(QuadEstimate estimate) {
+    LongUnaryOperator distortion = rowCountDistortion;
+    return distortion == null
+        ? estimate
+        : new QuadEstimate(
+            distortion.applyAsLong(estimate.rowCount()),
+            estimate.sampledPattern(),
+            estimate.isRestricted());
+  }
+
+  /** Returns a recent estimate of the statements that match {@code pattern}. */
+  long getRowCount(StatementSource source, TriplePattern pattern) {
+    return Futures.await(requestRowCount(source, pattern));
+  }
+
+  /** Measures those of {@code patterns} that have no recent count, in one round trip. */
+  void prefetchRowCounts(StatementSource source, List<TriplePattern> patterns) {
+    patterns.stream()
+        .map(pattern -> requestRowCount(source, pattern))
+        .toList()
+        .forEach(Futures::await);
+  }
+
+  /**
+   * Estimates the statements of {@code pattern} in {@code intervals}, which restrict its first
+   * variable in key order. Only a selective restriction costs a message.
+   */
+  long predictRowCount(
+      StatementSource source, TriplePattern pattern, AccessPath path, List<KeyInterval> intervals) {
+    long rowCount = getRowCount(source, pattern);
+    long[] sample =
+        getSample(source, new Column(pattern, getSizeClass(rowCount), path.getNextPosition()));
+    Prefixes prefix = path.createPrefix(pattern.getValues());
+    int matchCount = 0;
+    for (long value : sample) {
+      matchCount +=
+          intervals.stream().anyMatch(prefix.getInterval(value, value + 1)::overlaps) ? 1 : 0;
+    }
+    return matchCount >= MIN_PREDICTING_MATCH_COUNT
+        ? rowCount * matchCount / sample.length
+        : Futures.await(
+            rowCounts.requestRowCount(source, new RowCounts.KeySet(path.order(), intervals), true));
+  }
+
+  private CompletableFuture<Long> requestRowCount(StatementSource source, TriplePattern pattern) {
+    // An empty pattern may be one whose load is about to commit.
+    boolean cachesZero = (pattern.subject() | pattern.object()) != 0;
+    return pattern.isUnsatisfiable()
+        ? CompletableFuture.completedFuture(0L)
+        : rowCounts.requestRowCount(
+            source,
+            new RowCounts.KeySet(pattern.getPath().order(), pattern.getIntervals()),
+            cachesZero);
+  }
+
+  /**
+   * Estimates the statements that match {@code pattern} without a message for each constant in
+   * {@code position}: a constant that is not frequent in the sample gets the average.
+   */
+  long predictRowCount(StatementSource source, TriplePattern pattern, int position) {
+    TriplePattern general = pattern.removeConstants(1 << position);
+    long generalCount = getRowCount(source, general);
+    long[] sample = getSample(source, new Column(general, getSizeClass(generalCount), position));
+    return Arrays.binarySearch(sample, pattern.getValues()[position]) >= 0
+        ? getRowCount(source, pattern)
+        : (long) Math.ceil(generalCount / getDistinctCount(source, general, position));
+  }
+
+  static long measureRowCount(StatementSource source, TriplePattern pattern) {
+    return pattern.isUnsatisfiable()
+        ? 0
+        : source.estimateRowCount(pattern.getPath().order(), pattern.getIntervals());
+  }
+
+  /** Returns the fraction of all pairs of rows of two patterns that agree in the two positions. */
+  double getJoinSelectivity(
+      StatementSource source,
+      TriplePattern left,
+      int leftPosition,
+      TriplePattern right,
+      int rightPosition) {
+    long leftCount = getRowCount(source, left);
+    long rightCount = getRowCount(source, right);
+    Column leftColumn = new Column(left, getSizeClass(leftCount), leftPosition);
+    Column rightColumn = new Column(right, getSizeClass(rightCount), rightPosition);
+    boolean isLeftSmaller = leftCount <= rightCount;
+    Column smaller = isLeftSmaller ? leftColumn : rightColumn;
+    Column larger = isLeftSmaller ? rightColumn : leftColumn;
+    return Caches.getCached(
+        selectivities,
+        new JoinKey(smaller, larger),
+        () -> {
+          long[] counts = countMatches(source, getSample(source, smaller), larger);
+          double selectivity = getMean(counts) / Math.max(1, Math.max(leftCount, rightCount));
+          if (getEffectiveSize(counts) >= MIN_EFFECTIVE_SAMPLE_SIZE) {
+            return Math.min(1, selectivity);
+          }
+          // A few rows of the smaller pattern may account for most matches of the larger one.
+          long[] reverseCounts = countMatches(source, getSample(source, larger), smaller);
+          return Math.min(
+              1,
+              getEffectiveSize(reverseCounts) > getEffectiveSize(counts)
+                  ? getMean(reverseCounts) / Math.max(1, Math.min(leftCount, rightCount))
+                  : selectivity);
+        });
+  }
+
+  private static double getMean(long[] counts) {
+    return Math.max(MIN_SAMPLE_MATCH_COUNT, (double) Arrays.stream(counts).sum())
+        / Math.max(1, counts.length);
+  }
+
+  /** Returns the number of equal counts whose mean would be as reliable as that of these. */
+  private static double getEffectiveSize(long[] counts) {
+    double sum = Arrays.stream(counts).asDoubleStream().sum();
+    return sum * sum / Math.max(1, Arrays.stream(counts).asDoubleStream().map(c -> c * c).sum());
+  }
+
+  /** Estimates the distinct values in one position of {@code pattern}; at least 1. */
+  double getDistinctCount(StatementSource source, TriplePattern pattern, int position) {
+    long rowCount = getRowCount(source, pattern);
+    Column column = new Column(pattern, getSizeClass(rowCount), position);
+    return Caches.getCached(
+        distinctCounts,
+        column,
+        () -> {
+          long[] sample = getSample(source, column);
+          if (position == Pattern.Quad.GRAPH) {
+            long graphCount = Arrays.stream(sample).distinct().count();
+            return Math.max(
+                1.0, graphCount > SAMPLE_SIZE / 2 ? rowCount / 2.0 : (double) graphCount);
+          }
+          // A value with n rows is sampled n times as often, so it counts as 1/n.
+          return Math.max(
+              1,
+              rowCount
+                  * Arrays.stream(countMatches(source, sample, column))
+                      .mapToDouble(count -> 1.0 / Math.max(1, count))
+                      .average()
+                      .orElse(0));
+        });
+  }
+
+  /** Returns the sorted values of {@code column} in evenly spaced rows. */
+  private long[] getSample(StatementSource source, Column column) {
+    return Caches.getCached(
+        samples,
+        column,
+        () -> {
+          IndexOrder order = column.pattern.getPath().order();
+          int keyColumn =
+              IntStream.range(0, IndexOrder.COLUMN_COUNT)
+                  .filter(i -> order.getQuadColumn(i) == column.position)
+                  .sum();
+          return source.sampleKeys(order, column.pattern.getIntervals(), SAMPLE_SIZE).stream()
+              .mapToLong(key -> Keys.getValue(key, keyColumn))
+              .sorted()
+              .toArray();
+        });
+  }
+
+  /** Estimates, for each of the sorted {@code values}, the rows that have it in {@code column}. */
+  private static long[] countMatches(StatementSource source, long[] values, Column column) {
+    long[] distinctValues = Arrays.stream(values).distinct().toArray();
+    AccessPath path =
+        AccessPath.choosePath(
+            column.pattern.getConstantMask() | 1 << column.position, 0, AccessPath.NO_POSITION);
+    long[][] prefixColumns = new long[path.prefixLength()][];
+    for (int i = 0; i < prefixColumns.length; i++) {
+      int position = path.order().getQuadColumn(i);
+      prefixColumns[i] = distinctValues.clone();
+      if (position != column.position) {
+        Arrays.fill(prefixColumns[i], column.pattern.getValues()[position]);
+      }
+    }
+    long[] counts =
+        source.estimateRowCounts(
+            path.order(), new Prefixes(prefixColumns, prefixColumns.length, distinctValues.length));
+    return Arrays.stream(values).map(v -> counts[Arrays.binarySearch(distinctValues, v)]).toArray();
+  }
+
+  private static int getSizeClass(long rowCount) {
+    return Long.SIZE - Long.numberOfLeadingZeros(rowCount);
+  }
+
+  /** Lifetimes are random, so that the queries that measure again do not come all at once. */
+  private static <K, V> Cache<K, V> createCache(int entryLimit) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .expireAfter(
+            Expiry.<K, V>creating((_, _) ->
+                Duration.ofSeconds(
+                    ThreadLocalRandom.current()
+                        .nextLong(
+                            MIN_LIFETIME.toSeconds(), LIFETIME_SPREAD * MIN_LIFETIME.toSeconds()))))
+        .maximumSize(entryLimit)
+        .build();
+  }
+}

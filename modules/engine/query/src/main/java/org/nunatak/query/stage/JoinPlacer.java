@@ -1,0 +1,466 @@
+package org.nunatak.query.stage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ClosureStep;
+import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.HashJoinStep;
+import org.nunatak.query.operator.IntersectStep;
+import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.NestedStep;
+import org.nunatak.query.operator.UnionStep;
+import org.nunatak.query.table.SlotSet;
+
+/** Chooses where the rows of each join meet, and by which method. */
+final class JoinPlacer {
+  /** A table of fewer rows is built by every node for itself, which saves a stage. */
+  private static final double MAX_PRIVATE_TABLE_WORK = 1000;
+
+  private static final double MAX_FILTERED_ROW_FACTOR = 2;
+  private static final double SKEW_FACTOR = 2;
+
+  /** Planning nested tables again would otherwise take exponential time. */
+  private static final int MAX_REPLAN_COUNT = 64;
+
+  /** After an overrun, the input rows that each join is assumed to have at least. */
+  private static final double OVERRUN_ROW_COUNT = 300_000;
+
+  /**
+   * A join within a step.
+   *
+   * @param visibleSlots the slots that still have the values of the step's input; null for all
+   */
+  private record Site(Step step, @Nullable SlotSet visibleSlots, double inputRowCount) {
+    boolean isSlotVisible(int slot) {
+      return visibleSlots == null || visibleSlots.contains(slot);
+    }
+  }
+
+  /**
+   * A way to run a join.
+   *
+   * @param inputExchange how the input must be divided, or null if it stays as it is
+   * @param tableExchange how a hash table gets its rows, or null to run the step as planned
+   * @param keepsLookups whether a lookup is local and must not switch to a hash table
+   */
+  private record Method(
+      double cost,
+      @Nullable Exchange inputExchange,
+      @Nullable Exchange tableExchange,
+      boolean keepsLookups) {
+    Method(double cost, @Nullable Exchange inputExchange, @Nullable Exchange tableExchange) {
+      this(cost, inputExchange, tableExchange, false);
+    }
+  }
+
+  /**
+   * A way to send rows to the next stage.
+   *
+   * @param scanPartitioning how their first scan is divided, or null if by its own keys
+   */
+  private record Sending(double cost, @Nullable Exchange scanPartitioning) {}
+
+  /** A method, and the detached stages of its table. */
+  private record Choice(StageBuilder table, Method method) {}
+
+  /** Divides the pipeline of a hash table into stages. */
+  @FunctionalInterface
+  interface TablePlanner {
+    /** {@code requestedScan} divides the first scan, if it is not null and the scan allows it. */
+    StageBuilder planTable(Pipeline pipeline, @Nullable Exchange requestedScan);
+  }
+
+  private final QueryTraits traits;
+  private final ClusterShape shape;
+
+  private final JoinCosts costs;
+  private final TablePlanner tablePlanner;
+  private int replanCount;
+
+  JoinPlacer(QueryTraits traits, ClusterShape shape, int hashNodeCount, TablePlanner tablePlanner) {
+    this.traits = traits;
+    this.shape = shape;
+
+    this.costs = new JoinCosts(shape, hashNodeCount);
+    this.tablePlanner = tablePlanner;
+  }
+
+  /**
+   * Adds a step that handles each row by itself. Only its first join may move the rows.
+   *
+   * @param nextFilter the filter that follows the step, if any
+   * @return whether that filter has been added too
+   */
+  boolean addStep(StageBuilder builder, Step step, @Nullable FilterStep nextFilter) {
+    List<Site> sites = new ArrayList<>();
+    collectSites(step, null, builder.getRowCount(), sites);
+    FilterStep tableFilter =
+        nextFilter != null
+                && step instanceof LookupStep lookup
+                && isTableApplicable(lookup, nextFilter)
+            ? nextFilter
+            : null;
+    boolean hasTable = false;
+    for (int index = 0; index < sites.size(); index++) {
+      hasTable = placeJoin(builder, sites.get(index), index == 0, tableFilter);
+    }
+    builder.addStep(step);
+    Exchange requestedScan = builder.findRequestedScan();
+    if (requestedScan != null && builder.canScanBy(requestedScan)) {
+      builder.addCost(costs.estimateScan(builder.getFirstScan(), requestedScan));
+      builder.scanBy(requestedScan);
+    }
+    if (tableFilter == null || !hasTable) {
+      return false;
+    }
+    builder.skipFilter(tableFilter);
+    return true;
+  }
+
+  /**
+   * Returns whether {@code filter} can test the rows of the pattern, and these are not many more.
+   */
+  private boolean isTableApplicable(LookupStep lookup, FilterStep filter) {
+    return lookup.getQuad().scope().certain().containsAll(filter.getInputSlots())
+        && (shape.isForced()
+            || traits.getRowCount(lookup.getQuad())
+                <= MAX_FILTERED_ROW_FACTOR * lookup.getEstimatedRowCount());
+  }
+
+  private static void collectSites(
+      Step step, @Nullable SlotSet visibleSlots, double inputRowCount, List<Site> sites) {
+    if (step instanceof HashJoinStep || (step instanceof LookupStep lookup && lookup.hasKeys())) {
+      sites.add(new Site(step, visibleSlots, inputRowCount));
+      return;
+    }
+    if (step instanceof LookupStep || step instanceof ClosureStep) {
+      return;
+    }
+    SlotSet innerSlots =
+        switch (step) {
+          case NestedStep nested ->
+              visibleSlots == null
+                  ? nested.getPassedSlots()
+                  : nested.getPassedSlots().intersect(visibleSlots);
+          case UnionStep _, IntersectStep _ -> visibleSlots;
+          default -> SlotSet.EMPTY;
+        };
+    for (Pipeline child : step.getChildren()) {
+      double rowCount = inputRowCount;
+      for (Step inner : child.steps()) {
+        collectSites(inner, innerSlots, rowCount, sites);
+        rowCount = inner.getEstimatedRowCount();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the join has become one with an exchanged table, which applies {@code filter}.
+   */
+  private boolean placeJoin(
+      StageBuilder builder, Site site, boolean mayMove, @Nullable FilterStep filter) {
+    HashJoinStep join =
+        site.step() instanceof LookupStep lookup
+            ? lookup.createHashJoin(traits.getRowCount(lookup.getQuad()))
+            : (HashJoinStep) site.step();
+    if (site.step() instanceof HashJoinStep && buildsPrivately(site)) {
+      return false;
+    }
+    Choice choice = chooseTableAndMethod(builder, site, join, mayMove);
+    StageBuilder table = choice.table();
+    Method method = choice.method();
+    if (method.tableExchange() != null) {
+      table.attachStages();
+    }
+    builder.addCost(method.cost());
+    double receiverCount = costs.countNodes(builder);
+    moveRows(builder, method.inputExchange());
+    if (method.tableExchange() != null) {
+      int[] outputSlots = (filter != null ? filter : join).getLiveSlots();
+      if (filter != null) {
+        FilterStep tableFilter =
+            filter.copyStep(
+                SlotSet.of(table.getOutputSlots())
+                    .intersect(join.getSharedSlots().add(outputSlots)));
+        tableFilter.setEstimatedRowCount(table.getRowCount());
+        table.addStep(tableFilter);
+      }
+      if (method.tableExchange() instanceof Exchange.Broadcast) {
+        sendRows(
+            table,
+            method.tableExchange(),
+            estimateSending(
+                table,
+                senderCount -> JoinCosts.estimateBroadcast(table, senderCount, receiverCount)));
+      } else {
+        moveRows(table, method.tableExchange());
+      }
+      builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
+    } else if (method.keepsLookups()) {
+      builder.addOwnerLookup((LookupStep) site.step());
+    }
+    return method.tableExchange() != null;
+  }
+
+  /**
+   * The joins within a table divide its first scan for their own benefit. So the table is also
+   * planned with that scan divided by a key of {@code join}, which may save all its exchanges.
+   */
+  private Choice chooseTableAndMethod(
+      StageBuilder builder, Site site, HashJoinStep join, boolean mayMove) {
+    Choice first = chooseMethod(builder, site, join, mayMove, null);
+    Choice best = first;
+    List<StepSequence.Position> positions =
+        StepSequence.fromPipeline(join.getChildren().getFirst()).positions();
+    if (shape.isFullyReplicated()
+        && positions.size() > 1
+        && positions.getFirst().getStep() instanceof LookupStep scan) {
+      for (int slot : join.getSharedSlots().intersect(scan.getQuad().scope().certain()).toArray()) {
+        Exchange byKey = new Exchange.ByInterval(slot);
+        if (!first.table().needsNoExchange(byKey) && replanCount++ < MAX_REPLAN_COUNT) {
+          Choice other = chooseMethod(builder, site, join, mayMove, byKey);
+          best = other.method().cost() < best.method().cost() ? other : best;
+        }
+      }
+    }
+    return best;
+  }
+
+  private Choice chooseMethod(
+      StageBuilder builder,
+      Site site,
+      HashJoinStep join,
+      boolean mayMove,
+      @Nullable Exchange tableScan) {
+    StageBuilder table = tablePlanner.planTable(join.getChildren().getFirst(), tableScan);
+    table.detachStages();
+    List<Method> methods = listMethods(builder, site, join, table);
+    methods.removeIf(method -> !mayMove && movesInput(builder, method.inputExchange()));
+    if (!shape.isForced()) {
+      return new Choice(table, Collections.min(methods, Comparator.comparingDouble(Method::cost)));
+    }
+    int hash =
+        join.describeStep(Integer::toString).hashCode()
+            + Arrays.hashCode(site.step().getLiveSlots());
+    return new Choice(table, methods.get(Math.floorMod(hash, methods.size())));
+  }
+
+  private boolean buildsPrivately(Site site) {
+    return !shape.isForced()
+        && estimateTableWork(site.step()) <= MAX_PRIVATE_TABLE_WORK
+        && Steps.isRepeatable(site.step());
+  }
+
+  private static double estimateTableWork(Step join) {
+    return Steps.estimateWork(join) - join.getEstimatedRowCount();
+  }
+
+  private List<Method> listMethods(
+      StageBuilder builder, Site site, HashJoinStep join, StageBuilder table) {
+    double inputRowCount = getInputRowCount(site.inputRowCount());
+    JoinCosts.Sizes sizes =
+        new JoinCosts.Sizes(
+            inputRowCount,
+            table.getRowCount(),
+            site.step().getEstimatedRowCount() * inputRowCount / Math.max(1, site.inputRowCount()));
+    double nodeCount = costs.countNodes(builder);
+    double wholeTableCost = JoinCosts.estimateHashJoin(sizes, nodeCount, 1);
+    List<Method> methods = new ArrayList<>();
+    methods.add(
+        new Method(
+            table.getCost()
+                + JoinCosts.STAGE_COST / 2
+                + estimateSending(
+                        table,
+                        senderCount -> JoinCosts.estimateBroadcast(table, senderCount, nodeCount))
+                    .cost()
+                + wholeTableCost,
+            null,
+            new Exchange.Broadcast()));
+    if (shape.isFullyReplicated()) {
+      addLocalMethods(builder, site, join, sizes, methods);
+    } else if (site.step() instanceof LookupStep lookup) {
+      Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
+      double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
+      methods.add(
+          new Method(
+              JoinCosts.estimateRemoteLookup(sizes, Math.min(nodeCount, ownerCount)), null, null));
+      if (owner != null && site.isSlotVisible(owner.slot()) && builder.canProbeBy(owner.slot())) {
+        methods.add(
+            new Method(
+                estimateMove(builder, owner) + JoinCosts.estimateLocalLookup(sizes, ownerCount),
+                owner,
+                null,
+                true));
+      }
+    }
+    int[] sharedSlots = join.getSharedSlots().toArray();
+    for (int slot : sharedSlots) {
+      if (site.isSlotVisible(slot) && builder.canProbeBy(slot) && table.canRouteBy(slot)) {
+        // Objects are often skewed, so a subject among several keys spreads the rows better.
+        double skewFactor =
+            Arrays.stream(sharedSlots)
+                    .anyMatch(other -> other != slot && table.startsWithSubject(other))
+                ? SKEW_FACTOR
+                : 1;
+        for (Exchange exchange : listPartitionings(builder, table, slot)) {
+          double newNodeCount =
+              costs.countNodes(
+                  exchange, Math.max(sizes.tableRowCount(), table.getScannedRowCount()));
+          methods.add(
+              new Method(
+                  table.getCost()
+                      + estimateMove(builder, exchange)
+                      + estimateMove(table, exchange)
+                      + skewFactor
+                          * JoinCosts.estimateHashJoin(sizes, newNodeCount, 1 / newNodeCount),
+                  exchange,
+                  exchange));
+        }
+      }
+    }
+    return methods;
+  }
+
+  /** Adds the methods by which a node that has all statements joins without receiving a table. */
+  private void addLocalMethods(
+      StageBuilder builder,
+      Site site,
+      HashJoinStep join,
+      JoinCosts.Sizes sizes,
+      List<Method> methods) {
+    List<@Nullable Exchange> inputExchanges = new ArrayList<>();
+    inputExchanges.add(null);
+    Arrays.stream(join.getSharedSlots().toArray())
+        .filter(slot -> builder.isUndivided() && builder.canProbeBy(slot))
+        .limit(1)
+        .forEach(slot -> inputExchanges.add(new Exchange.ByHash(slot)));
+    Arrays.stream(join.getSharedSlots().toArray())
+        .mapToObj(Exchange.ByInterval::new)
+        .filter(byKey -> site.isSlotVisible(byKey.slot()) && prefersScan(builder, byKey))
+        .forEach(inputExchanges::add);
+    for (Exchange exchange : inputExchanges) {
+      double moveCost = exchange == null ? 0 : estimateMove(builder, exchange);
+      double nodeCount = exchange == null ? costs.countNodes(builder) : costs.hashNodeCount();
+      if (Steps.isRepeatable(join)) {
+        double cost = JoinCosts.estimatePrivateTable(sizes, estimateTableWork(join), nodeCount);
+        methods.add(new Method(moveCost + cost, exchange, null));
+      }
+      if (site.step() instanceof LookupStep lookup) {
+        // A switch that is expected for the whole input comes too early for one node's part.
+        boolean expectsSwitch = !lookup.getChildren().isEmpty();
+        Exchange partitioning = exchange == null ? builder.findPartitioning() : exchange;
+        double cost =
+            (partitioning instanceof Exchange.ByInterval(int slot)
+                    && join.getSharedSlots().contains(slot))
+                ? JoinCosts.estimateLocalLookup(sizes, nodeCount)
+                : JoinCosts.estimateScatteredLookup(sizes, nodeCount);
+        methods.add(new Method(moveCost + cost, exchange, null, expectsSwitch));
+      }
+    }
+  }
+
+  /** Rows are divided other than by hash only if one side is so already, or can start so. */
+  private List<Exchange> listPartitionings(StageBuilder builder, StageBuilder table, int slot) {
+    Exchange byScan =
+        shape.isFullyReplicated()
+            ? new Exchange.ByInterval(slot)
+            : Exchange.ByOwner.ofSubject(slot);
+    Stream<Exchange> existing =
+        Stream.of(builder, table)
+            .flatMap(side ->
+                Stream.ofNullable(side.canScanBy(byScan) ? byScan : side.findPartitioning()));
+    return Stream.concat(Stream.of(new Exchange.ByHash(slot)), existing)
+        .filter(exchange -> exchange.slot() == slot)
+        .distinct()
+        .toList();
+  }
+
+  private double getInputRowCount(double estimate) {
+    return shape.basis() == ClusterShape.Basis.OVERRUN
+        ? Math.max(OVERRUN_ROW_COUNT, estimate)
+        : estimate;
+  }
+
+  private double estimateMove(StageBuilder side, Exchange exchange) {
+    if (!movesInput(side, exchange)) {
+      return 0;
+    }
+    return prefersScan(side, exchange)
+        ? costs.estimateScan(side.getFirstScan(), exchange)
+        : estimateExchange(side, exchange).cost();
+  }
+
+  /** The scans of a query run at the same time, so they share their round trips. */
+  private Sending estimateExchange(StageBuilder side, Exchange exchange) {
+    double rowCount =
+        side.isUndivided() || side.findPartitioning() != null
+            ? getInputRowCount(side.getRowCount())
+            : side.getRowCount();
+    double stageCost = JoinCosts.STAGE_COST / (side.findPartitioning() == null ? 3 : 1);
+    double receiverCount = costs.countNodes(exchange, rowCount);
+    return estimateSending(
+        side,
+        senderCount ->
+            stageCost + JoinCosts.estimateExchange(side, rowCount, senderCount, receiverCount));
+  }
+
+  /**
+   * The statements of one predicate are on a few nodes at any cluster size, and their subjects on
+   * many. So a large scan may be sent sooner if it is read by subject.
+   *
+   * @param estimateCost gives the cost of sending the rows of {@code side} from a number of nodes
+   */
+  private Sending estimateSending(StageBuilder side, DoubleUnaryOperator estimateCost) {
+    double cost = estimateCost.applyAsDouble(costs.countNodes(side));
+    Exchange bySubject = side.findSubjectScanPartitioning();
+    if (bySubject == null || shape.isFullyReplicated()) {
+      return new Sending(cost, null);
+    }
+    double subjectCost =
+        costs.estimateScan(side.getFirstScan(), bySubject)
+            + estimateCost.applyAsDouble(costs.countNodes(bySubject, side.getScannedRowCount()));
+    boolean isBySubject =
+        shape.isForced() ? (long) side.getRowCount() % 3 == 0 : subjectCost < cost;
+    return isBySubject ? new Sending(subjectCost, bySubject) : new Sending(cost, null);
+  }
+
+  private static void sendRows(StageBuilder side, Exchange exchange, Sending sending) {
+    if (sending.scanPartitioning() != null) {
+      side.scanBy(sending.scanPartitioning());
+    }
+    side.addExchange(exchange, Long.MAX_VALUE);
+  }
+
+  private boolean prefersScan(StageBuilder side, Exchange exchange) {
+    return side.canScanBy(exchange)
+        && (shape.isForced()
+            ? (long) side.getRowCount() % 4 != 0
+            : costs.estimateScan(side.getFirstScan(), exchange)
+                < estimateExchange(side, exchange).cost());
+  }
+
+  private void moveRows(StageBuilder side, @Nullable Exchange exchange) {
+    if (exchange == null || !movesInput(side, exchange)) {
+      return;
+    }
+    if (prefersScan(side, exchange)) {
+      side.scanBy(exchange);
+    } else {
+      sendRows(side, exchange, estimateExchange(side, exchange));
+    }
+  }
+
+  private static boolean movesInput(StageBuilder builder, @Nullable Exchange exchange) {
+    return exchange != null && !exchange.equals(builder.findPartitioning());
+  }
+}

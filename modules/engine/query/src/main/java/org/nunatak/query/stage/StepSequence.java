@@ -1,0 +1,73 @@
+package org.nunatak.query.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.operator.sort.SliceStep;
+
+/** The steps through which the rows of a pipeline's first scan flow, including its modifiers. */
+record StepSequence(List<Position> positions) {
+  /** The step {@code index} of {@code pipeline}. */
+  record Position(Pipeline pipeline, int index) {
+    Step getStep() {
+      return pipeline.steps().get(index);
+    }
+
+    @Nullable FilterStep findNextFilter() {
+      return index + 1 < pipeline.steps().size()
+              && pipeline.steps().get(index + 1) instanceof FilterStep filter
+          ? filter
+          : null;
+    }
+
+    /** Returns whether the step consumes the output of the positions before it as a whole. */
+    boolean isModifier() {
+      return index == 0 && Steps.isModifier(getStep());
+    }
+  }
+
+  static StepSequence fromPipeline(Pipeline pipeline) {
+    List<Position> positions = new ArrayList<>();
+    collectPositions(pipeline, positions);
+    return new StepSequence(positions);
+  }
+
+  /** Returns the estimated rows of all steps and of the steps below them. */
+  double estimateWork() {
+    return positions.stream()
+        .mapToDouble(position ->
+            position.isModifier()
+                ? position.getStep().getEstimatedRowCount()
+                : Steps.estimateWork(position.getStep()))
+        .sum();
+  }
+
+  /** Returns whether a LIMIT is expected to end the pipeline before it has read all its input. */
+  boolean stopsEarly(long rowLimit, boolean trustsEstimates) {
+    double rowCount = 1;
+    for (Position position : positions) {
+      Step step = position.getStep();
+      if (step instanceof GroupStep) {
+        return false;
+      }
+      if (step instanceof SliceStep slice) {
+        return slice.getSlice().keys().isEmpty() && slice.getEndIndex() < rowCount;
+      }
+      rowCount = trustsEstimates ? step.getEstimatedRowCount() : Integer.MAX_VALUE;
+    }
+    return rowLimit < rowCount;
+  }
+
+  private static void collectPositions(Pipeline pipeline, List<Position> positions) {
+    List<Step> steps = pipeline.steps();
+    if (!steps.isEmpty() && Steps.isModifier(steps.getFirst())) {
+      collectPositions(steps.getFirst().getChildren().getFirst(), positions);
+    }
+    IntStream.range(0, steps.size()).forEach(index -> positions.add(new Position(pipeline, index)));
+  }
+}

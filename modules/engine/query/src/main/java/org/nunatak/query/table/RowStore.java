@@ -1,0 +1,132 @@
+package org.nunatak.query.table;
+
+import org.nunatak.runtime.StoreException;
+
+/** An append-only list of fixed-width rows of IDs that can spill. */
+public final class RowStore implements AutoCloseable {
+  private static final int MAX_ROW_COUNT = Integer.MAX_VALUE - Batch.MAX_ROW_COUNT;
+
+  private final int width;
+  private final LongStore values;
+  private int rowCount;
+
+  public RowStore(QueryMemory memory, int width) {
+    this.width = width;
+    this.values = LongStore.createUninitialized(memory, 0);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public long getValue(int row, int column) {
+    return values.getValue((long) row * width + column);
+  }
+
+  /** Makes room for {@code count} calls of {@link #appendRow}. */
+  public void reserveRows(int count) {
+    if (rowCount > MAX_ROW_COUNT - count) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "an intermediate result of the query exceeds %d rows".formatted(MAX_ROW_COUNT));
+    }
+    values.ensureCapacity(((long) rowCount + count) * width);
+  }
+
+  /** Appends one row of {@code columns}, for which room is reserved, and returns its index. */
+  public int appendRow(long[][] columns, int row) {
+    long offset = (long) rowCount * width;
+    for (int column = 0; column < width; column++) {
+      values.setValue(offset + column, columns[column][row]);
+    }
+    return rowCount++;
+  }
+
+  /** Appends the rows {@code rows[0..count)} of {@code columns}. */
+  public void appendRows(long[][] columns, int[] rows, int count) {
+    addEmptyRows(count);
+    writeRows(rowCount - count, columns, rows, count);
+  }
+
+  /**
+   * Overwrites the rows from {@code firstRow} on with {@code rows[0..count)} of {@code columns}.
+   */
+  public void writeRows(int firstRow, long[][] columns, int[] rows, int count) {
+    for (int column = 0; column < width; column++) {
+      long[] source = columns[column];
+      long offset = (long) firstRow * width + column;
+      for (int i = 0; i < count; i++) {
+        values.setValue(offset + (long) i * width, source[rows[i]]);
+      }
+    }
+  }
+
+  /** Returns whether {@code count} more rows fit without moving the others. */
+  public boolean hasCapacity(int count) {
+    return ((long) rowCount + count) * width <= values.getCapacity();
+  }
+
+  /** Returns whether the row {@code index} equals the row {@code row} of {@code columns}. */
+  public boolean matchesRow(int index, long[][] columns, int row) {
+    long offset = (long) index * width;
+    for (int column = 0; column < width; column++) {
+      if (values.getValue(offset + column) != columns[column][row]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Copies {@code count} rows from {@code start} to {@code columns}, growing them as needed. */
+  public void readRows(int start, int count, long[][] columns) {
+    for (int column = 0; column < width; column++) {
+      readColumn(column, start, count, columns);
+    }
+  }
+
+  /** Copies one column of {@code count} rows from {@code start} to its array in {@code columns}. */
+  public void readColumn(int column, int start, int count, long[][] columns) {
+    long[] target = Buffers.ensureLength(columns[column], count);
+    columns[column] = target;
+    for (int i = 0; i < count; i++) {
+      target[i] = getValue(start + i, column);
+    }
+  }
+
+  /** Copies one column of the rows {@code rows[0..count)} to {@code target}. */
+  public void gatherColumn(int column, int[] rows, int count, long[] target) {
+    for (int i = 0; i < count; i++) {
+      target[i] = getValue(rows[i], column);
+    }
+  }
+
+  /** Appends rows of arbitrary values, which threads may then fill with {@link #copyRow}. */
+  public void addEmptyRows(int count) {
+    reserveRows(count);
+    rowCount += count;
+  }
+
+  /**
+   * Copies {@code count} rows a column at a time, so that the cache misses of the first overlap.
+   */
+  public void copyRows(RowStore source, int[] sourceRows, int[] targetRows, int count) {
+    for (int column = 0; column < width; column++) {
+      for (int i = 0; i < count; i++) {
+        values.setValue(
+            (long) targetRows[i] * width + column, source.getValue(sourceRows[i], column));
+      }
+    }
+  }
+
+  /** Overwrites the row {@code targetRow} with a row of a store of the same width. */
+  public void copyRow(RowStore source, int sourceRow, int targetRow) {
+    for (int column = 0; column < width; column++) {
+      values.setValue((long) targetRow * width + column, source.getValue(sourceRow, column));
+    }
+  }
+
+  @Override
+  public void close() {
+    values.close();
+  }
+}

@@ -1,0 +1,189 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryFactory;
+import org.apache.jena.sparql.algebra.Algebra;
+import org.apache.jena.sparql.core.Quad;
+import org.apache.jena.sparql.core.Var;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.node.LocalCluster;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Futures;
+import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+
+/** In-process nodes with an engine each. Queries run on the last node. */
+final class EngineCluster implements AutoCloseable {
+  static final String NAMESPACE = "http://example.org/";
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalCluster cluster;
+  private final List<QueryEngine> engines = new ArrayList<>();
+  private final MemoryPool pool = new MemoryPool("queries", 1L << 30);
+  private final Gateway gateway;
+
+  EngineCluster(Path directory, int nodeCount, long heapByteLimit, long spillByteLimit) {
+    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, createSettings(nodeCount));
+    for (int index = 0; index < nodeCount; index++) {
+      engines.add(
+          new QueryEngine(
+              cluster.getGateway(index),
+              new MemoryLimits(pool, heapByteLimit, spillByteLimit, directory.resolve("spill"))));
+    }
+    gateway = cluster.getGateway(nodeCount - 1);
+    cluster.waitUntilSettled();
+  }
+
+  private static ClusterSettings createSettings(int nodeCount) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    return new ClusterSettings(
+        defaults.replicationFactor(),
+        defaults.retention(),
+        defaults.maximumQueryAge(),
+        defaults.logByteLimit(),
+        defaults.repairDelay(),
+        defaults.loadTimeout(),
+        nodeCount > 1 ? 32 * 1024 : defaults.rangeByteLimit(),
+        true,
+        0,
+        ClusterSettings.DEFAULTS.copyBytesPerSecond(),
+        defaults.relayThreshold(),
+        ClusterSettings.DEFAULTS.directRoundSize());
+  }
+
+  static Query parseQuery(String text) {
+    return QueryFactory.create("PREFIX : <" + NAMESPACE + "> " + text);
+  }
+
+  QueryEngine getEngine() {
+    return engines.getLast();
+  }
+
+  List<QueryEngine> getEngines() {
+    return engines;
+  }
+
+  LocalCluster getNodes() {
+    return cluster;
+  }
+
+  /** Other nodes release the memory of their stages after the query has returned. */
+  void waitUntilMemoryIsReleased() {
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (pool.getUsedBytes() != 0) {
+      assertThat(System.nanoTime() - endNanos)
+          .as("%d bytes in use", pool.getUsedBytes())
+          .isNegative();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
+  }
+
+  MemoryPool getPool() {
+    return pool;
+  }
+
+  void insertQuads(List<Quad> quads) {
+    for (List<Quad> part : Lists.partition(quads, 10_000)) {
+      List<Node> nodes =
+          part.stream()
+              .flatMap(
+                  q -> Stream.of(q.getSubject(), q.getPredicate(), q.getObject(), q.getGraph()))
+              .toList();
+      long[] ids = gateway.getDictionary().internTerms(TermBatch.fromNodes(nodes));
+      for (int i = 0; i < part.size(); i++) {
+        ids[4 * i + 3] = part.get(i).isDefaultGraph() ? IndexOrder.DEFAULT_GRAPH : ids[4 * i + 3];
+      }
+      Futures.await(gateway.commit(new Transaction(null, 0, ids, new long[0]), TIMEOUT));
+    }
+  }
+
+  /** Prepares a query in which the variables named in {@code parameters} stand for constants. */
+  PreparedQuery prepareQuery(String text, String... parameters) {
+    Query query = parseQuery(text);
+    return getEngine()
+        .prepareQuery(
+            Algebra.compile(query),
+            query.getProjectVars(),
+            Stream.of(parameters).map(Var::alloc).toList());
+  }
+
+  <T> T runRequest(
+      Deadline deadline,
+      QueryDataset dataset,
+      List<Node> parameters,
+      Function<QueryRequest, T> action) {
+    try (Snapshot snapshot = Futures.await(gateway.openSnapshot(TIMEOUT))) {
+      QueryTerms terms = new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
+      return action.apply(
+          new QueryRequest(
+              snapshot,
+              terms,
+              terms.resolveNodes(parameters),
+              dataset,
+              new long[0],
+              new long[0],
+              (_, _, _) -> List.of()));
+    }
+  }
+
+  <T> T runRequest(List<Node> parameters, Function<QueryRequest, T> action) {
+    return runRequest(new Deadline(TIMEOUT), QueryDataset.STORED, parameters, action);
+  }
+
+  /** Returns the rows of a query, with null for an unbound variable. */
+  List<List<Node>> selectRows(String text, QueryDataset dataset) {
+    PreparedQuery query = prepareQuery(text);
+    return runRequest(
+        new Deadline(TIMEOUT),
+        dataset,
+        List.of(),
+        request -> {
+          List<List<Node>> rows = new ArrayList<>();
+          getEngine()
+              .executeQuery(
+                  query,
+                  request,
+                  (columns, rowCount) -> {
+                    List<TermBatch> terms =
+                        Stream.of(columns).map(c -> request.terms().getTerms(c, rowCount)).toList();
+                    for (int i = 0; i < rowCount; i++) {
+                      int row = i;
+                      rows.add(
+                          terms.stream()
+                              .map(t -> t.isUnbound(row) ? null : t.getNode(row))
+                              .toList());
+                    }
+                    return true;
+                  });
+          return rows;
+        });
+  }
+
+  String analyzeQuery(String text) {
+    PreparedQuery query = prepareQuery(text);
+    return runRequest(List.of(), request -> getEngine().analyzeQuery(query, request));
+  }
+
+  @Override
+  public void close() {
+    engines.forEach(QueryEngine::close);
+    cluster.close();
+  }
+}

@@ -1,0 +1,185 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DatasetGraphFactory;
+import org.apache.jena.sparql.core.Quad;
+import org.apache.jena.sparql.exec.QueryExec;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.term.TermBatch;
+
+/** Short queries on a cluster of two replica groups, whose paths cross many ranges. */
+class RemoteReadTest {
+  private static final int ITEM_COUNT = 12_000;
+  private static final int CHAIN_LENGTH = 400;
+  private static final DatasetGraph EXPECTED = DatasetGraphFactory.createGeneral();
+
+  @SuppressWarnings("NullAway.Init")
+  private static EngineCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    List<Quad> quads = new ArrayList<>();
+    Random random = new Random(1);
+    for (int index = 0; index < ITEM_COUNT; index++) {
+      quads.add(createQuad(index, "label", createLabel(index)));
+      // A tree with a cycle at its root, in which some nodes have a second parent.
+      quads.add(createQuad(index, "parent", createItem(index == 0 ? 5 : index / 3)));
+      if (index % 4 == 1) {
+        quads.add(createQuad(index, "parent", createItem(random.nextInt(index))));
+      }
+      if ((index + 1) % CHAIN_LENGTH != 0) {
+        quads.add(createQuad(index, "next", createItem(index + 1)));
+      }
+    }
+    // The default graph has every 700th of these, and the others come first in their runs.
+    for (int index = 0; index < ITEM_COUNT; index++) {
+      Quad quad = createQuad(index, "class", createItem(index % 17));
+      quads.add(index % 700 == 699 ? quad : Quad.create(createItem(index % 3), quad.asTriple()));
+      quads.add(createQuad(index, "type", createItem(index % 17)));
+    }
+    quads.forEach(EXPECTED::add);
+    cluster = new EngineCluster(directory, 6, 64 << 20, 1L << 30);
+    cluster.insertQuads(quads);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { %s :parent+ ?a . ?a :label ?label }",
+        "SELECT * { %s :parent* ?a OPTIONAL { ?a :next ?b . ?b :label ?label } }",
+        "SELECT * { %s :next ?b . ?b :parent+ ?a . ?a :parent ?c }",
+        "SELECT * { ?a :parent* %s . ?a :label ?label }",
+        "SELECT * { %s ^:next* ?a . ?a :label ?label }",
+        "SELECT * { ?a ^:parent+ %s . ?a :label ?label }",
+        "SELECT * { %1$s :next* ?a . ?a :parent+ :item2 . %1$s :label ?label }",
+      })
+  void pathsAgreeWithJena(String template) {
+    for (int index = 11; index < ITEM_COUNT; index += 1_111) {
+      assertAgreesWithJena(template.formatted(":item" + index));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT * { :item%d :next* ?a }", "SELECT * { ?a :next* :item%d }"})
+  void oneMessageFollowsManyEdges(String template) {
+    for (int index = CHAIN_LENGTH / 2; index < ITEM_COUNT; index += 5 * CHAIN_LENGTH) {
+      String analysis = cluster.analyzeQuery(template.formatted(index));
+      Matcher matcher = Pattern.compile("Path.*messages (\\d+)").matcher(analysis);
+      assertThat(matcher.find() ? Integer.parseInt(matcher.group(1)) : 0)
+          .as(analysis)
+          .isLessThan(20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ?c { ?s :type ?c }",
+        "SELECT DISTINCT ?c { ?s :class ?c }",
+        "SELECT DISTINCT ?c { GRAPH ?g { ?s :class ?c } }",
+        "SELECT DISTINCT ?c { GRAPH :item1 { ?s :class ?c } }",
+        "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT DISTINCT ?o { ?s :parent ?o }",
+        "SELECT DISTINCT ?s { ?s ?p ?o }",
+        "SELECT DISTINCT ?p ?o { ?s ?p ?o }"
+      })
+  void distinctValuesAgreeWithJena(String query) {
+    assertAgreesWithJena(query);
+  }
+
+  @Test
+  void replicasSkipRunsOfEqualValues() {
+    for (String predicate : List.of(":type", ":class")) {
+      String query = "SELECT DISTINCT ?c { ?s " + predicate + " ?c }";
+      assertAgreesWithJena(query);
+      assertThat(cluster.analyzeQuery(query)).containsPattern("Result rows 17.*messages [0-4],");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void replicasLoadAndAttachTheTermsOfTheirRows() throws InterruptedException {
+    // No query reads this label, so only reading ahead can load it.
+    long[] labelIds =
+        cluster
+            .getNodes()
+            .getGateway(0)
+            .getDictionary()
+            .findIds(TermBatch.fromNodes(List.of(createLabel(2), createLabel(ITEM_COUNT - 2))), 0);
+    while (IntStream.range(0, 6)
+        .allMatch(index -> createAttachment(index, labelIds).ids().length == 0)) {
+      readLabels();
+      Thread.sleep(100);
+    }
+    readLabels();
+  }
+
+  private static void readLabels() {
+    for (int index = 7; index < ITEM_COUNT; index += 500) {
+      assertAgreesWithJena("SELECT * { :item%d :label ?a ; :next/:label ?b }".formatted(index));
+    }
+  }
+
+  private static RowTerms.Attachment createAttachment(int nodeIndex, long[] ids) {
+    return cluster
+        .getNodes()
+        .getGateway(nodeIndex)
+        .getTermResolver()
+        .getRowTerms()
+        .createAttachment(LongArrayList.wrap(ids), new LongArrayList());
+  }
+
+  private static void assertAgreesWithJena(String text) {
+    Query query = EngineCluster.parseQuery(text);
+    List<List<Node>> expected =
+        QueryExec.dataset(EXPECTED).query(query).select().stream()
+            .map(row -> query.getProjectVars().stream().map(row::get).toList())
+            .toList();
+    assertThat(
+            HashMultiset.create(cluster.selectRows(text, QueryDataset.STORED))
+                .equals(HashMultiset.create(expected)))
+        .as(text)
+        .isTrue();
+  }
+
+  private static Quad createQuad(int index, String predicate, Node object) {
+    return Quad.create(
+        Quad.defaultGraphIRI, createItem(index), SocialGraph.createIri(predicate), object);
+  }
+
+  private static Node createItem(int index) {
+    return SocialGraph.createIri("item" + index);
+  }
+
+  /** Some labels are too long for the caches. */
+  private static Node createLabel(int index) {
+    return NodeFactory.createLiteralString(
+        "label " + index + "x".repeat(index % 1000 == 7 ? 10_000 : 0));
+  }
+}

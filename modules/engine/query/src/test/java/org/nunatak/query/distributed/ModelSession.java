@@ -1,0 +1,118 @@
+package org.nunatak.query.distributed;
+
+import com.google.common.primitives.Longs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.nunatak.protocol.Futures;
+import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.Source;
+import org.nunatak.query.distributed.StageMessages.TaskId;
+import org.nunatak.query.distributed.StageMessages.TaskInput;
+import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+
+/**
+ * A session for the simulation. A row is one number. A task passes on the numbers of its scans and
+ * inputs, so the result of a correct run holds every scanned number once.
+ */
+final class ModelSession implements SessionTable.Session {
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Transport transport;
+  private final EventLoop loop;
+  private final Duration timePerRow;
+  private final boolean allowsInlineOutput;
+  private final Map<TaskId, List<long[]>> outputsByTask = new HashMap<>();
+  private boolean isClosed;
+
+  ModelSession(
+      Transport transport, EventLoop loop, Duration timePerRow, boolean allowsInlineOutput) {
+    this.transport = transport;
+    this.loop = loop;
+    this.timePerRow = timePerRow;
+    this.allowsInlineOutput = allowsInlineOutput;
+  }
+
+  /** Returns the slice whose only row is {@code value}. */
+  static ScanSlice createSlice(long value) {
+    KeyInterval interval = new KeyInterval(new Key(value, 0, 0, 0), new Key(value + 1, 0, 0, 0));
+    return new ScanSlice(
+        List.of(new ScanKeys(new AccessPath(IndexOrder.SPO, 0), List.of(interval))));
+  }
+
+  static CompletableFuture<long[]> pullRows(Transport transport, TaskInput input) {
+    List<CompletableFuture<long[]>> pages = new ArrayList<>();
+    for (Source source : input.sources()) {
+      PageRequest request =
+          new PageRequest(input.sessionId(), source.taskId(), input.destination(), 0, 1);
+      pages.add(transport.call(source.peer(), StageMessages.READ_PAGE, request, PAGE_TIMEOUT));
+    }
+    return Futures.collect(pages)
+        .thenApply(pulled -> {
+          if (pulled.stream().anyMatch(page -> page.length == 0)) {
+            throw new StoreException(StoreException.Code.UNAVAILABLE, "a source has no rows");
+          }
+          return Longs.concat(input.inlineBlocks(), Longs.concat(pulled.toArray(long[][]::new)));
+        });
+  }
+
+  @Override
+  public CompletableFuture<TaskResult> startTask(TaskRequest request) {
+    outputsByTask.keySet().removeIf(id -> request.releasedStages().contains(id.stageIndex()));
+    long[] scanned =
+        request.scanKeys().stream()
+            .flatMap(keys -> keys.intervals().stream())
+            .mapToLong(interval -> interval.start().first())
+            .toArray();
+    return Futures.collect(
+            request.inputs().stream().map(input -> pullRows(transport, input)).toList())
+        .thenApply(inputs -> Longs.concat(scanned, Longs.concat(inputs.toArray(long[][]::new))))
+        .thenCompose(rows ->
+            Futures.delay(loop, timePerRow.multipliedBy(rows.length))
+                .thenApply(_ -> publishRows(request, rows)));
+  }
+
+  private TaskResult publishRows(TaskRequest request, long[] rows) {
+    if (isClosed) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the session is closed");
+    }
+    int[] nodes = request.outputRouting().destinations()[0];
+    List<long[]> parts =
+        IntStream.range(0, request.outputRouting().getDestinationLimit())
+            .mapToObj(node ->
+                Arrays.stream(rows)
+                    .filter(row -> nodes[(int) (row % nodes.length)] == node)
+                    .toArray())
+            .toList();
+    outputsByTask.put(request.taskId(), parts);
+    long[] counts = parts.stream().mapToLong(part -> part.length).toArray();
+    return new TaskResult(
+        counts, counts, allowsInlineOutput ? parts : List.of(), new long[0], 0, 0);
+  }
+
+  @Override
+  public long[] readPage(PageRequest request, int pageWordCount) {
+    List<long[]> parts = outputsByTask.get(request.taskId());
+    return parts == null ? new long[0] : parts.get(request.destination());
+  }
+
+  @Override
+  public void closeSession() {
+    isClosed = true;
+    outputsByTask.clear();
+  }
+}

@@ -1,0 +1,289 @@
+package org.nunatak.query.distributed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.PeerMonitor;
+import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.Latency;
+import org.nunatak.simulatedruntime.SimulatedNode;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.term.TermBatch;
+
+/**
+ * Runs both sides of the stage protocol in the simulator, with {@link ModelSession} as the tasks.
+ */
+class StageSimulationTest {
+  private static final int NODE_COUNT = 12;
+  private static final int SLICES_PER_NODE = 4;
+  private static final int SCANNED_ROW_COUNT = NODE_COUNT * SLICES_PER_NODE;
+  private static final Duration TIME_PER_ROW = Duration.ofMillis(25);
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration TICK = Duration.ofMillis(4);
+
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<Peer> peers = new ArrayList<>();
+  private final SessionTable[] tables = new SessionTable[NODE_COUNT];
+  private final PeerMonitor[] monitors = new PeerMonitor[NODE_COUNT];
+  private final int[] slowdowns = new int[NODE_COUNT];
+  private Simulation simulation;
+  private double inlineProbability = 1;
+
+  @Test
+  void oneStageTakesOneCallPerNode() {
+    startCluster(1);
+    Arrays.fill(slowdowns, 0);
+    checkRows(simulation.await(startAttempt(placeStages(1, true))), 1);
+    assertThat(simulation.getNetwork().getMessageCounts()).containsOnlyKeys("query.runTask");
+    assertThat(tables).allMatch(table -> table.getSessionCount() == 0);
+  }
+
+  /** A healthy task takes 100 ms. */
+  @ParameterizedTest
+  @CsvSource({"true, 170, 185", "false, 500, 510"})
+  void backupsBoundTheDelayOfSlowNodes(boolean allowsBackups, long minMillis, long maxMillis) {
+    startCluster(2);
+    slowdowns[3] = 5;
+    slowdowns[7] = 5;
+    checkRows(simulation.await(startAttempt(placeStages(1, allowsBackups))), 1);
+    assertThat(simulation.getNanoTime() / 1_000_000).isBetween(minMillis, maxMillis);
+  }
+
+  @Test
+  void attemptSurvivesANodeThatRefusesEveryStage() {
+    startCluster(3);
+    inlineProbability = 0;
+    nodes.get(5).kill();
+    checkRows(simulation.await(startAttempt(placeStages(2, true))), 2);
+  }
+
+  /** {@code -DseedCount} selects a longer run. */
+  @Test
+  void attemptUnderFaultsReturnsEachRowOnceOrFailsAndLeavesNoSession() {
+    int seedCount = Integer.getInteger("seedCount", 500);
+    int successCount = 0;
+    for (int seed = 0; seed < seedCount; seed++) {
+      try {
+        successCount += runWithFaults(seed) ? 1 : 0;
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed=" + seed, failure);
+      }
+    }
+    assertThat(successCount).isBetween(seedCount / 4, seedCount * 9 / 10);
+  }
+
+  @Test
+  void seedDeterminesTheRun() {
+    runWithFaults(7);
+    long expectedHash = simulation.getTraceHash();
+    runWithFaults(7);
+    assertThat(simulation.getTraceHash()).isEqualTo(expectedHash);
+  }
+
+  /** Returns whether the attempt succeeded. */
+  private boolean runWithFaults(long seed) {
+    startCluster(seed);
+    RandomGenerator random = simulation.getRandom();
+    inlineProbability = random.nextInt(3) / 2.0;
+    Arrays.setAll(slowdowns, _ -> random.nextInt(6) == 0 ? random.nextInt(2, 6) : 1);
+    simulation.getNetwork().setStragglers(0.02, Latency.ofMicros(1000, 80_000));
+    simulation.getNetwork().setDuplicationProbability(0.1);
+    simulation.getNetwork().setLossProbability(random.nextBoolean() ? 0.005 : 0);
+    for (int count = random.nextInt(3); count > 0; count--) {
+      simulation.schedule(Duration.ofMillis(random.nextInt(400)), () -> injectFault(random));
+    }
+    int scanCount = random.nextInt(1, 3);
+    CompletableFuture<long[]> rows = startAttempt(placeStages(scanCount, random.nextInt(4) > 0));
+    simulation.runFor(TIMEOUT.multipliedBy(3));
+
+    assertThat(rows.isDone() || !nodes.getFirst().isRunning()).as("the attempt has ended").isTrue();
+    for (int index = 0; index < NODE_COUNT; index++) {
+      assertThat(nodes.get(index).isRunning() ? tables[index].getSessionCount() : 0).isZero();
+    }
+    boolean isSuccess = rows.state() == Future.State.SUCCESS;
+    if (isSuccess) {
+      checkRows(rows.resultNow(), scanCount);
+    }
+    return isSuccess;
+  }
+
+  private void injectFault(RandomGenerator random) {
+    int index = random.nextInt(NODE_COUNT);
+    SimulatedNode node = nodes.get(index);
+    if (!node.isRunning()) {
+      return;
+    }
+    switch (random.nextInt(index == 0 ? 5 : 6)) {
+      case 0 -> node.crash();
+      case 1 -> node.kill();
+      case 2 -> node.pause(Duration.ofMillis(1L << random.nextInt(4, 14)));
+      case 3 -> simulation.getNetwork().partition(List.of(node));
+      case 4 -> simulation.getNetwork().blockLink(node, nodes.get(random.nextInt(NODE_COUNT)));
+      default -> {
+        node.restart();
+        startServer(index);
+      }
+    }
+  }
+
+  private static void checkRows(long[] rows, int scanCount) {
+    assertThat(Arrays.stream(rows).sorted().toArray())
+        .isEqualTo(LongStream.range(0, (long) scanCount * SCANNED_ROW_COUNT).toArray());
+  }
+
+  private void startCluster(long seed) {
+    simulation = new Simulation(seed);
+    nodes.clear();
+    peers.clear();
+    Arrays.fill(slowdowns, 1);
+    for (int index = 0; index < NODE_COUNT; index++) {
+      nodes.add(simulation.addNode("node" + index));
+      peers.add(nodes.getLast().createPeer(index + 1));
+      startServer(index);
+    }
+  }
+
+  private void startServer(int index) {
+    Transport transport = nodes.get(index).getTransport();
+    transport.setIdentity(1, index + 1);
+    EventLoop loop = nodes.get(index).getEnvironment().createEventLoop("stages");
+    monitors[index] =
+        new PeerMonitor(
+            loop,
+            transport,
+            new LeaderTracker(loop, transport),
+            index + 1,
+            () -> ClusterState.EMPTY);
+    tables[index] =
+        new SessionTable(
+            transport,
+            new ExchangePacer(() -> false, loop::getNanoTime),
+            loop::getNanoTime,
+            _ ->
+                new ModelSession(
+                    transport,
+                    loop,
+                    TIME_PER_ROW.multipliedBy(slowdowns[index]),
+                    simulation.getRandom().nextDouble() < inlineProbability));
+    expireSessions(loop, tables[index]);
+  }
+
+  private static void expireSessions(EventLoop loop, SessionTable table) {
+    table.closeExpiredSessions();
+    loop.schedule(Duration.ofSeconds(1), () -> expireSessions(loop, table));
+  }
+
+  /** Returns one scan that gathers, or two scans that a third stage combines. */
+  private static List<StagePlacement> placeStages(int scanCount, boolean allowsBackups) {
+    return scanCount == 1
+        ? List.of(placeStage(List.of(), 0, new Exchange.Gather(), allowsBackups))
+        : List.of(
+            placeStage(List.of(), 0, new Exchange.ByHash(0), allowsBackups),
+            placeStage(List.of(), SCANNED_ROW_COUNT, new Exchange.ByHash(0), allowsBackups),
+            placeStage(List.of(0, 1), 0, new Exchange.Gather(), allowsBackups));
+  }
+
+  private static StagePlacement placeStage(
+      List<Integer> inputStages, int firstRow, Exchange output, boolean allowsBackups) {
+    List<ScanSlice> slices =
+        IntStream.range(firstRow, firstRow + SCANNED_ROW_COUNT)
+            .mapToObj(
+                row -> inputStages.isEmpty() ? ModelSession.createSlice(row) : ScanSlice.NO_SCANS)
+            .toList();
+    Routing spread = Routing.fromNodes(IntStream.range(0, NODE_COUNT).toArray());
+    return new StagePlacement(
+        inputStages,
+        !inputStages.isEmpty(),
+        StagePlacement.DIVIDED,
+        Lists.partition(slices, SLICES_PER_NODE),
+        spread,
+        output,
+        output instanceof Exchange.Gather ? Routing.fromNodes(0) : spread,
+        allowsBackups);
+  }
+
+  private CompletableFuture<long[]> startAttempt(List<StagePlacement> stages) {
+    Coordinator coordinator = new Coordinator(stages);
+    coordinator.loop.execute(coordinator::runTick);
+    return coordinator.rows;
+  }
+
+  /** Drives one attempt on node 0. */
+  private final class Coordinator {
+    final Transport transport = nodes.getFirst().getTransport();
+    final EventLoop loop = nodes.getFirst().getEnvironment().createEventLoop("coordinator");
+    final CompletableFuture<long[]> rows = new CompletableFuture<>();
+    final FragmentAttempt attempt;
+    boolean isPulling;
+
+    Coordinator(List<StagePlacement> stages) {
+      LongSupplier clock = loop::getNanoTime;
+      Participants participants =
+          new Participants(transport, monitors[0], clock, peers, 1, TIMEOUT, clock.getAsLong());
+      SessionContext context =
+          new SessionContext(
+              1,
+              new byte[0],
+              0,
+              0,
+              TermBatch.fromNodes(List.of()),
+              null,
+              null,
+              Map.of(),
+              false,
+              false);
+      attempt = new FragmentAttempt(stages, participants, context, 1, this::handleReply, clock);
+      rows.whenComplete((_, _) -> participants.close());
+    }
+
+    void handleReply(Runnable reply) {
+      loop.execute(reply);
+      loop.execute(this::advanceStages);
+    }
+
+    void runTick() {
+      advanceStages();
+      if (!rows.isDone()) {
+        loop.schedule(TICK, this::runTick);
+      }
+    }
+
+    void advanceStages() {
+      if (rows.isDone()) {
+        return;
+      }
+      try {
+        attempt.advanceStages();
+      } catch (StoreException failure) {
+        rows.completeExceptionally(failure);
+      }
+      if (attempt.isFinished() && !isPulling) {
+        isPulling = true;
+        Futures.forward(ModelSession.pullRows(transport, attempt.getResult()), rows);
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.nunatak.sparql;
+
+import java.util.List;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sparql.core.Quad;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.sparql.evaluation.Evaluation;
+import org.nunatak.sparql.evaluation.QueryRunner;
+import org.nunatak.sparql.results.ResultWriters;
+import org.nunatak.sparql.results.RowWriter;
+import org.nunatak.sparql.syntax.GraphPatterns;
+import org.nunatak.sparql.update.UpdateRunner;
+
+/**
+ * The operations of the Graph Store Protocol. A null graph IRI is the default graph. A named graph
+ * exists while it has statements. Each write is one transaction.
+ */
+public final class GraphStore {
+  private final QueryRunner runner;
+  private final UpdateRunner updateRunner;
+
+  GraphStore(QueryRunner runner, UpdateRunner updateRunner) {
+    this.runner = runner;
+    this.updateRunner = updateRunner;
+  }
+
+  public boolean hasGraph(String graphIri, RequestOptions options) {
+    Node graph = toNode(graphIri);
+    try (Snapshot snapshot = runner.openSnapshot(options)) {
+      return runner.createEvaluation(snapshot, options).hasStatements(graph);
+    }
+  }
+
+  /** Streams a graph. Returns false, and writes nothing, if it does not exist. */
+  public boolean readGraph(
+      @Nullable String graphIri, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    Node graph = toNode(graphIri);
+    try (Snapshot snapshot = runner.openSnapshot(options)) {
+      Evaluation evaluation = runner.createEvaluation(snapshot, options);
+      sink.setSnapshot(snapshot.getTimestamp());
+      if (graphIri != null && !evaluation.hasStatements(graph)) {
+        return false;
+      }
+      RowWriter writer = ResultWriters.createGraphWriter(format, sink);
+      evaluation.runPattern(
+          GraphPatterns.createScan(graph),
+          GraphPatterns.TRIPLE_VARIABLES,
+          writer.parallelizeSink((columns, rowCount) -> {
+            writer.writeTriples(columns, rowCount, evaluation.getTerms()::getTerms);
+            return true;
+          }));
+      writer.finishResult();
+      return true;
+    }
+  }
+
+  /** Replaces the statements of a graph with those of {@code documents}. */
+  public GraphChange replaceGraph(
+      @Nullable String graphIri, List<RdfDocument> documents, RequestOptions options) {
+    return updateRunner.writeGraph(toNode(graphIri), true, documents, options);
+  }
+
+  /** Adds the statements of {@code documents}. With no graph IRI, quads keep their graphs. */
+  public GraphChange appendGraph(
+      @Nullable String graphIri, List<RdfDocument> documents, RequestOptions options) {
+    return updateRunner.writeGraph(toNode(graphIri), false, documents, options);
+  }
+
+  public GraphChange deleteGraph(@Nullable String graphIri, RequestOptions options) {
+    return replaceGraph(graphIri, List.of(), options);
+  }
+
+  private static Node toNode(@Nullable String graphIri) {
+    RdfSource.checkAbsolute("graph", graphIri);
+    return graphIri == null ? Quad.defaultGraphNodeGenerated : NodeFactory.createURI(graphIri);
+  }
+}

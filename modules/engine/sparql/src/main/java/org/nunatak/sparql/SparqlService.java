@@ -1,0 +1,158 @@
+package org.nunatak.sparql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.sparql.evaluation.DatasetClause;
+import org.nunatak.sparql.evaluation.Evaluation;
+import org.nunatak.sparql.evaluation.QueryRunner;
+import org.nunatak.sparql.evaluation.QueryShape;
+import org.nunatak.sparql.evaluation.RemoteClient;
+import org.nunatak.sparql.syntax.Nesting;
+import org.nunatak.sparql.syntax.QuerySyntax;
+import org.nunatak.sparql.syntax.ShapeCache;
+import org.nunatak.sparql.update.UpdateRunner;
+
+/**
+ * Runs SPARQL requests on one node. Thread-safe. Methods block, and report expected failures as a
+ * {@link StoreException}.
+ */
+public final class SparqlService {
+  private final QueryRunner runner;
+  private final ShapeCache<QuerySyntax, QueryShape> queryCache;
+  private final UpdateRunner updateRunner;
+  private final GraphStore graphStore;
+  private final SnapshotPredictor predictor = new SnapshotPredictor();
+  private volatile Consumer<RoundTrace> traceListener = _ -> {};
+
+  public SparqlService(
+      Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
+    RemoteClient remoteClient = new RemoteClient(settings);
+    runner = new QueryRunner(gateway, engine, remoteClient);
+    queryCache =
+        ShapeCache.createForQueries(
+            settings.defaultPrefixes(), syntax -> new QueryShape(syntax, engine));
+    updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
+    graphStore = new GraphStore(runner, updateRunner);
+  }
+
+  /** Sets the receiver of the rounds of each query that succeeds. */
+  public void setTraceListener(Consumer<RoundTrace> listener) {
+    traceListener = listener;
+  }
+
+  /** Parses a query. An error names its line and column. */
+  public ParsedQuery parseQuery(String text, RequestOptions options) {
+    options.reserveSyntaxMemory(text);
+    ShapeCache.Match<QueryShape> match =
+        Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri()));
+    return new ParsedQuery(match.shape(), match.parameters());
+  }
+
+  /** Runs a query, streams its result, and returns the timestamp of its snapshot. */
+  public long executeQuery(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
+    RoundTrace trace = new RoundTrace();
+    long timestamp =
+        trace.traceRequest(() ->
+            DamageRetry.runQuery(sink, output -> writeResult(query, options, format, output)));
+    traceListener.accept(trace);
+    return timestamp;
+  }
+
+  /**
+   * Like {@link #executeQuery}, but while commits are rare the query runs during the round trip
+   * that confirms its snapshot. The caller must withhold a result of one write until the returned
+   * speculation is confirmed. If it is refuted, the caller must discard that write and run the
+   * query at the current timestamp.
+   */
+  public Speculation executeSpeculatively(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    Gateway gateway = runner.getGateway();
+    long knownTimestamp = gateway.getKnownTimestamp();
+    if (options.snapshot().isPresent() || !predictor.expectsHit()) {
+      long timestamp = executeQuery(query, options, format, sink);
+      if (options.snapshot().isEmpty()) {
+        predictor.recordOutcome(timestamp == knownTimestamp);
+      }
+      return new Speculation(timestamp, CompletableFuture.completedFuture(timestamp));
+    }
+    Deadline deadline = options.deadline().createChild();
+    Speculation speculation =
+        new Speculation(
+            knownTimestamp,
+            gateway
+                .requestTimestamp(deadline.getRemaining())
+                .whenComplete((timestamp, failure) -> {
+                  boolean isHit = failure == null && timestamp == knownTimestamp;
+                  predictor.recordOutcome(isHit);
+                  if (!isHit) {
+                    deadline.cancel();
+                  }
+                }));
+    try {
+      executeQuery(
+          query,
+          options.withSnapshot(knownTimestamp, deadline),
+          format,
+          speculation.guardSink(sink));
+    } catch (RuntimeException failure) {
+      if (speculation.awaitConfirmation()) {
+        throw failure;
+      }
+    }
+    return speculation;
+  }
+
+  private long writeResult(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    try (Snapshot snapshot =
+        runner.openSnapshot(options, query.shape.selectResolvedParameters(query.parameters))) {
+      sink.setSnapshot(snapshot.getTimestamp());
+      return Nesting.guardStack(() -> {
+        query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
+        return snapshot.getTimestamp();
+      });
+    }
+  }
+
+  /** Returns the plan of a query; with {@code analyze}, runs it and adds the actual figures. */
+  public String explainQuery(ParsedQuery query, RequestOptions options, boolean analyze) {
+    try (Snapshot snapshot = runner.openSnapshot(options)) {
+      RoundTrace trace = new RoundTrace();
+      String plan =
+          trace.traceRequest(
+              () -> query.shape.explainPlan(createEvaluation(query, options, snapshot), analyze));
+      return analyze ? plan + trace.formatSummary() : plan;
+    }
+  }
+
+  /**
+   * Runs an update request as one transaction. It blocks while it evaluates the request, but not
+   * for the commit, whose timestamp or failure completes the future on a protocol thread.
+   */
+  public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
+    return Nesting.guardStack(() -> updateRunner.executeUpdate(text, options));
+  }
+
+  public GraphStore getGraphStore() {
+    return graphStore;
+  }
+
+  private Evaluation createEvaluation(
+      ParsedQuery query, RequestOptions options, Snapshot snapshot) {
+    return query.shape.bindParameters(
+        runner
+            .createEvaluation(snapshot, options)
+            .setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
+        query.parameters);
+  }
+}

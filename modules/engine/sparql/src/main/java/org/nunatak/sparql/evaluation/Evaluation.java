@@ -1,0 +1,127 @@
+package org.nunatak.sparql.evaluation;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.core.Var;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.query.PreparedQuery;
+import org.nunatak.query.QueryDataset;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.query.QueryRequest;
+import org.nunatak.query.ResultSink;
+import org.nunatak.query.ServiceHandler;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.sparql.syntax.GraphPatterns;
+import org.nunatak.term.TermBatch;
+
+/** The context in which the patterns of one query or update operation run. */
+public final class Evaluation {
+  private static final long[] NO_IDS = new long[0];
+
+  private final QueryEngine engine;
+  private final Snapshot snapshot;
+  private final QueryTerms terms;
+  private final ServiceHandler serviceHandler;
+  private QueryDataset dataset = QueryDataset.STORED;
+  private long[] parameterIds = NO_IDS;
+  private long[] addedQuads = NO_IDS;
+  private long[] retractedQuads = NO_IDS;
+
+  Evaluation(
+      QueryEngine engine, Snapshot snapshot, QueryTerms terms, ServiceHandler serviceHandler) {
+    this.engine = engine;
+    this.snapshot = snapshot;
+    this.terms = terms;
+    this.serviceHandler = serviceHandler;
+  }
+
+  public Evaluation setDataset(DatasetClause clause) {
+    dataset = clause.resolveGraphs(terms);
+    return this;
+  }
+
+  public Evaluation setParameters(TermBatch parameters) {
+    return setParameterIds(terms.resolveTerms(parameters));
+  }
+
+  /**
+   * Like the other form, but looks only the parameters at {@code resolvedIndexes} up in the store.
+   */
+  public Evaluation setParameters(TermBatch parameters, int[] resolvedIndexes) {
+    if (resolvedIndexes.length == parameters.getCount()) {
+      return setParameters(parameters);
+    }
+    terms.resolveTerms(TermShards.select(parameters, resolvedIndexes));
+    return setParameterIds(terms.registerTerms(parameters));
+  }
+
+  Evaluation setParameterIds(long[] ids) {
+    parameterIds = ids;
+    return this;
+  }
+
+  /** Makes uncommitted changes visible. */
+  public Evaluation setOverlay(long[] added, long[] retracted) {
+    addedQuads = added;
+    retractedQuads = retracted;
+    return this;
+  }
+
+  public QueryTerms getTerms() {
+    return terms;
+  }
+
+  /** Returns query memory for state outside a plan. The caller closes it. */
+  QueryMemory createMemory() {
+    QueryMemory memory = engine.createMemory();
+    memory.setDeadline(terms.getDeadline());
+    return memory;
+  }
+
+  long[] getParameterIds() {
+    return parameterIds;
+  }
+
+  /** Plans and runs a pattern that has no parameters. */
+  public void runPattern(Op pattern, List<Var> variables, ResultSink sink) {
+    runPlan(engine.prepareQuery(pattern, variables, List.of()), sink);
+  }
+
+  /** Returns whether {@code graph} has a statement. */
+  public boolean hasStatements(Node graph) {
+    return hasSolution(
+        engine.prepareQuery(
+            new OpSlice(GraphPatterns.createScan(graph), 0, 1), List.of(), List.of()));
+  }
+
+  public boolean hasSolution(PreparedQuery plan) {
+    AtomicBoolean found = new AtomicBoolean();
+    runPlan(
+        plan,
+        (_, rowCount) -> {
+          found.compareAndSet(false, rowCount > 0);
+          return !found.get();
+        });
+    return found.get();
+  }
+
+  public void runPlan(PreparedQuery plan, ResultSink sink) {
+    engine.executeQuery(plan, createRequest(), sink);
+  }
+
+  String explainPlan(PreparedQuery plan, boolean analyze) {
+    return analyze
+        ? engine.analyzeQuery(plan, createRequest())
+        : engine.explainQuery(plan, createRequest());
+  }
+
+  private QueryRequest createRequest() {
+    return new QueryRequest(
+        snapshot, terms, parameterIds, dataset, addedQuads, retractedQuads, serviceHandler);
+  }
+}

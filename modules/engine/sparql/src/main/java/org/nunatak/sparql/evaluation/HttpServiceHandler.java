@@ -1,0 +1,98 @@
+package org.nunatak.sparql.evaluation;
+
+import java.io.ByteArrayInputStream;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.query.ResultSet;
+import org.apache.jena.riot.ResultSetMgr;
+import org.apache.jena.riot.resultset.ResultSetLang;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.OpAsQuery;
+import org.apache.jena.sparql.algebra.Table;
+import org.apache.jena.sparql.algebra.TableFactory;
+import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.algebra.op.OpTable;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.engine.binding.BindingBuilder;
+import org.nunatak.expression.BlankNodeLabels;
+import org.nunatak.query.ServiceHandler;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.sparql.ResultFormat;
+
+/** Evaluates SERVICE patterns with the SPARQL protocol. */
+record HttpServiceHandler(RemoteClient client, Deadline deadline) implements ServiceHandler {
+  private static final long RESPONSE_BYTE_LIMIT = 32 << 20;
+
+  @Override
+  public List<Binding> callService(Node endpoint, OpService service, List<Binding> inputs) {
+    String url = endpoint.isURI() ? endpoint.getURI() : endpoint.toString();
+    String query = OpAsQuery.asQuery(joinInputs(service.getSubOp(), inputs)).toString();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/x-www-form-urlencoded")
+            .header(
+                "Accept",
+                ResultFormat.JSON.getMediaType()
+                    + ", "
+                    + ResultFormat.XML.getMediaType()
+                    + ";q=0.9")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    "query=" + URLEncoder.encode(query, StandardCharsets.UTF_8)));
+    HttpResponse<byte[]> response =
+        client.sendRequest(
+            url, request, HttpResponse.BodyHandlers.ofByteArray(), RESPONSE_BYTE_LIMIT, deadline);
+    try {
+      return readSolutions(response);
+    } catch (RuntimeException exception) {
+      // The JSON and XML readers throw several unrelated exception types.
+      throw RemoteClient.createFailure(url, "invalid result: " + exception.getMessage());
+    }
+  }
+
+  private static Op joinInputs(Op pattern, List<Binding> inputs) {
+    Table table = TableFactory.create();
+    inputs.forEach(table::addBinding);
+    return table.getVars().isEmpty() ? pattern : OpJoin.create(OpTable.create(table), pattern);
+  }
+
+  private static List<Binding> readSolutions(HttpResponse<byte[]> response) {
+    ResultSet results =
+        ResultSetMgr.read(
+            new ByteArrayInputStream(response.body()),
+            RemoteClient.getMediaType(response).endsWith("xml")
+                ? ResultSetLang.RS_XML
+                : ResultSetLang.RS_JSON);
+    // Labels are scoped to the response, so they must not match stored blank nodes.
+    Map<Node, Node> blankNodes = new HashMap<>();
+    List<Binding> solutions = new ArrayList<>();
+    while (results.hasNext()) {
+      BindingBuilder solution = BindingBuilder.create();
+      results
+          .nextBinding()
+          .forEach((Var variable, Node node) ->
+              solution.add(
+                  variable,
+                  node.isBlank()
+                      ? blankNodes.computeIfAbsent(node, _ -> createBlankNode())
+                      : node));
+      solutions.add(solution.build());
+    }
+    return solutions;
+  }
+
+  private static Node createBlankNode() {
+    return NodeFactory.createBlankNode(
+        new String(BlankNodeLabels.createLabel(), StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,74 @@
+package org.nunatak.sparql.evaluation;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Futures;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.sparql.RequestOptions;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+
+/** Opens snapshots and evaluations on one node. Thread-safe. */
+public final class QueryRunner {
+  private final Gateway gateway;
+  private final QueryEngine engine;
+  private final RemoteClient remoteClient;
+  private final LexiconFilters lexiconFilters;
+
+  public QueryRunner(Gateway gateway, QueryEngine engine, RemoteClient remoteClient) {
+    this.gateway = gateway;
+    this.engine = engine;
+    this.remoteClient = remoteClient;
+    lexiconFilters = new LexiconFilters(gateway);
+    engine.setTermsFactory(
+        (snapshot, deadline) -> createTerms(snapshot, deadline, gateway.getDictionary()));
+  }
+
+  public QueryEngine getEngine() {
+    return engine;
+  }
+
+  public Gateway getGateway() {
+    return gateway;
+  }
+
+  /** Opens the requested snapshot, or else the current one. */
+  public Snapshot openSnapshot(RequestOptions options) {
+    return Futures.await(requestSnapshot(options));
+  }
+
+  /** Opens a snapshot, and during its round trip gets the IDs of {@code terms} into the cache. */
+  public Snapshot openSnapshot(RequestOptions options, TermBatch terms) {
+    CompletableFuture<Snapshot> snapshot = requestSnapshot(options);
+    CompletableFuture<Void> ids = gateway.getTermResolver().prefetchIds(terms);
+    return Futures.await(ids.isDone() ? snapshot : ids.thenCompose(_ -> snapshot));
+  }
+
+  public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {
+    Duration timeout = options.deadline().getRemaining();
+    return options.snapshot().isPresent()
+        ? gateway.openSnapshotAt(options.snapshot().getAsLong(), timeout)
+        : gateway.openSnapshot(timeout);
+  }
+
+  private QueryTerms createTerms(Snapshot snapshot, Deadline deadline, TermDictionary dictionary) {
+    return new QueryTerms(
+        dictionary, snapshot.getTimestamp(), deadline, lexiconFilters.findTester(snapshot));
+  }
+
+  /** Returns an evaluation on the stored dataset. */
+  public Evaluation createEvaluation(Snapshot snapshot, RequestOptions options) {
+    return createEvaluation(snapshot, options, gateway.getDictionary());
+  }
+
+  public Evaluation createEvaluation(
+      Snapshot snapshot, RequestOptions options, TermDictionary dictionary) {
+    QueryTerms terms = createTerms(snapshot, options.deadline(), dictionary);
+    return new Evaluation(
+        engine, snapshot, terms, new HttpServiceHandler(remoteClient, options.deadline()));
+  }
+}

@@ -1,0 +1,183 @@
+package org.nunatak.sparql.evaluation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.core.Var;
+import org.nunatak.protocol.TermShards;
+import org.nunatak.query.PreparedQuery;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.query.ResultSink;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.sparql.QueryForm;
+import org.nunatak.sparql.ResponseSink;
+import org.nunatak.sparql.ResultFormat;
+import org.nunatak.sparql.results.ResultWriters;
+import org.nunatak.sparql.results.RowWriter;
+import org.nunatak.sparql.syntax.QuerySyntax;
+import org.nunatak.term.TermBatch;
+
+/** A compiled query, shared by all queries that differ only in their parameters. Thread-safe. */
+public final class QueryShape {
+  private interface ResultProducer {
+    void writeResult(Evaluation evaluation, ResultFormat format, ResponseSink sink);
+  }
+
+  private final QueryForm form;
+  private final DatasetClause dataset;
+  private final PreparedQuery plan;
+  private final ResultProducer producer;
+
+  /** The parameters that are looked up in the store. Only the text of the others is read. */
+  private final int[] resolvedParameterIndexes;
+
+  public QueryShape(QuerySyntax syntax, QueryEngine engine) {
+    Query query = syntax.query();
+    form = QueryForm.valueOf(query.queryType().name());
+    dataset = DatasetClause.fromIris(query.getGraphURIs(), query.getNamedGraphURIs());
+    Projection projection =
+        form == QueryForm.SELECT
+            ? new Projection(syntax.pattern(), query.getProjectVars(), syntax.parameters())
+            : null;
+    List<Var> variables =
+        projection != null
+            ? projection.getVariables()
+            : QuadTemplate.findVariables(syntax.templateNodes(), syntax.parameters());
+    Op pattern = projection != null ? projection.getPattern() : syntax.pattern();
+    plan =
+        engine.prepareQuery(
+            form == QueryForm.ASK ? new OpSlice(pattern, 0, 1) : pattern,
+            variables,
+            syntax.parameters());
+    resolvedParameterIndexes =
+        IntStream.range(0, syntax.parameters().size())
+            .filter(index -> form != QueryForm.SELECT || plan.needsStoreId(index))
+            .toArray();
+    producer =
+        switch (form) {
+          case SELECT -> compileSelect(plan, requireNonNull(projection), query.getResultVars());
+          case ASK -> compileAsk(plan);
+          case CONSTRUCT ->
+              compileConstruct(
+                  plan,
+                  new QuadTemplate(syntax.templateNodes(), 3, variables, syntax.parameters()),
+                  GraphOutput.mayRepeatTriples(
+                      pattern, syntax.templateNodes(), syntax.parameters()));
+          case DESCRIBE ->
+              compileDescribe(plan, variables.size(), syntax, Describer.prepareLookup(engine));
+        };
+  }
+
+  public QueryForm getForm() {
+    return form;
+  }
+
+  /** Returns those of {@code parameters} that {@link #bindParameters} looks up in the store. */
+  public TermBatch selectResolvedParameters(TermBatch parameters) {
+    return TermShards.select(parameters, resolvedParameterIndexes);
+  }
+
+  public Evaluation bindParameters(Evaluation evaluation, TermBatch parameters) {
+    return evaluation.setParameters(parameters, resolvedParameterIndexes);
+  }
+
+  /** Returns the dataset that the query's text gives. */
+  public DatasetClause getDataset() {
+    return dataset;
+  }
+
+  public void writeResult(Evaluation evaluation, ResultFormat format, ResponseSink sink) {
+    producer.writeResult(evaluation, format, sink);
+  }
+
+  public String explainPlan(Evaluation evaluation, boolean analyze) {
+    return evaluation.explainPlan(plan, analyze);
+  }
+
+  private static ResultProducer compileAsk(PreparedQuery plan) {
+    return (evaluation, format, sink) ->
+        ResultWriters.writeBoolean(format, sink, evaluation.hasSolution(plan));
+  }
+
+  private static ResultProducer compileSelect(
+      PreparedQuery plan, Projection projection, List<String> names) {
+    ResultWriters writers = new ResultWriters(names);
+    return (evaluation, format, sink) -> {
+      RowWriter writer = writers.createTableWriter(format, sink);
+
+      evaluation.runPlan(
+          plan,
+          writer.parallelizeSink((columns, rowCount) -> {
+            writer.writeColumns(
+                columns,
+                rowCount,
+                (part, count) -> projection.projectRows(evaluation, part, count));
+            return true;
+          }));
+      writer.finishResult();
+    };
+  }
+
+  private static ResultProducer compileConstruct(
+      PreparedQuery plan, QuadTemplate template, boolean mayRepeatTriples) {
+    return (evaluation, format, sink) -> {
+      RowWriter writer = ResultWriters.createGraphWriter(format, sink);
+      TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
+      try (QueryMemory memory = evaluation.createMemory()) {
+        ResultSink instantiator =
+            template.createInstantiator(
+                evaluation,
+                terms,
+                new GraphOutput(writer, terms, mayRepeatTriples ? memory : null));
+        evaluation.runPlan(
+            plan,
+            writer.parallelizeSink((columns, rowCount) -> {
+              // Repeated triples are recognized by their IDs.
+              long[][] ids = new long[columns.length][];
+              Arrays.setAll(
+                  ids, column -> evaluation.getTerms().canonicalizeIds(columns[column], rowCount));
+              return instantiator.acceptRows(ids, rowCount);
+            }));
+      }
+      writer.finishResult();
+    };
+  }
+
+  private static ResultProducer compileDescribe(
+      PreparedQuery plan, int columnCount, QuerySyntax syntax, PreparedQuery lookup) {
+    List<Node> nodes = syntax.templateNodes();
+    TermBatch constants = TermBatch.fromNodes(nodes.stream().filter(Node::isURI).toList());
+    int[] parameterIndexes =
+        nodes.stream().mapToInt(syntax.parameters()::indexOf).filter(index -> index >= 0).toArray();
+    return (evaluation, format, sink) -> {
+      Describer describer = new Describer();
+      Arrays.stream(evaluation.getTerms().resolveTerms(constants)).forEach(describer::addResource);
+      for (int index : parameterIndexes) {
+        describer.addResource(evaluation.getParameterIds()[index]);
+      }
+      if (columnCount > 0) {
+        evaluation.runPlan(
+            plan,
+            (columns, rowCount) -> {
+              for (int column = 0; column < columnCount; column++) {
+                Arrays.stream(
+                        evaluation.getTerms().canonicalizeIds(columns[column], rowCount),
+                        0,
+                        rowCount)
+                    .forEach(describer::addResource);
+              }
+              return true;
+            });
+      }
+      RowWriter writer = ResultWriters.createGraphWriter(format, sink);
+      describer.writeDescriptions(evaluation, lookup, writer);
+      writer.finishResult();
+    };
+  }
+}

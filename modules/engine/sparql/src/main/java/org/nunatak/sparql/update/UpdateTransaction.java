@@ -1,0 +1,338 @@
+package org.nunatak.sparql.update;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.encode.QuadEncoder;
+import org.nunatak.load.parse.RdfParser;
+import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.DocumentEncoder;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.query.PreparedQuery;
+import org.nunatak.query.ResultSink;
+import org.nunatak.runtime.AuditLog;
+import org.nunatak.sparql.RequestOptions;
+import org.nunatak.sparql.evaluation.DatasetClause;
+import org.nunatak.sparql.evaluation.Evaluation;
+import org.nunatak.sparql.evaluation.QueryRunner;
+import org.nunatak.sparql.evaluation.TemplateTerms;
+import org.nunatak.sparql.results.TermRows;
+import org.nunatak.sparql.syntax.DataUpdate;
+import org.nunatak.sparql.syntax.GraphPatterns;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermIds;
+
+/** The reads and writes of one request, at one base snapshot. */
+final class UpdateTransaction implements AutoCloseable {
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+
+  private final QueryRunner runner;
+  private final RequestOptions options;
+  private final RequestDigest digest;
+  private final ChangeSet changes;
+  private final DocumentEncoder documentEncoder;
+  private final TermDictionary dictionary;
+  private final List<Node> clearedGraphs = new ArrayList<>();
+
+  /** Opened on first use: a request that only adds statements needs none. */
+  private @Nullable CompletableFuture<Snapshot> snapshot;
+
+  private @Nullable ReplacementCheck replacementCheck;
+  private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
+
+  UpdateTransaction(
+      QueryRunner runner, BulkWriters bulkWriters, RequestOptions options, RequestDigest digest) {
+    this.digest = digest;
+    this.runner = runner;
+    this.options = options;
+    changes = new ChangeSet(bulkWriters, options.memoryReserver());
+    documentEncoder = bulkWriters.getDocumentEncoder();
+    dictionary =
+        new TransactionDictionary(runner.getGateway().getDictionary(), changes::retainsAdds);
+  }
+
+  RequestOptions getOptions() {
+    return options;
+  }
+
+  /** Starts an operation, given whether any later one reads or retracts statements. */
+  void beginOperation(boolean laterOperationReads, boolean laterOperationRetracts) {
+    options.deadline().checkActive();
+    changes.beginOperation(laterOperationReads, laterOperationRetracts);
+  }
+
+  /** Commits a request that consists of {@code data}, and returns the commit timestamp. */
+  CompletableFuture<Long> commitData(DataUpdate data) {
+    Transaction transaction = createTransaction(data);
+    if (transaction == null) {
+      applyData(data);
+      return commitChanges();
+    }
+    options.deadline().checkActive();
+    return keepSnapshotDuring(
+        runner.getGateway().commit(transaction, options.deadline().getRemaining()));
+  }
+
+  /** Returns null if {@code data} is too large for the log, or may retract its own adds. */
+  private @Nullable Transaction createTransaction(DataUpdate data) {
+    LongArrayList adds = new LongArrayList();
+    LongArrayList retractions = new LongArrayList();
+    for (DataUpdate.Block block : data.blocks()) {
+      int[] quadTerms = block.quadTerms();
+      long quadCount = ((long) adds.size() + retractions.size() + quadTerms.length) / WIDTH;
+      if (quadCount > Transaction.QUAD_LIMIT || (!block.inserts() && !adds.isEmpty())) {
+        return null;
+      }
+      LongArrayList quads = block.inserts() ? adds : retractions;
+      quads.ensureCapacity(quads.size() + quadTerms.length);
+      for (int termIndex : quadTerms) {
+        quads.add(termIndex < 0 ? IndexOrder.DEFAULT_GRAPH : Placeholders.create(termIndex));
+      }
+    }
+    boolean hasBase =
+        snapshot != null || (options.snapshot().isPresent() && !retractions.isEmpty());
+    return new Transaction(
+        digest.getKey(),
+        options.user(),
+        hasBase ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
+        adds.toLongArray(),
+        retractions.toLongArray(),
+        data.terms());
+  }
+
+  /** Applies INSERT DATA and DELETE DATA operations, whose terms are interned in one batch. */
+  private void applyData(DataUpdate data) {
+    int lastDelete = -1;
+    for (int index = 0; index < data.blocks().size(); index++) {
+      DataUpdate.Block block = data.blocks().get(index);
+      lastDelete = block.inserts() || block.quadTerms().length == 0 ? lastDelete : index;
+    }
+    if (lastDelete >= 0) {
+      // It arrives while the terms are interned.
+      requestSnapshot();
+    }
+    long[] termIds = dictionary.internTerms(data.terms());
+    for (int index = 0; index < data.blocks().size(); index++) {
+      DataUpdate.Block block = data.blocks().get(index);
+      int[] quadTerms = block.quadTerms();
+      long[] ids = new long[quadTerms.length];
+      Arrays.setAll(
+          ids, cell -> quadTerms[cell] < 0 ? IndexOrder.DEFAULT_GRAPH : termIds[quadTerms[cell]]);
+      beginOperation(false, index < lastDelete);
+      if (block.inserts()) {
+        changes.addQuads(ids, ids.length / WIDTH);
+      } else {
+        changes.retractQuads(ids, ids.length / WIDTH);
+      }
+    }
+  }
+
+  /** Applies the templates to each solution of the pattern in the state before this call. */
+  void modifyStatements(Modification modification, DatasetClause dataset, TermBatch parameters) {
+    Evaluation evaluation =
+        createEvaluation()
+            .setDataset(dataset)
+            .setParameters(parameters, modification.resolvedParameterIndexes());
+    TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
+    ResultSink deleter =
+        modification
+            .deleted()
+            .createInstantiator(evaluation, terms, (ids, count) -> retractQuads(terms, ids, count));
+    ResultSink inserter =
+        modification
+            .inserted()
+            .createInstantiator(evaluation, terms, (ids, count) -> addQuads(terms, ids, count));
+    evaluation.runPlan(
+        modification.plan(),
+        (columns, rowCount) ->
+            deleter.acceptRows(columns, rowCount) && inserter.acceptRows(columns, rowCount));
+  }
+
+  /** Retracts every statement of {@code graph}; a variable stands for all named graphs. */
+  void clearGraph(Node graph) {
+    transferGraph(graph, null, true);
+  }
+
+  /** Clears {@code graph}, which has statements, for the documents that are added next. */
+  void prepareReplacement(Node graph) {
+    changes.markReplacement();
+    clearGraph(graph);
+    replacementCheck =
+        new ReplacementCheck(
+            GraphPatterns.isDefaultGraph(graph)
+                ? IndexOrder.DEFAULT_GRAPH
+                : dictionary
+                    .findIds(TermBatch.fromNodes(List.of(graph)), getSnapshot().getTimestamp())[0]);
+  }
+
+  /** Adds the statements of {@code source} to {@code destination}, if any, and may retract them. */
+  void transferGraph(Node source, @Nullable Node destination, boolean retracts) {
+    if (retracts) {
+      clearedGraphs.add(source);
+    }
+    modifyStatements(
+        Modification.compileTransfer(runner.getEngine(), source, destination, retracts),
+        DatasetClause.STORED,
+        TermBatch.EMPTY);
+  }
+
+  boolean hasSolution(PreparedQuery plan, TermBatch parameters) {
+    return createEvaluation()
+        .setDataset(DatasetClause.fromOptions(options, DatasetClause.STORED))
+        .setParameters(parameters)
+        .hasSolution(plan);
+  }
+
+  boolean hasStatements(Node graph) {
+    return createEvaluation().hasStatements(graph);
+  }
+
+  void addDocument(InputStream content, RdfSource source) {
+
+    Consumer<long[]> addQuads =
+        quads -> {
+          options.deadline().checkActive();
+          if (replacementCheck != null) {
+            replacementCheck.observeQuads(quads);
+          }
+          changes.addQuads(quads, quads.length / WIDTH);
+        };
+    try {
+      if (changes.retainsAdds()) {
+        // Later operations look up these terms in the dictionary of this transaction.
+        QuadEncoder encoder = new QuadEncoder(dictionary);
+        RdfParser.parseDocument(
+            content, source, batch -> addQuads.accept(encoder.encodeQuads(batch)));
+      } else {
+        documentEncoder.encodeDocument(content, source, options.deadline(), addQuads);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the commit timestamp. The transaction may be closed before the future completes. */
+  CompletableFuture<Long> commitChanges() {
+    if (replacementCheck != null) {
+      replacementCheck.checkComplete();
+    }
+    CompletableFuture<Long> commit =
+        changes.commitChanges(
+            snapshot == null ? 0 : getSnapshot().getTimestamp(),
+            digest.getKey(),
+            options.user(),
+            options.deadline());
+    if (!clearedGraphs.isEmpty()
+        || changes.getAddedCount() + changes.getRetractedCount() > Transaction.QUAD_LIMIT) {
+      // The commit completes on a protocol thread, which must not wait for the log's output.
+      commit.thenAcceptAsync(this::logCommit, Thread::startVirtualThread);
+    }
+    return keepSnapshotDuring(commit);
+  }
+
+  private void logCommit(long timestamp) {
+    String graphNames =
+        clearedGraphs.stream()
+            .map(graph ->
+                graph.isVariable()
+                    ? "named"
+                    : GraphPatterns.isDefaultGraph(graph) ? "default" : graph.getURI())
+            .distinct()
+            .collect(Collectors.joining(" "));
+    AuditLog.startEvent("update", options.user())
+        .addKeyValue("snapshot", timestamp)
+        .addKeyValue("added", changes.getAddedCount())
+        .addKeyValue("retracted", changes.getRetractedCount())
+        .addKeyValue("cleared_graphs", graphNames)
+        .log();
+  }
+
+  @Override
+  public void close() {
+    try (changes) {
+      if (snapshot != null) {
+        snapshot.thenAccept(opened -> runningCommit.whenComplete((_, _) -> opened.close()));
+      }
+    }
+  }
+
+  /** The validation of a commit reads the versions after its base snapshot. */
+  private CompletableFuture<Long> keepSnapshotDuring(CompletableFuture<Long> commit) {
+    runningCommit = commit;
+    return commit;
+  }
+
+  private Evaluation createEvaluation() {
+    return changes.applyOverlay(runner.createEvaluation(getSnapshot(), options, dictionary));
+  }
+
+  private Snapshot getSnapshot() {
+    return Futures.await(requestSnapshot());
+  }
+
+  private CompletableFuture<Snapshot> requestSnapshot() {
+    if (snapshot == null) {
+      snapshot = runner.requestSnapshot(options);
+    }
+    return snapshot;
+  }
+
+  private void addQuads(TemplateTerms terms, long[] ids, int quadCount) {
+    TermBatch newTerms = addPlaceholders(terms, ids, quadCount);
+    if (newTerms.getCount() > 0 && changes.canDefer(quadCount)) {
+      changes.deferQuads(ids, quadCount, newTerms);
+    } else {
+      changes.addQuads(internTerms(newTerms, ids, quadCount), quadCount);
+    }
+  }
+
+  /**
+   * Retracted terms are interned too, since retracting a statement that is absent at the snapshot
+   * can still collide with a later add.
+   */
+  private void retractQuads(TemplateTerms terms, long[] ids, int quadCount) {
+    changes.retractQuads(
+        internTerms(addPlaceholders(terms, ids, quadCount), ids, quadCount), quadCount);
+  }
+
+  /** Returns the quads with store IDs in place of the placeholders for {@code newTerms}. */
+  private long[] internTerms(TermBatch newTerms, long[] ids, int quadCount) {
+    return newTerms.getCount() == 0
+        ? ids
+        : Placeholders.resolve(
+            Arrays.copyOf(ids, quadCount * WIDTH), dictionary.internTerms(newTerms));
+  }
+
+  /** Replaces local IDs and new blank nodes with placeholders, and returns their terms. */
+  private static TermBatch addPlaceholders(TemplateTerms terms, long[] ids, int quadCount) {
+    int[] cells =
+        IntStream.range(0, quadCount * WIDTH)
+            .filter(cell -> ids[cell] < 0 || TermIds.isLocal(ids[cell]))
+            .toArray();
+    if (cells.length == 0) {
+      return TermBatch.EMPTY;
+    }
+    long[] newIds = Arrays.stream(cells).mapToLong(cell -> ids[cell]).toArray();
+    TermRows distinct = TermRows.decodeCells(terms, newIds, 1, cells.length);
+    for (int index = 0; index < cells.length; index++) {
+      ids[cells[index]] = Placeholders.create(distinct.termIndexes()[index]);
+    }
+    return distinct.terms();
+  }
+}

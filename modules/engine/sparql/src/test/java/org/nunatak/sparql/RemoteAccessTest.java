@@ -1,0 +1,139 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.protocol.ClusterSettings;
+
+/** LOAD and SERVICE against two servers of the test's own, of which one is allowed. */
+class RemoteAccessTest {
+  private static final AtomicInteger FORBIDDEN_REQUEST_COUNT = new AtomicInteger();
+
+  private static TestCluster cluster;
+  private static HttpServer allowed;
+  private static HttpServer forbidden;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws IOException {
+    allowed = startServer();
+    forbidden = startServer();
+    cluster =
+        new TestCluster(
+            directory,
+            1,
+            ClusterSettings.DEFAULTS,
+            url -> url.getPort() == allowed.getAddress().getPort());
+    forbidden.createContext(
+        "/",
+        exchange -> {
+          FORBIDDEN_REQUEST_COUNT.incrementAndGet();
+          sendText(exchange, 200, "text/turtle", "");
+        });
+    allowed.createContext(
+        "/good.ttl", exchange -> sendText(exchange, 200, "text/plain", "<urn:a> <urn:p> 1, 2 ."));
+    allowed.createContext(
+        "/bad", exchange -> sendText(exchange, 200, "text/turtle", "<urn:a> <urn:p> 3 . error"));
+    allowed.createContext(
+        "/redirect",
+        exchange -> {
+          exchange.getResponseHeaders().add("Location", exchange.getRequestURI().getQuery());
+          sendText(exchange, 302, "text/plain", "");
+        });
+    allowed.createContext(
+        "/sparql",
+        exchange -> {
+          String form =
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+          String query =
+              URLDecoder.decode(form.substring("query=".length()), StandardCharsets.UTF_8);
+          byte[] result = cluster.runQuery(query, ResultFormat.JSON, TestCluster.createOptions());
+          sendText(
+              exchange,
+              200,
+              ResultFormat.JSON.getMediaType(),
+              new String(result, StandardCharsets.UTF_8));
+        });
+  }
+
+  @AfterAll
+  static void stopServers() {
+    cluster.close();
+    allowed.stop(0);
+    forbidden.stop(0);
+  }
+
+  @Test
+  void loadAddsWholeDocumentOrNothing() {
+    cluster.runUpdate(
+        "LOAD <%s/redirect?/good.ttl> INTO GRAPH :g; LOAD SILENT <%s/bad> INTO GRAPH :g"
+            .formatted(getUrl(allowed), getUrl(allowed)));
+    assertThat(cluster.selectLines("SELECT ?o { GRAPH :g { ?s ?p ?o } }"))
+        .containsExactlyInAnyOrder("1", "2");
+    assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/bad>".formatted(getUrl(allowed))))
+        .hasMessageContaining("line 1");
+  }
+
+  @Test
+  void serviceJoinsWithLocalSolutions() {
+    cluster.runUpdate("INSERT DATA { :a :p 1; :q 'x' . :b :q 'y' }");
+    assertThat(
+            cluster.selectLines(
+                "SELECT ?v ?w { ?s :p ?v SERVICE <%s/sparql> { ?s :q ?w } }"
+                    .formatted(getUrl(allowed))))
+        .containsExactly("1 \"x\"");
+  }
+
+  @Test
+  void refusesOtherHostsAndFiles(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("local.ttl"), "<urn:a> <urn:p> 4 .");
+    for (String url :
+        List.of(
+            getUrl(forbidden),
+            getUrl(allowed) + "/redirect?" + getUrl(forbidden),
+            file.toUri().toString())) {
+      assertThatThrownBy(() -> cluster.runUpdate("LOAD <" + url + ">"))
+          .hasMessageContaining("allow-list");
+      assertThatThrownBy(
+              () -> cluster.selectLines("SELECT * { SERVICE <" + url + "> { ?s ?p ?o } }"))
+          .hasMessageContaining("allow-list");
+      assertThat(cluster.selectLines("SELECT ?s { SERVICE SILENT <" + url + "> { ?s ?p ?o } }"))
+          .containsExactly("");
+    }
+    assertThat(FORBIDDEN_REQUEST_COUNT).hasValue(0);
+  }
+
+  private static HttpServer startServer() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.start();
+    return server;
+  }
+
+  private static String getUrl(HttpServer server) {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static void sendText(HttpExchange exchange, int status, String mediaType, String text)
+      throws IOException {
+    try (exchange) {
+      exchange.getResponseHeaders().add("Content-Type", mediaType);
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}

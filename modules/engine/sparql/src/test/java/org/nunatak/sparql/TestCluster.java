@@ -1,0 +1,210 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.ResultSetMgr;
+import org.apache.jena.riot.resultset.ResultSetLang;
+import org.apache.jena.sparql.exec.RowSet;
+import org.apache.jena.sparql.exec.RowSetRewindable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.node.LocalCluster;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Futures;
+import org.nunatak.query.QueryEngine;
+import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.text.TextSearch;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.sparql.syntax.DefaultPrefixes;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+
+/** In-process nodes with a service each. Requests go to the nodes in turn. */
+final class TestCluster implements AutoCloseable {
+  static final String PREFIXES =
+      "PREFIX : <http://example.org/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
+
+  private final LocalCluster cluster;
+  private final List<SparqlService> services = new ArrayList<>();
+  private final List<QueryEngine> engines = new ArrayList<>();
+  private final List<BulkWriters> writers = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  TestCluster(Path directory, int nodeCount, ClusterSettings settings, Predicate<URI> hostPolicy) {
+    this(directory, nodeCount, settings, hostPolicy, 512 << 20);
+  }
+
+  TestCluster(
+      Path directory,
+      int nodeCount,
+      ClusterSettings settings,
+      Predicate<URI> hostPolicy,
+      long queryBytes) {
+    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, settings);
+    for (int index = 0; index < nodeCount; index++) {
+      Gateway gateway = cluster.getGateway(index);
+      Path scratch = directory.resolve("scratch-" + index);
+      FileDisk disk = new FileDisk(scratch);
+      engines.add(new QueryEngine(gateway, new MemoryPool("queries", queryBytes), scratch));
+      writers.add(
+          new BulkWriters(
+              gateway, disk.openDirectory("loads"), new MemoryPool("loads", 128 << 20)));
+      services.add(
+          new SparqlService(
+              gateway,
+              engines.getLast(),
+              writers.getLast(),
+              new SparqlSettings(hostPolicy, scratch, DefaultPrefixes.NONE)));
+    }
+    cluster.waitUntilSettled();
+  }
+
+  TestCluster(Path directory, int nodeCount) {
+    this(directory, nodeCount, ClusterSettings.DEFAULTS, _ -> false);
+  }
+
+  static RequestOptions createOptions() {
+    return createOptions(Duration.ofMinutes(1));
+  }
+
+  static RequestOptions createOptions(Duration timeout) {
+    return new RequestOptions(
+        new Deadline(timeout),
+        OptionalLong.empty(),
+        null,
+        List.of(),
+        List.of(),
+        false,
+        "http://localhost/");
+  }
+
+  static RequestOptions createOptions(OptionalLong snapshot, String idempotencyKey) {
+    RequestOptions base = createOptions();
+    return new RequestOptions(
+        base.deadline(), snapshot, idempotencyKey, List.of(), List.of(), false, base.baseIri());
+  }
+
+  List<StageCoordinator> getCoordinators() {
+    return engines.stream().map(QueryEngine::getCoordinator).toList();
+  }
+
+  /**
+   * Makes all nodes plan with row counts from {@code distortion}, or with the real ones if null.
+   */
+  void setRowCountDistortion(LongUnaryOperator distortion) {
+    engines.forEach(engine -> engine.getStatistics().setRowCountDistortion(distortion));
+  }
+
+  /** Runs queries until every node has read copies of statements. */
+  void waitUntilCopied() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    for (int index = 0; index < services.size(); index++) {
+      while (cluster.getGateway(index).getReadCopies().getStatistics().statementBytes() == 0) {
+        assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+        runQuery(
+            "SELECT * { ?s ?p ?o . ?o ?q ?r . ?t ?p ?r } LIMIT 1",
+            ResultFormat.TSV,
+            createOptions());
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  /** Reports lookups until every node has a row cache. */
+  void waitForRowCaches() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    List<ReadCopies> copies =
+        IntStream.range(0, services.size())
+            .mapToObj(index -> cluster.getGateway(index).getReadCopies())
+            .toList();
+    while (copies.stream().anyMatch(node -> node.getRowCache() == null)) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      copies.forEach(node -> node.recordLookup(IndexOrder.SPO, Key.MIN));
+      Thread.sleep(1);
+    }
+  }
+
+  List<TextSearch> getTextSearches() {
+    return engines.stream().map(QueryEngine::getTextSearch).toList();
+  }
+
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
+  SparqlService getService() {
+    return services.get(requestCount.getAndIncrement() % services.size());
+  }
+
+  long runUpdate(String text) {
+    return runUpdate(text, createOptions());
+  }
+
+  long runUpdate(String text, RequestOptions options) {
+    return Futures.await(getService().executeUpdate(PREFIXES + text, options));
+  }
+
+  byte[] runQuery(String text, ResultFormat format, RequestOptions options) {
+    SparqlService service = getService();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    service.executeQuery(
+        service.parseQuery(PREFIXES + text, options),
+        options,
+        format,
+        (data, length, _) -> body.write(data, 0, length));
+    return body.toByteArray();
+  }
+
+  String explainQuery(String text) {
+    SparqlService service = getService();
+    RequestOptions options = createOptions();
+    return service.explainQuery(service.parseQuery(PREFIXES + text, options), options, false);
+  }
+
+  RowSetRewindable selectRows(String text, RequestOptions options) {
+    byte[] body = runQuery(text, ResultFormat.JSON, options);
+    return RowSet.adapt(ResultSetMgr.read(new ByteArrayInputStream(body), ResultSetLang.RS_JSON))
+        .rewindable();
+  }
+
+  /** Returns the TSV rows without the header, with spaces for tabs and ":" for the namespace. */
+  List<String> selectLines(String text) {
+    String body =
+        new String(runQuery(text, ResultFormat.TSV, createOptions()), StandardCharsets.UTF_8);
+    String compact = body.replaceAll("<http://example.org/([^>]*)>", ":$1").replace('\t', ' ');
+    List<String> lines = Splitter.on('\n').splitToList(compact);
+    return lines.subList(1, lines.size() - 1);
+  }
+
+  Graph constructGraph(String text) {
+    byte[] body = runQuery(text, ResultFormat.N_TRIPLES, createOptions());
+    return RDFParser.source(new ByteArrayInputStream(body)).lang(Lang.NTRIPLES).toGraph();
+  }
+
+  @Override
+  public void close() {
+    engines.forEach(QueryEngine::close);
+    writers.forEach(BulkWriters::close);
+    cluster.close();
+  }
+}

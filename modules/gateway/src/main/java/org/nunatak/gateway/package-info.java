@@ -1,2 +1,0 @@
-/** Snapshots, routed reads, term resolution and commits on behalf of clients. */
-package org.nunatak.gateway;

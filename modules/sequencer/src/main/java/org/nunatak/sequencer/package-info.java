@@ -1,2 +1,0 @@
-/** Admission, ordering, acknowledgement and delivery of changes. */
-package org.nunatak.sequencer;

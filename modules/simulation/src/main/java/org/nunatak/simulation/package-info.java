@@ -1,2 +1,0 @@
-/** Deterministic whole-cluster simulation with fault injection and checkers. */
-package org.nunatak.simulation;

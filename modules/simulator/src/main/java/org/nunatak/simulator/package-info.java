@@ -1,2 +1,0 @@
-/** Seeded, single-threaded implementations of the event loop, disk and transport. */
-package org.nunatak.simulator;

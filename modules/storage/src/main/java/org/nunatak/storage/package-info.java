@@ -1,2 +1,0 @@
-/** The multi-version statement indexes of one node. */
-package org.nunatak.storage;

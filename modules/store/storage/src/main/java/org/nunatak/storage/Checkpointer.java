@@ -1,0 +1,139 @@
+package org.nunatak.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.storage.compaction.VersionRewriter;
+import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.staging.LoadStager;
+import org.nunatak.storage.state.IndexSet;
+import org.nunatak.storage.state.OrderState;
+import org.nunatak.storage.state.Rewrite;
+import org.nunatak.storage.state.SegmentIndex;
+import org.nunatak.storage.state.StateManager;
+
+/** Flushes memtables, writes the manifest, and keeps the files that the manifest names. */
+final class Checkpointer {
+  /** The least time between checkpoints that only release disk space. */
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
+
+  private final StateManager states;
+  private final LoadStager loads;
+  private final SegmentDirectory directory;
+  private final EventLoop eventLoop;
+  private final int segmentRowCount;
+
+  private @Nullable IndexSet durableIndexes;
+  private boolean isRunning;
+  private long lastChangeCount;
+  private long lastStartNanos;
+
+  Checkpointer(
+      StateManager states,
+      LoadStager loads,
+      SegmentDirectory directory,
+      EventLoop eventLoop,
+      int segmentRowCount) {
+    this.states = states;
+    this.loads = loads;
+    this.directory = directory;
+    this.eventLoop = eventLoop;
+    this.segmentRowCount = segmentRowCount;
+    durableIndexes = states.retainState().indexSet();
+    lastStartNanos = eventLoop.getNanoTime();
+  }
+
+  /** Returns whether a checkpoint would delete files or let compaction collect memtable rows. */
+  synchronized boolean isCleanupDue() {
+    if (isRunning || eventLoop.getNanoTime() - lastStartNanos < CLEANUP_INTERVAL.toNanos()) {
+      return false;
+    }
+    long watermark = states.getWatermark();
+    for (OrderState order : states.peekState().orders()) {
+      if (order.getFlushedTimestamp() < watermark) {
+        return true;
+      }
+    }
+    return states.getChangeCount() != lastChangeCount;
+  }
+
+  synchronized CompletableFuture<Void> writeCheckpoint(
+      byte[] metadata, CompletableFuture<Void> prerequisite) {
+    checkState(!isRunning, "a checkpoint is already running");
+    isRunning = true;
+    lastStartNanos = eventLoop.getNanoTime();
+    lastChangeCount = states.getChangeCount();
+    List<Long> loadIds = loads.getPublishedLoadIds();
+    List<StateManager.Task> tasks = states.beginFlush();
+    AtomicReference<IndexSet> flushedIndexes = new AtomicReference<>();
+    return directory
+        .runTask(() -> flushedIndexes.set(flushMemtables(tasks)))
+        .thenCompose(_ -> prerequisite)
+        .thenCompose(_ ->
+            directory.runTask(() -> {
+              Manifest.describeIndexes(requireNonNull(flushedIndexes.get()), metadata)
+                  .writeFile(directory.getDisk());
+              replaceDurableIndexes(flushedIndexes.getAndSet(null));
+              loads.retireLoads(loadIds);
+            }))
+        .whenComplete((_, _) -> finishCheckpoint(flushedIndexes.get()));
+  }
+
+  synchronized void close() {
+    if (durableIndexes != null) {
+      durableIndexes.release();
+      durableIndexes = null;
+    }
+  }
+
+  /** Returns the tasks' base with its frozen memtables replaced by segments. */
+  private IndexSet flushMemtables(List<StateManager.Task> tasks) {
+    List<Rewrite> rewrites = new ArrayList<>();
+    try {
+      List<SegmentIndex> indexes = new ArrayList<>();
+      long collectedTimestamp = tasks.getFirst().base.indexSet().getCollectedTimestamp();
+      for (StateManager.Task task : tasks) {
+        OrderState base = task.base.getOrder(task.order);
+        SegmentIndex index = task.getIndex();
+        if (!base.frozen().isEmpty()) {
+          Rewrite rewrite =
+              new VersionRewriter(directory, segmentRowCount, task.watermark, task.flushedTimestamp)
+                  .flushMemtable(base.frozen(), index);
+          rewrites.add(rewrite);
+          states.installFlush(task, rewrite);
+          index = rewrite.applyTo(index, List.of());
+          collectedTimestamp = Math.max(collectedTimestamp, rewrite.collectedTimestamp());
+        }
+        indexes.add(index);
+      }
+      return new IndexSet(indexes, collectedTimestamp);
+    } finally {
+      rewrites.forEach(Rewrite::releaseFiles);
+      tasks.forEach(states::endTask);
+    }
+  }
+
+  private synchronized void replaceDurableIndexes(IndexSet indexes) {
+    if (durableIndexes == null) {
+      indexes.release();
+    } else {
+      durableIndexes.release();
+      durableIndexes = indexes;
+    }
+  }
+
+  /** Releases indexes that did not become durable, because the prerequisite failed. */
+  private synchronized void finishCheckpoint(@Nullable IndexSet unusedIndexes) {
+    isRunning = false;
+    if (unusedIndexes != null) {
+      unusedIndexes.release();
+    }
+  }
+}

@@ -1,0 +1,430 @@
+package org.nunatak.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.storage.compaction.Compactor;
+import org.nunatak.storage.file.RecoveredFiles;
+import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.file.StoreDamage;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.memtable.Memtable;
+import org.nunatak.storage.read.ChunkExporter;
+import org.nunatak.storage.read.LsmView;
+import org.nunatak.storage.read.MemtableSpiller;
+import org.nunatak.storage.read.SourceSelector;
+import org.nunatak.storage.read.StoreView;
+import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.read.VersionCursor;
+import org.nunatak.storage.row.Rows;
+import org.nunatak.storage.row.VersionBatch;
+import org.nunatak.storage.row.VersionFilter;
+import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.staging.DetachedRun;
+import org.nunatak.storage.staging.LoadStager;
+import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.SealedLoad;
+import org.nunatak.storage.staging.StagedSegments;
+import org.nunatak.storage.state.OrderState;
+import org.nunatak.storage.state.Partition;
+import org.nunatak.storage.state.SegmentIndex;
+import org.nunatak.storage.state.Slice;
+import org.nunatak.storage.state.StateManager;
+import org.nunatak.storage.state.StoreState;
+
+/** A statement store made of memtables and key-partitioned segment files; see docs/storage.md. */
+public final class LsmStore implements StatementStore {
+  /** A flush moves shadowed versions out of the readers' way, so it should not wait for long. */
+  private static final long MAX_FLUSH_BYTES = 24 << 20;
+
+  /** The memtable bytes of one statement in three index orders. */
+  private static final int STATEMENT_BYTES = 3 * Rows.WIDTH * Long.BYTES;
+
+  /** Batches the compactions that a moving watermark causes. */
+  private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
+
+  private final long memtableByteLimit;
+  private final long flushByteCount;
+  private final SegmentDirectory directory;
+  private final StateManager states;
+  private final LoadStager loads;
+  private final MemtableSpiller spiller;
+  private final Compactor compactor;
+  private final Checkpointer checkpointer;
+  private final byte @Nullable [] recoveredMetadata;
+  private final List<String> unusedNames;
+
+  /** What the recovery could not open, until it is dropped. */
+  private StoreDamage recoveryDamage;
+
+  /**
+   * Opens the store in {@code directory} at its last checkpoint, or creates it.
+   *
+   * @throws CorruptDataException if the manifest is damaged; see {@link #findDamage} for other
+   *     files
+   */
+  public static StatementStore open(
+      Environment environment, Disk directory, long memtableByteLimit) {
+    return open(environment, directory, memtableByteLimit, SegmentEncoder.TARGET_ROW_COUNT);
+  }
+
+  /** Opens a store that cuts its segments at {@code segmentRowCount} rows. */
+  public static LsmStore open(
+      Environment environment, Disk directory, long memtableByteLimit, int segmentRowCount) {
+    return new LsmStore(environment, directory, memtableByteLimit, segmentRowCount);
+  }
+
+  private LsmStore(
+      Environment environment, Disk disk, long memtableByteLimit, int segmentRowCount) {
+    this.memtableByteLimit = memtableByteLimit;
+    flushByteCount = Math.clamp(memtableByteLimit / 6, 1, MAX_FLUSH_BYTES);
+    directory = new SegmentDirectory(environment, disk);
+    spiller = new MemtableSpiller(directory, memtableByteLimit / 4);
+    loads = new LoadStager(directory, segmentRowCount);
+    RecoveredFiles files = new RecoveredFiles(directory);
+    try {
+      // After a process crash, the manifest that is read here may not be durable yet.
+      disk.syncDirectory();
+      Manifest manifest = Manifest.readFile(disk);
+      recoveredMetadata = manifest == null ? null : manifest.metadata();
+      states =
+          new StateManager(
+              manifest == null
+                  ? Collections.nCopies(IndexOrder.values().length, SegmentIndex.EMPTY)
+                  : manifest.openIndexes(files),
+              manifest == null ? 0 : manifest.collectedTimestamp(),
+              view ->
+                  new Memtable(
+                      view, flushByteCount / STATEMENT_BYTES, environment.getBackgroundExecutor()));
+      loads.recoverLoads(files);
+      recoveryDamage = files.getDamage();
+      unusedNames = new ArrayList<>(files.listUnusedNames());
+    } catch (RuntimeException failure) {
+      directory.close();
+      throw failure;
+    } finally {
+      files.releaseFiles();
+    }
+    EventLoop eventLoop = environment.createEventLoop("compaction");
+    compactor = new Compactor(states, directory, eventLoop, segmentRowCount);
+    checkpointer = new Checkpointer(states, loads, directory, eventLoop, segmentRowCount);
+    compactor.requestCompactionAfter(WATERMARK_DELAY);
+  }
+
+  @Override
+  public void addVersions(VersionBatch batch) {
+    if (!batch.isEmpty()) {
+      states.addRows(batch.sortRows(), batch.getMinTimestamp(), batch.getMaxTimestamp());
+    }
+  }
+
+  @Override
+  public void dropInterval(IndexOrder order, KeyInterval interval) {
+    states.dropInterval(order, interval);
+    compactor.requestCompaction();
+  }
+
+  @Override
+  public void setWatermark(long timestamp) {
+    if (states.advanceWatermark(timestamp)) {
+      compactor.requestCompactionAfter(WATERMARK_DELAY);
+    }
+  }
+
+  @Override
+  public StoreView openView() {
+    return openLsmView();
+  }
+
+  @Override
+  public CompletableFuture<Void> checkpoint(byte[] metadata, CompletableFuture<Void> prerequisite) {
+    return checkpointer
+        .writeCheckpoint(metadata, prerequisite)
+        .thenRun(compactor::requestCompaction)
+        .thenCompose(_ -> directory.runTask(spiller::handleFlush));
+  }
+
+  @Override
+  public byte @Nullable [] getRecoveredMetadata() {
+    return recoveredMetadata;
+  }
+
+  @Override
+  public void replaceRecoveredMetadata(byte[] metadata) {
+    Manifest manifest = requireNonNull(Manifest.readFile(directory.getDisk()));
+    new Manifest(metadata, manifest.collectedTimestamp(), manifest.orders())
+        .writeFile(directory.getDisk());
+  }
+
+  @Override
+  public void deleteUnusedFiles() {
+    unusedNames.forEach(name -> directory.getDisk().delete(name));
+    unusedNames.clear();
+  }
+
+  @Override
+  public StoreDamage findDamage() {
+    Set<String> damagedNames = directory.getVerifier().getDamagedNames();
+    if (damagedNames.isEmpty()) {
+      return recoveryDamage;
+    }
+    Map<IndexOrder, List<KeyInterval>> intervalsByOrder = new EnumMap<>(IndexOrder.class);
+    StoreState state = states.peekState();
+    for (IndexOrder order : IndexOrder.values()) {
+      List<KeyInterval> intervals =
+          new ArrayList<>(state.getOrder(order).index().findIntervals(damagedNames));
+      intervals.addAll(recoveryDamage.intervals().getOrDefault(order, List.of()));
+      if (!intervals.isEmpty()) {
+        intervalsByOrder.put(order, intervals);
+      }
+    }
+    if (intervalsByOrder.isEmpty() && loads.findLoads(damagedNames).isEmpty()) {
+      // Only open views and the last checkpoint still use the files.
+      return recoveryDamage;
+    }
+    Set<String> fileNames = new TreeSet<>(damagedNames);
+    fileNames.addAll(recoveryDamage.fileNames());
+    return new StoreDamage(fileNames, intervalsByOrder);
+  }
+
+  @Override
+  public void dropDamage(StoreDamage damage) {
+    states.dropDamage(damage);
+    Set<Long> loadIds = loads.findLoads(damage.fileNames());
+    loads.discardLoads(loadId -> !loadIds.contains(loadId));
+    recoveryDamage = StoreDamage.NONE;
+    compactor.requestCompaction();
+  }
+
+  @Override
+  public void checkFileSizes() {
+    directory.getVerifier().checkFileSizes();
+  }
+
+  @Override
+  public List<Task> listVerificationTasks() {
+    return directory.getVerifier().listVerificationTasks();
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return countMemtableBytes(false) >= flushByteCount || checkpointer.isCleanupDue();
+  }
+
+  @Override
+  public boolean isFull() {
+    // A merge of memtable runs briefly doubles their size.
+    return 2 * countMemtableBytes(true) > memtableByteLimit;
+  }
+
+  @Override
+  public CompletableFuture<Void> importVersions(IndexOrder order, TransferChunk chunk) {
+    StateManager.Task task = states.beginImport(order);
+    return directory
+        .runTask(() -> importChunk(task, chunk))
+        .whenComplete((_, _) -> states.endTask(task))
+        .thenRun(compactor::requestCompaction);
+  }
+
+  @Override
+  public CompletableFuture<Void> stageSegment(
+      long loadId, long segmentId, IndexOrder order, byte[] data) {
+    return loads.stageSegment(loadId, segmentId, order, data);
+  }
+
+  @Override
+  public StagedSegments listStagedSegments(long loadId) {
+    return loads.listSegments(loadId);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readStagedSegment(long loadId, long segmentId) {
+    return loads.readSegment(loadId, segmentId);
+  }
+
+  @Override
+  public CompletableFuture<Void> sealLoad(
+      long loadId, long[] segmentIds, @Nullable Replacement replacement) {
+    return loads.sealLoad(loadId, segmentIds, replacement);
+  }
+
+  @Override
+  public @Nullable Key findCollision(
+      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+    List<SegmentFile> files = loads.retainSealedFiles(loadId, SealedLoad::listRetractionFiles);
+    if (files.isEmpty()) {
+      return null;
+    }
+    try (LsmView view = openLsmView()) {
+      SourceSelector changes = view.selectChanges(IndexOrder.SPO, afterTimestamp, throughTimestamp);
+      for (SegmentFile file : files) {
+        VersionCursor cursor = VersionCursor.mergeSegments(List.of(file.getSegment()), interval);
+        while (cursor.advance()) {
+          if (Rows.isRetraction(cursor.getVersion())
+              && changes.findNewestVersion(cursor.row) >= 0) {
+            return Key.of(cursor.row, 0);
+          }
+        }
+      }
+      return null;
+    } finally {
+      files.forEach(SegmentFile::release);
+    }
+  }
+
+  @Override
+  public boolean publishLoad(long loadId, long timestamp) {
+    checkArgument(timestamp > 0, "timestamp=%s is not positive", timestamp);
+    boolean isPublished =
+        loads.publishLoad(
+            loadId,
+            sealed -> {
+              for (IndexOrder order : IndexOrder.values()) {
+                states.addRun(order, Slice.ofAll(sealed.getRun(order), timestamp));
+              }
+            });
+    compactor.requestCompaction();
+    return isPublished;
+  }
+
+  @Override
+  public TransferChunk exportLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
+    List<SegmentFile> files =
+        loads.retainSealedFiles(
+            loadId,
+            sealed ->
+                sealed.getRun(order).stream()
+                    .filter(file -> Slice.of(file, 0).getBounds().overlaps(interval))
+                    .toList());
+    try {
+      return new ChunkExporter(
+              SegmentIndex.EMPTY.addRun(Slice.ofAll(files, 0)), List.of(), VersionFilter.ALL, 0)
+          .exportChunk(interval, byteLimit);
+    } finally {
+      files.forEach(SegmentFile::release);
+    }
+  }
+
+  @Override
+  public CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, TransferChunk chunk) {
+    List<Slice> slices = new ArrayList<>();
+    return directory
+        .runTask(() -> slices.addAll(chunk.writeSlices(directory)))
+        .thenApply(_ -> new DetachedRun(order, slices));
+  }
+
+  @Override
+  public void publishRuns(List<DetachedRun> runs, long timestamp) {
+    for (IndexOrder order : IndexOrder.values()) {
+      List<Slice> slices =
+          runs.stream()
+              .filter(run -> run.order == order)
+              .flatMap(run -> run.slices.stream())
+              .map(slice -> new Slice(slice.file(), slice.firstRow(), slice.rowLimit(), timestamp))
+              .toList();
+      if (!slices.isEmpty()) {
+        states.importSlices(order, slices, 0);
+      }
+    }
+    compactor.requestCompaction();
+  }
+
+  @Override
+  public void discardLoads(LongPredicate isOpen) {
+    loads.discardLoads(isOpen);
+  }
+
+  @Override
+  public void close() {
+    directory.close();
+    states.close();
+    checkpointer.close();
+    loads.close();
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    long currentBytes = 0;
+    long historyBytes = 0;
+    long rowCount = 0;
+    double weightedDepth = 0;
+    try (LsmView view = openLsmView()) {
+      for (IndexOrder order : IndexOrder.values()) {
+        for (Partition partition : view.getIndex(order).getPartitions()) {
+          currentBytes += partition.slices().stream().mapToLong(Slice::getByteCount).sum();
+          rowCount += partition.getRowCount();
+          weightedDepth += (double) partition.getDepth() * partition.getRowCount();
+        }
+        historyBytes +=
+            view.getIndex(order).getHistory().stream()
+                .mapToLong(entry -> entry.slice().getByteCount())
+                .sum();
+      }
+    }
+    return new Statistics(
+        currentBytes,
+        historyBytes,
+        countMemtableBytes(true),
+        weightedDepth / Math.max(1, rowCount),
+        compactor.getCompactedRowCount());
+  }
+
+  @Override
+  public void setPressureSignal(BooleanSupplier isUnderPressure) {
+    compactor.setPressureSignal(isUnderPressure);
+  }
+
+  @Override
+  public void setLoadThreadLimit(IntSupplier threadLimit) {
+    loads.setMergeThreadLimit(threadLimit);
+  }
+
+  /** Returns the current state, whose files must not be read. */
+  StoreState peekState() {
+    return states.peekState();
+  }
+
+  private LsmView openLsmView() {
+    return new LsmView(states.retainState(), spiller);
+  }
+
+  private void importChunk(StateManager.Task task, TransferChunk chunk) {
+    List<Slice> slices = chunk.writeSlices(directory);
+    try {
+      states.installImport(task, slices, chunk.collectedTimestamp());
+    } finally {
+      slices.forEach(slice -> slice.file().release());
+    }
+  }
+
+  private long countMemtableBytes(boolean includesFrozen) {
+    long byteCount = 0;
+    for (OrderState order : states.peekState().orders()) {
+      byteCount += order.active().getView().getByteCount();
+      if (includesFrozen) {
+        byteCount += order.frozen().getByteCount();
+      }
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,183 @@
+package org.nunatak.storage.compaction;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.state.HistorySlice;
+import org.nunatak.storage.state.Rewrite;
+import org.nunatak.storage.state.Slice;
+import org.nunatak.storage.state.StateManager;
+
+/** Runs the compactions of a store, one at a time. Thread-safe. */
+public final class Compactor {
+  /** An optional job waits for this multiple of the previous job's duration. */
+  private static final int OPTIONAL_PAUSE_FACTOR = 4;
+
+  /**
+   * Under pressure, a required job waits for this multiple, which leaves it a quarter of a core.
+   */
+  private static final int PRESSURE_PAUSE_FACTOR = 3;
+
+  /** After this long without a new version, optional jobs do not wait. */
+  private static final Duration IDLE_DELAY = Duration.ofSeconds(5);
+
+  private final StateManager states;
+  private final SegmentDirectory directory;
+  private final EventLoop eventLoop;
+  private final int segmentRowCount;
+
+  private boolean isRunning;
+  private boolean isRequested;
+  private @Nullable Cancellable timer;
+  private long timerDeadlineNanos;
+  private long lastEndNanos;
+  private long lastDurationNanos;
+  private long lastMaxTimestamp;
+  private long lastWriteNanos;
+  private volatile BooleanSupplier isUnderPressure = () -> false;
+  private final AtomicLong compactedRowCount = new AtomicLong();
+
+  public Compactor(
+      StateManager states, SegmentDirectory directory, EventLoop eventLoop, int segmentRowCount) {
+    this.states = states;
+    this.directory = directory;
+    this.eventLoop = eventLoop;
+    this.segmentRowCount = segmentRowCount;
+    lastEndNanos = eventLoop.getNanoTime();
+    lastWriteNanos = lastEndNanos;
+  }
+
+  public void setPressureSignal(BooleanSupplier signal) {
+    isUnderPressure = signal;
+  }
+
+  public long getCompactedRowCount() {
+    return compactedRowCount.get();
+  }
+
+  /** Looks for work now, or after the running job. */
+  public synchronized void requestCompaction() {
+    isRequested = true;
+    if (!isRunning) {
+      isRunning = true;
+      isRequested = false;
+      directory.runTask(this::runNextJob).whenComplete((_, _) -> finishJob());
+    }
+  }
+
+  /** Looks for work after at most {@code delay}. */
+  public synchronized void requestCompactionAfter(Duration delay) {
+    long deadlineNanos = eventLoop.getNanoTime() + delay.toNanos();
+    if (timer != null) {
+      if (timerDeadlineNanos - deadlineNanos <= 0) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerDeadlineNanos = deadlineNanos;
+    timer = eventLoop.schedule(delay, this::handleTimer);
+  }
+
+  private synchronized void handleTimer() {
+    timer = null;
+    requestCompaction();
+  }
+
+  private synchronized void finishJob() {
+    isRunning = false;
+    if (isRequested) {
+      requestCompaction();
+    }
+  }
+
+  private void runNextJob() {
+    states.removeExpiredHistory();
+    List<StateManager.Task> tasks = Stream.of(IndexOrder.values()).map(states::beginTask).toList();
+    try {
+      // An order with a damaged file waits for its repair.
+      Set<String> damagedNames = directory.getVerifier().getDamagedNames();
+      List<StateManager.Task> intactTasks =
+          tasks.stream()
+              .filter(task ->
+                  damagedNames.isEmpty() || task.getIndex().findIntervals(damagedNames).isEmpty())
+              .toList();
+      StateManager.Task bestTask = null;
+      CompactionJob bestJob = null;
+      for (StateManager.Task task : intactTasks) {
+        CompactionJob job =
+            new CompactionPlanner(
+                    task.getIndex(), segmentRowCount, task.watermark, task.flushedTimestamp)
+                .planJob();
+        if (job != null && (bestJob == null || job.priority() > bestJob.priority())) {
+          bestTask = task;
+          bestJob = job;
+        }
+      }
+      if (bestTask != null && bestJob != null) {
+        runJob(bestTask, bestJob);
+      }
+      intactTasks.forEach(this::mergeHistory);
+    } finally {
+      tasks.forEach(states::endTask);
+    }
+  }
+
+  private void runJob(StateManager.Task task, CompactionJob job) {
+    long startNanos = eventLoop.getNanoTime();
+    long delayNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos - startNanos;
+    if (delayNanos > 0) {
+      requestCompactionAfter(Duration.ofNanos(delayNanos));
+      return;
+    }
+    Rewrite rewrite =
+        new VersionRewriter(directory, segmentRowCount, task.watermark, task.flushedTimestamp)
+            .compactSlices(job, task.getIndex());
+    try {
+      states.installCompaction(task, rewrite);
+    } finally {
+      rewrite.releaseFiles();
+    }
+    compactedRowCount.addAndGet(rewrite.inputs().stream().mapToLong(Slice::getRowCount).sum());
+    lastEndNanos = eventLoop.getNanoTime();
+    lastDurationNanos = lastEndNanos - startNanos;
+    requestCompaction();
+  }
+
+  private void mergeHistory(StateManager.Task task) {
+    HistoryMerger merger = new HistoryMerger(directory, segmentRowCount);
+    List<HistorySlice> inputs = merger.selectSlices(task.getIndex().getHistory());
+    if (!inputs.isEmpty()) {
+      List<SegmentFile> files = merger.mergeSlices(inputs);
+      try {
+        states.replaceHistory(task.order, inputs, Slice.ofAll(files, 0));
+      } finally {
+        files.forEach(SegmentFile::release);
+      }
+    }
+  }
+
+  private int getPauseFactor(CompactionJob job) {
+    int factor = (isStoreIdle() || job.isRequired()) ? 0 : OPTIONAL_PAUSE_FACTOR;
+    return !job.isOverdue() && isUnderPressure.getAsBoolean()
+        ? (factor + 1) * (PRESSURE_PAUSE_FACTOR + 1) - 1
+        : factor;
+  }
+
+  private boolean isStoreIdle() {
+    long maxTimestamp = states.getMaxTimestamp();
+    if (maxTimestamp != lastMaxTimestamp) {
+      lastMaxTimestamp = maxTimestamp;
+      lastWriteNanos = eventLoop.getNanoTime();
+    }
+    return eventLoop.getNanoTime() - lastWriteNanos >= IDLE_DELAY.toNanos();
+  }
+}

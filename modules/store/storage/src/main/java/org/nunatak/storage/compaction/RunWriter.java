@@ -1,0 +1,50 @@
+package org.nunatak.storage.compaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.read.VersionCursor;
+import org.nunatak.storage.segment.SegmentEncoder;
+
+/** Writes sorted versions to segment files, never separating the versions of one key. */
+public final class RunWriter {
+  private final SegmentDirectory directory;
+  private final String label;
+  private final int segmentRowCount;
+  private final SegmentEncoder encoder;
+  private final List<SegmentFile> files = new ArrayList<>();
+
+  public RunWriter(
+      SegmentDirectory directory, String label, int segmentRowCount, boolean hasFilter) {
+    this.directory = directory;
+    this.label = label;
+    this.segmentRowCount = segmentRowCount;
+    encoder = new SegmentEncoder(hasFilter);
+  }
+
+  public void addVersion(long[] key, long version) {
+    if (encoder.getRowCount() >= segmentRowCount && !encoder.hasLastKey(key)) {
+      writeSegment();
+    }
+    encoder.addVersion(key, version);
+  }
+
+  public void addVersions(VersionCursor cursor) {
+    while (cursor.advance()) {
+      addVersion(cursor.row, cursor.getVersion());
+    }
+  }
+
+  /** Returns the files in key order. The caller owns one reference to each. */
+  public List<SegmentFile> finish() {
+    if (encoder.getRowCount() > 0) {
+      writeSegment();
+    }
+    return files;
+  }
+
+  private void writeSegment() {
+    files.add(directory.writeSegment(label, encoder.finish()));
+  }
+}

@@ -1,0 +1,150 @@
+package org.nunatak.storage.file;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.MappedFile;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.segment.Segment;
+
+/** Creates, maps and deletes the segment files of a store, and runs its background tasks. */
+public final class SegmentDirectory {
+
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** Bounds how long a commit's fsync queues behind that of a segment. */
+  private static final int SYNC_BYTES = 1 << 20;
+
+  private final Environment environment;
+  private final Disk disk;
+  private final SegmentVerifier verifier;
+  private final AtomicLong lastFileNumber = new AtomicLong();
+  private volatile boolean isClosed;
+
+  public SegmentDirectory(Environment environment, Disk disk) {
+    this.environment = environment;
+    this.disk = disk;
+    verifier = new SegmentVerifier(disk);
+
+    for (String name : disk.listNames()) {
+      if (name.endsWith(TEMPORARY_SUFFIX)) {
+        disk.delete(name);
+      } else if (name.endsWith(SegmentNames.SUFFIX)) {
+        reserveName(name);
+      }
+    }
+  }
+
+  /** Keeps new files from taking the number of {@code name}. */
+  void reserveName(String name) {
+    lastFileNumber.accumulateAndGet(SegmentNames.parseNumber(name), Math::max);
+  }
+
+  public SegmentVerifier getVerifier() {
+    return verifier;
+  }
+
+  /** Returns the disk, or fails if the store is closed. */
+  public Disk getDisk() {
+    if (isClosed) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the statement store is closed");
+    }
+    return disk;
+  }
+
+  /**
+   * Writes a file named by {@link SegmentNames}. Its name is durable after the next directory sync.
+   * The caller owns one reference.
+   */
+  public SegmentFile writeSegment(String label, byte[] data) {
+    String name =
+        SegmentNames.createName(
+            lastFileNumber.incrementAndGet(),
+            new Segment(MemorySegment.ofArray(data), label),
+            label);
+    try (DiskFile file = getDisk().openFile(name + TEMPORARY_SUFFIX)) {
+      for (int offset = 0; offset < data.length; offset += SYNC_BYTES) {
+        file.write(
+            offset, ByteBuffer.wrap(data, offset, Math.min(SYNC_BYTES, data.length - offset)));
+        file.sync();
+      }
+    }
+    getDisk().rename(name + TEMPORARY_SUFFIX, name);
+    return openSegment(name);
+  }
+
+  /** Returns an unused name, whose file the next start deletes. */
+  public String createTemporaryName() {
+    return lastFileNumber.incrementAndGet() + TEMPORARY_SUFFIX;
+  }
+
+  /** Maps an existing file. The caller owns one reference. */
+  SegmentFile openSegment(String name) {
+    if (!getDisk().exists(name)) {
+      throw new CorruptDataException("segment %s is missing from %s".formatted(name, disk));
+    }
+    MappedFile mappedFile = disk.mapFileForRandomAccess(name);
+    try {
+
+      Segment segment =
+          new Segment(mappedFile, name, failure -> verifier.reportDamage(name, failure));
+      SegmentNames.checkFingerprint(name, segment);
+      verifier.addFile(name, segment.getByteCount());
+      return new SegmentFile(this, name, mappedFile, segment);
+    } catch (RuntimeException failure) {
+      mappedFile.close();
+      throw failure;
+    } catch (InternalError failure) {
+      mappedFile.close();
+      throw new CorruptDataException("cannot read a page of " + name, failure);
+    }
+  }
+
+  public void disposeFile(String name, MappedFile mappedFile) {
+    verifier.removeFile(name);
+    if (isClosed) {
+      mappedFile.close();
+      return;
+    }
+    runTask(() -> {
+      mappedFile.close();
+      getDisk().delete(name);
+    });
+  }
+
+  /**
+   * Runs {@code task} on the background executor. A {@link StoreException}, or damage, which the
+   * verifier records for repair, only fails the result; any other exception, such as a failed
+   * write, also halts the node.
+   */
+  public CompletableFuture<Void> runTask(Runnable task) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    environment
+        .getBackgroundExecutor()
+        .execute(() -> {
+          try {
+            task.run();
+          } catch (RuntimeException failure) {
+            if (!isClosed
+                && !(failure instanceof StoreException
+                    || failure instanceof CorruptDataException)) {
+              environment.halt(failure);
+            }
+            result.completeExceptionally(failure);
+            return;
+          }
+          result.complete(null);
+        });
+    return result;
+  }
+
+  /** Stops all changes to the directory. Files released from now on are only unmapped. */
+  public void close() {
+    isClosed = true;
+  }
+}

@@ -1,0 +1,2 @@
+/** Keys, key intervals and the index orders. */
+package org.nunatak.storage.key;

@@ -1,0 +1,112 @@
+package org.nunatak.storage.read;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.memtable.MemtableReference;
+import org.nunatak.storage.row.KeyRange;
+import org.nunatak.storage.row.VersionFilter;
+import org.nunatak.storage.segment.Segment;
+import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.segment.SegmentFormat;
+import org.nunatak.storage.state.SegmentIndex;
+import org.nunatak.storage.state.Slice;
+
+/**
+ * Creates {@link TransferChunk}s of the versions in an index and its memtables that pass a filter.
+ */
+public record ChunkExporter(
+    SegmentIndex index,
+    List<MemtableReference> memtables,
+    VersionFilter filter,
+    long collectedTimestamp) {
+
+  /** Exports a prefix of {@code interval} that has up to about twice {@code byteLimit} bytes. */
+  public TransferChunk exportChunk(KeyInterval interval, int byteLimit) {
+    Key end = findEnd(interval, byteLimit);
+    KeyInterval prefix = new KeyInterval(interval.start(), end);
+    List<Slice> copiedSlices = selectSlices(prefix);
+    StoreView.VersionChunk remainder =
+        new SourceSelector(index.replaceSlices(copiedSlices, List.of()), memtables, filter)
+            .openVersionCursor(prefix)
+            .encodeChunk(
+                new SegmentEncoder(!copiedSlices.isEmpty()), end, byteLimit, collectedTimestamp);
+
+    List<TransferChunk.Part> parts = new ArrayList<>();
+    KeyRange covered = KeyRange.of(new KeyInterval(interval.start(), remainder.end()));
+    for (Slice slice : copiedSlices) {
+      Slice clipped = slice.clip(covered);
+      if (!clipped.isEmpty()) {
+        parts.add(copyBlocks(clipped));
+      }
+    }
+    int rowCount =
+        new Segment(MemorySegment.ofArray(remainder.data()), "exported segment").getRowCount();
+    if (rowCount > 0) {
+      parts.add(new TransferChunk.Part(remainder.data(), 0, rowCount, 0));
+    }
+    return new TransferChunk(parts, remainder.end(), collectedTimestamp);
+  }
+
+  /** Returns the key at which the slices to copy reach {@code byteLimit}. */
+  private Key findEnd(KeyInterval interval, int byteLimit) {
+    long remainingBytes = byteLimit;
+    for (Slice slice : selectSlices(interval)) {
+      long rowCount = Math.max(1, remainingBytes * slice.getRowCount() / slice.getByteCount());
+      if (rowCount < slice.getRowCount()) {
+        // A slice that does not fit is cut only if it is the first.
+        return slice
+            .getSegment()
+            .getKey(slice.firstRow() + (remainingBytes == byteLimit ? (int) rowCount : 0));
+      }
+      remainingBytes -= slice.getByteCount();
+    }
+    return interval.end();
+  }
+
+  /**
+   * Returns the part in {@code interval} of each partition's largest slice, if it needs no
+   * filtering.
+   */
+  private List<Slice> selectSlices(KeyInterval interval) {
+    KeyRange range = KeyRange.of(interval);
+    return IntStream.rangeClosed(index.findPartition(range.start), index.findPartition(range.end))
+        .mapToObj(partition ->
+            Stream.of(index.getSlices(partition))
+                .filter(this::isCopyable)
+                .max(Comparator.comparingInt(Slice::getRowCount)))
+        .flatMap(Optional::stream)
+        .map(slice -> slice.clip(range))
+        .filter(slice -> slice.getRowCount() >= SegmentFormat.BLOCK_ROW_COUNT)
+        .toList();
+  }
+
+  /** The counts of retractions and shadowed rows are not known per block. */
+  private boolean isCopyable(Slice slice) {
+    return slice.getSegment().getRetractionCount() == 0
+        && slice.getSegment().getShadowedRowCount() == 0
+        && filter.includesTimestamp(slice.getMinTimestamp())
+        && filter.includesTimestamp(slice.getMaxTimestamp());
+  }
+
+  private TransferChunk.Part copyBlocks(Slice slice) {
+    int firstBlock = slice.firstRow() >>> SegmentFormat.BLOCK_SHIFT;
+    int skippedRowCount = firstBlock << SegmentFormat.BLOCK_SHIFT;
+    return new TransferChunk.Part(
+        new SegmentEncoder()
+            .copyBlocks(
+                slice.getSegment(),
+                firstBlock,
+                SegmentFormat.getBlockCount(slice.rowLimit()),
+                collectedTimestamp),
+        slice.firstRow() - skippedRowCount,
+        slice.rowLimit() - skippedRowCount,
+        slice.loadTimestamp());
+  }
+}

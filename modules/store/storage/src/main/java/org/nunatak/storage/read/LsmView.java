@@ -1,0 +1,145 @@
+package org.nunatak.storage.read;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.memtable.MemtableReference;
+import org.nunatak.storage.row.Rows;
+import org.nunatak.storage.row.VersionFilter;
+import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.state.IndexSet;
+import org.nunatak.storage.state.OrderState;
+import org.nunatak.storage.state.SegmentIndex;
+import org.nunatak.storage.state.StoreState;
+
+/** A retained index set, and the memtables as they were when the view was opened. */
+public final class LsmView implements StoreView {
+  private final IndexSet indexes;
+  private final MemtableSpiller spiller;
+  private final MemtableSpiller.Registration registration;
+  private final List<List<MemtableReference>> memtablesByOrder;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** Takes over one reference to the index set of {@code state}. */
+  public LsmView(StoreState state, MemtableSpiller spiller) {
+    this.spiller = spiller;
+    indexes = state.indexSet();
+    memtablesByOrder = new ArrayList<>(state.orders().size());
+    List<MemtableReference> memtables = new ArrayList<>();
+    for (OrderState order : state.orders()) {
+      memtablesByOrder.add(order.captureMemtables());
+      memtables.addAll(memtablesByOrder.getLast());
+    }
+    registration = spiller.registerView(memtables);
+  }
+
+  @Override
+  public StatementCursor openCursor(IndexOrder order, long snapshot) {
+    checkNotCollected(snapshot);
+    return new SnapshotCursor(createSelector(order, VersionFilter.forSnapshot(snapshot)));
+  }
+
+  @Override
+  public long getLastChange(IndexOrder order, Key key, long snapshot) {
+    checkNotCollected(snapshot);
+    long version =
+        createSelector(order, new VersionFilter(-1, snapshot, false))
+            .findNewestVersion(key.toArray());
+    return version < 0 ? 0 : Rows.getTimestamp(version);
+  }
+
+  @Override
+  public VersionChunk exportVersions(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit) {
+    return selectChanges(order, afterTimestamp, throughTimestamp)
+        .openVersionCursor(interval)
+        .encodeChunk(
+            new SegmentEncoder(), interval.end(), byteLimit, indexes.getCollectedTimestamp());
+  }
+
+  @Override
+  public TransferChunk exportChunk(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit) {
+    return new ChunkExporter(
+            getIndex(order),
+            memtablesByOrder.get(order.ordinal()),
+            createChangeFilter(afterTimestamp, throughTimestamp),
+            indexes.getCollectedTimestamp())
+        .exportChunk(interval, byteLimit);
+  }
+
+  /** Selects the versions in (afterTimestamp, throughTimestamp], if all of them still exist. */
+  public SourceSelector selectChanges(
+      IndexOrder order, long afterTimestamp, long throughTimestamp) {
+    return createSelector(order, createChangeFilter(afterTimestamp, throughTimestamp));
+  }
+
+  private VersionFilter createChangeFilter(long afterTimestamp, long throughTimestamp) {
+    checkNotCollected(afterTimestamp > 0 ? afterTimestamp : throughTimestamp);
+    return new VersionFilter(afterTimestamp, throughTimestamp, false);
+  }
+
+  @Override
+  public long estimateRowCount(IndexOrder order, KeyInterval interval) {
+    return createStatistics(order, interval).estimateRowCount();
+  }
+
+  @Override
+  public long estimatePrefixCount(IndexOrder order, KeyInterval interval, int prefixLength) {
+    return createStatistics(order, interval).estimatePrefixCount(prefixLength);
+  }
+
+  @Override
+  public long estimateByteCount(IndexOrder order, KeyInterval interval) {
+    return createStatistics(order, interval).estimateByteCount();
+  }
+
+  @Override
+  public List<Key> sampleKeys(IndexOrder order, KeyInterval interval, int count) {
+    return createStatistics(order, interval).sampleKeys(count);
+  }
+
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      spiller.unregisterView(registration);
+      indexes.release();
+    }
+  }
+
+  private SourceSelector createSelector(IndexOrder order, VersionFilter filter) {
+    return new SourceSelector(getIndex(order), memtablesByOrder.get(order.ordinal()), filter);
+  }
+
+  private IntervalStatistics createStatistics(IndexOrder order, KeyInterval interval) {
+    return new IntervalStatistics(getIndex(order), memtablesByOrder.get(order.ordinal()), interval);
+  }
+
+  public SegmentIndex getIndex(IndexOrder order) {
+    checkState(!isClosed.get(), "the view is closed");
+    return indexes.getIndex(order);
+  }
+
+  private void checkNotCollected(long snapshot) {
+    if (snapshot < indexes.getCollectedTimestamp()) {
+      throw new StoreException(
+          StoreException.Code.SNAPSHOT_COLLECTED,
+          "snapshot %d has been garbage collected; the oldest readable snapshot is %d"
+              .formatted(snapshot, indexes.getCollectedTimestamp()));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package org.nunatak.storage.read;
+
+import com.google.common.collect.Sets;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CheckedLines;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.MappedFile;
+import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.memtable.MemtableReference;
+import org.nunatak.storage.memtable.MemtableView;
+import org.nunatak.storage.row.SortedRows;
+import org.nunatak.storage.row.SpilledRun;
+
+/**
+ * Bounds the heap that long-lived views hold. Each keeps the memtables of its time, which the store
+ * has flushed since. Beyond a limit, those are replaced by mapped temporary files. Thread-safe.
+ */
+public final class MemtableSpiller {
+
+  /** The memtables of one open view. */
+  static final class Registration {
+    private final List<MemtableReference> memtables;
+    private final long flushCount;
+    private @Nullable SpillFile file;
+
+    private Registration(List<MemtableReference> memtables, long flushCount) {
+      this.memtables = memtables;
+      this.flushCount = flushCount;
+    }
+  }
+
+  private record SpillFile(String name, MappedFile mappedFile, AtomicInteger referenceCount) {}
+
+  private final SegmentDirectory directory;
+  private final long byteLimit;
+
+  /** The open views whose memtables are on the heap, oldest first. */
+  private final Set<Registration> registrations = new LinkedHashSet<>();
+
+  private long flushCount;
+
+  public MemtableSpiller(SegmentDirectory directory, long byteLimit) {
+    this.directory = directory;
+    this.byteLimit = byteLimit;
+  }
+
+  synchronized Registration registerView(List<MemtableReference> memtables) {
+    Registration registration = new Registration(memtables, flushCount);
+    registrations.add(registration);
+    return registration;
+  }
+
+  synchronized void unregisterView(Registration registration) {
+    registrations.remove(registration);
+    if (registration.file != null) {
+      releaseFile(registration.file);
+    }
+  }
+
+  /** Spills the views that predate the previous flush, if they exceed the limit. Blocking. */
+  public void handleFlush() {
+    List<Registration> oldViews = advanceFlushCount();
+    Set<LongBuffer> seenRuns = Sets.newIdentityHashSet();
+    Set<long[]> seenFilters = Sets.newIdentityHashSet();
+    List<LongBuffer> runs = new ArrayList<>();
+    long wordCount = 0;
+    for (MemtableView view :
+        oldViews.stream()
+            .flatMap(old -> old.memtables.stream())
+            .map(MemtableReference::getView)
+            .toList()) {
+      wordCount += seenFilters.add(view.filter()) ? view.filter().length : 0;
+      for (LongBuffer run : view.runs()) {
+        if (seenRuns.add(run)) {
+          runs.add(run);
+          wordCount += run.limit();
+        }
+      }
+    }
+    if (wordCount * Long.BYTES > byteLimit) {
+      spillRuns(oldViews, runs);
+    }
+  }
+
+  private synchronized List<Registration> advanceFlushCount() {
+    long previousCount = flushCount++;
+    return registrations.stream()
+        .takeWhile(registration -> registration.flushCount < previousCount)
+        .toList();
+  }
+
+  private void spillRuns(List<Registration> views, List<LongBuffer> runs) {
+    String name = directory.createTemporaryName();
+    int lineCount = writeRuns(name, runs);
+    SpillFile file = new SpillFile(name, directory.getDisk().mapFile(name), new AtomicInteger(1));
+    CheckedLines lines = new CheckedLines(file.mappedFile(), 0, lineCount, name);
+    IdentityHashMap<LongBuffer, SpilledRun> mappedRuns = new IdentityHashMap<>();
+    int firstLine = 0;
+    for (LongBuffer run : runs) {
+      mappedRuns.put(run, new SpilledRun(lines, firstLine, SortedRows.getRowCount(run)));
+      firstLine += SortedRows.getRowCount(run);
+    }
+    views.forEach(view -> replaceRuns(view, file, mappedRuns::get));
+    releaseFile(file);
+  }
+
+  /** Returns the number of lines in the file. */
+  private int writeRuns(String name, List<LongBuffer> runs) {
+    int lineCount = 0;
+    try (DiskFile file = directory.getDisk().openFile(name)) {
+      for (LongBuffer run : runs) {
+        SpilledRun.writeRun(run, file, lineCount);
+        lineCount += SortedRows.getRowCount(run);
+      }
+    }
+    return lineCount;
+  }
+
+  private synchronized void replaceRuns(
+      Registration view, SpillFile file, Function<LongBuffer, SpilledRun> findCopy) {
+    if (registrations.remove(view)) {
+      file.referenceCount().incrementAndGet();
+      view.file = file;
+      view.memtables.forEach(memtable -> memtable.replaceRuns(findCopy));
+    }
+  }
+
+  private void releaseFile(SpillFile file) {
+    if (file.referenceCount().decrementAndGet() == 0) {
+      directory.disposeFile(file.name(), file.mappedFile());
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package org.nunatak.storage.read;
+
+import static org.nunatak.storage.segment.SegmentFormat.BLOCK_MASK;
+import static org.nunatak.storage.segment.SegmentFormat.BLOCK_ROW_COUNT;
+import static org.nunatak.storage.segment.SegmentFormat.BLOCK_SHIFT;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.storage.row.KeyRange;
+import org.nunatak.storage.row.Rows;
+import org.nunatak.storage.row.VersionFilter;
+import org.nunatak.storage.segment.Block;
+import org.nunatak.storage.segment.Segment;
+import org.nunatak.storage.segment.SegmentFormat;
+import org.nunatak.storage.segment.SegmentSearch;
+import org.nunatak.storage.segment.ZoneMap;
+import org.nunatak.storage.state.Slice;
+
+/** The versions in a key range of some consecutive rows of a segment. */
+final class SegmentSource extends RowSource {
+  /** The read-ahead window of a scan doubles from the first size to the second, about 0.5 MB. */
+  private static final int MIN_PREFETCH_BLOCK_COUNT = 32;
+
+  private static final int MAX_PREFETCH_BLOCK_COUNT = 512;
+
+  private final SegmentSearch search = new SegmentSearch();
+  private final Block block = search.block;
+  private Segment segment;
+  private long[] values = Rows.NONE;
+  private int firstRow;
+  private int rowLimit;
+
+  /** The timestamp of all rows, for a segment of a load, or else 0. */
+  private long loadTimestamp;
+
+  /** Whether every row passes the filter and is the only version of its key. */
+  private boolean isUnfiltered;
+
+  /** The first row of the last range, or -1. */
+  private int startRow;
+
+  private int nextRow;
+  private int endRow;
+
+  /** The end of the blocks that were prefetched for the current range. */
+  private int prefetchLimit;
+
+  SegmentSource(VersionFilter filter, Segment segment) {
+    super(filter);
+    this.segment = segment;
+    selectRows(segment, 0, segment.getRowCount(), 0);
+  }
+
+  /** Restricts later seeks to the rows of {@code slice}. */
+  void selectSlice(Slice slice) {
+    selectRows(slice.getSegment(), slice.firstRow(), slice.rowLimit(), slice.loadTimestamp());
+  }
+
+  private void selectRows(Segment segment, int firstRow, int rowLimit, long loadTimestamp) {
+    this.segment = segment;
+    this.firstRow = firstRow;
+    this.loadTimestamp = loadTimestamp;
+    long minTimestamp = segment.getMinTimestamp() + loadTimestamp;
+    long maxTimestamp = segment.getMaxTimestamp() + loadTimestamp;
+    this.rowLimit = filter.overlapsTimestamps(minTimestamp, maxTimestamp) ? rowLimit : firstRow;
+    isUnfiltered =
+        segment.getShadowedRowCount() == 0
+            && filter.includesTimestamp(minTimestamp)
+            && filter.includesTimestamp(maxTimestamp);
+    startRow = -1;
+  }
+
+  /**
+   * Positions the source on {@code range}, and returns false if it certainly has no row there.
+   *
+   * @param isAhead whether the range starts at or after the previous one
+   */
+  boolean seek(KeyRange range, boolean isAhead) {
+    startRow =
+        isAhead && startRow >= 0
+            ? search.findRowAhead(segment, range.start, startRow, rowLimit)
+            : search.findRow(segment, range.start, firstRow, rowLimit);
+    nextRow = startRow;
+    endRow = search.findAdjacentRow(segment, range.end, startRow, rowLimit);
+    prefetchLimit = 0;
+    resetBuffer();
+    return nextRow < endRow;
+  }
+
+  @Override
+  int countCleanRows() {
+    return isClean() ? endRow - nextRow : 0;
+  }
+
+  /** Returns the unread rows of the range in the current block. */
+  int getBlockRowCount() {
+    return Math.min(BLOCK_ROW_COUNT - getBlockRow(), endRow - nextRow);
+  }
+
+  /** Returns the number of the next row within its block. */
+  int getBlockRow() {
+    return nextRow & BLOCK_MASK;
+  }
+
+  /** Returns the version of a row in the block that {@link #loadBlock} returned last. */
+  long readVersion(int blockRow) {
+    return block.readValue(Rows.VERSION_COLUMN, blockRow) + (loadTimestamp << 1);
+  }
+
+  void skipRows(int rowCount) {
+    nextRow += rowCount;
+  }
+
+  /** Returns the block of the next row. */
+  Block loadBlock() {
+    int index = nextRow >>> BLOCK_SHIFT;
+    if (endRow - nextRow > 2 * BLOCK_ROW_COUNT && segment.isCacheCold()) {
+      prefetchAfter(index);
+    }
+    block.load(segment, index);
+    return block;
+  }
+
+  @Override
+  boolean fillBuffer() {
+    while (nextRow < endRow) {
+      loadBlock();
+      if (!isUnfiltered && block.getMaxTimestamp() + loadTimestamp <= filter.afterTimestamp()) {
+        nextRow += getBlockRowCount();
+        continue;
+      }
+      int rowCount = prepareBuffer(getBlockRowCount());
+      int decodedLimit = rowCount * Rows.WIDTH;
+      decodeRows(rowCount);
+      nextRow += rowCount;
+      if (loadTimestamp != 0) {
+        for (int i = Rows.VERSION_COLUMN; i < decodedLimit; i += Rows.WIDTH) {
+          rows[i] += loadTimestamp << 1;
+        }
+      }
+      if (isUnfiltered) {
+        limit = decodedLimit;
+        return true;
+      }
+      if (filterRows(rowCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  int readUnbuffered(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    if (columns.length == 0 && isClean()) {
+      int rowCount = Math.min(endRow - nextRow, maxRowCount);
+      nextRow += rowCount;
+      return rowCount;
+    }
+    int readCount = 0;
+    while (nextRow < endRow && readCount < maxRowCount) {
+      loadBlock();
+      if (!isClean() && !isBlockVisible()) {
+        break;
+      }
+      int rowCount = Math.min(getBlockRowCount(), maxRowCount - readCount);
+      int targetOffset = columnOffset + readCount;
+      for (int column = 0; column < columns.length; column++) {
+        long[] target = columns[column];
+        if (target != null && rowCount == 1) {
+          target[targetOffset] = block.readValue(column, getBlockRow());
+        } else if (target != null) {
+          block.decodeColumn(column, getBlockRow(), rowCount, target, targetOffset);
+        }
+      }
+      nextRow += rowCount;
+      readCount += rowCount;
+    }
+    return readCount;
+  }
+
+  /**
+   * Reads as {@link #readUnbuffered} does, but only the rows that have {@code value} in the second
+   * column.
+   */
+  int readSelected(long value, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    if (values.length < BLOCK_ROW_COUNT) {
+      values = new long[BLOCK_ROW_COUNT];
+    }
+    ZoneMap zones = segment.getZoneMap();
+    int readCount = 0;
+    while (readCount < maxRowCount
+        && (nextRow = zones.skipZones(value, nextRow, endRow)) < endRow) {
+      loadBlock();
+      if (!isClean() && !isBlockVisible()) {
+        break;
+      }
+      int matchCount = block.selectRows(1, value, getBlockRow(), getBlockRowCount(), values);
+      int rowCount = Math.min(matchCount, maxRowCount - readCount);
+      for (int column = 0; column < columns.length && rowCount > 0; column++) {
+        long[] target = columns[column];
+        if (target != null) {
+          block.gatherColumn(column, values, rowCount, target, columnOffset + readCount);
+        }
+      }
+      nextRow +=
+          rowCount < matchCount ? (int) values[rowCount] - getBlockRow() : getBlockRowCount();
+      readCount += rowCount;
+    }
+    return readCount;
+  }
+
+  /** Keeps between half a window and a whole one ahead of the reader. */
+  private void prefetchAfter(int index) {
+    int windowSize =
+        Math.clamp(
+            4L * (index - (startRow >>> BLOCK_SHIFT)),
+            MIN_PREFETCH_BLOCK_COUNT,
+            MAX_PREFETCH_BLOCK_COUNT);
+    int blockLimit = Math.min(index + windowSize, SegmentFormat.getBlockCount(endRow));
+    if (prefetchLimit < Math.min(index + windowSize / 2, blockLimit)) {
+      segment.prefetchBlocks(Math.max(index, prefetchLimit), blockLimit);
+      prefetchLimit = blockLimit;
+    }
+  }
+
+  private void decodeRows(int rowCount) {
+    if (rowCount > 1 && values.length < rowCount) {
+      values = new long[rows.length / Rows.WIDTH];
+    }
+    for (int column = 0; column < Rows.WIDTH; column++) {
+      if (rowCount == 1) {
+        rows[column] = block.readValue(column, getBlockRow());
+      } else {
+        block.decodeColumn(column, getBlockRow(), rowCount, values, 0);
+        for (int row = 0; row < rowCount; row++) {
+          rows[row * Rows.WIDTH + column] = values[row];
+        }
+      }
+    }
+  }
+
+  private boolean isClean() {
+    return isUnfiltered && segment.getRetractionCount() == 0;
+  }
+
+  private boolean isBlockVisible() {
+    return segment.getShadowedRowCount() == 0
+        && !block.hasRetraction()
+        && block.getMaxTimestamp() + loadTimestamp <= filter.throughTimestamp();
+  }
+}

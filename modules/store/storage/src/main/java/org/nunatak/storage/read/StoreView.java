@@ -1,0 +1,60 @@
+package org.nunatak.storage.read;
+
+import java.util.List;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+
+/** An immutable view of a store, which keeps its files until it is closed. Thread-safe. */
+public interface StoreView extends AutoCloseable {
+  /**
+   * Encoded versions.
+   *
+   * @param end the exclusive end of the keys covered, never between the versions of one key
+   */
+  record VersionChunk(byte[] data, Key end) {}
+
+  /**
+   * Opens a cursor over the statements that are visible at {@code snapshot}.
+   *
+   * @throws org.nunatak.runtime.StoreException if compaction has collected the snapshot
+   */
+  StatementCursor openCursor(IndexOrder order, long snapshot);
+
+  /** Returns the timestamp of the newest version of {@code key} up to {@code snapshot}, or 0. */
+  long getLastChange(IndexOrder order, Key key, long snapshot);
+
+  /** Encodes the versions in (after, through] for a prefix of {@code interval}. */
+  VersionChunk exportVersions(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit);
+
+  /** Like {@link #exportVersions}, for {@code StatementStore.importVersions}. */
+  TransferChunk exportChunk(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit);
+
+  /**
+   * Estimates the number of statements in {@code interval} without scanning it. The result is exact
+   * for compacted data, and 0 only if a snapshot of the newest versions has no statement there.
+   */
+  long estimateRowCount(IndexOrder order, KeyInterval interval);
+
+  /** Estimates the number of distinct prefixes of one or two key columns in {@code interval}. */
+  long estimatePrefixCount(IndexOrder order, KeyInterval interval, int prefixLength);
+
+  /** Estimates the stored size of {@code interval} without scanning it. */
+  long estimateByteCount(IndexOrder order, KeyInterval interval);
+
+  /** Returns up to {@code count} sorted stored keys that cut {@code interval} into equal parts. */
+  List<Key> sampleKeys(IndexOrder order, KeyInterval interval, int count);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,166 @@
+package org.nunatak.storage.segment;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Reads one column of a block without unpacking the rest.
+ *
+ * <p>Each row has a fixed-width code: a selector in the high bits and a delta in the low bits. Its
+ * value is {@code bases[selector] + delta}. One base gives frame-of-reference coding, no delta bits
+ * give a dictionary, and a width of 0 gives a constant.
+ *
+ * <p>A descriptor holds the offset of the codes within the block (16 bits), the code width (8 bits)
+ * and the delta width (8 bits). The bases precede the codes.
+ */
+final class PackedColumn {
+  /** The widest code that one unaligned 8-byte read always contains, apart from 64 bits. */
+  static final int MAX_UNALIGNED_WIDTH = 57;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private PackedColumn() {}
+
+  static long readLong(byte[] data, int offset) {
+    return (long) LONGS.get(data, offset);
+  }
+
+  static int createDescriptor(int codesOffset, int codeWidth, int deltaWidth) {
+    return (codesOffset << 16) | (codeWidth << 8) | deltaWidth;
+  }
+
+  static long readValue(byte[] data, int descriptor, int row) {
+    int codesOffset = descriptor >>> 16;
+    int codeWidth = getCodeWidth(descriptor);
+    long code = readBits(data, codesOffset, row * codeWidth) & getMask(codeWidth);
+    return decodeCode(data, codesOffset, code, descriptor & 0xff);
+  }
+
+  /** Decodes {@code count} rows to {@code target[offset...]}. */
+  static void decodeValues(
+      byte[] data, int descriptor, int firstRow, int count, long[] target, int offset) {
+
+    int codesOffset = descriptor >>> 16;
+    int codeWidth = getCodeWidth(descriptor);
+    int deltaWidth = descriptor & 0xff;
+    if (codeWidth == 0) {
+      Arrays.fill(target, offset, offset + count, readBase(data, codesOffset, 0));
+    } else if (codeWidth == deltaWidth || codeWidth == Long.SIZE) {
+      long base = readBase(data, codesOffset, 0);
+      unpackCodes(data, codesOffset, codeWidth, firstRow, base, target, offset, offset + count);
+    } else {
+      unpackCodes(data, codesOffset, codeWidth, firstRow, 0, target, offset, offset + count);
+      for (int i = offset; i < offset + count; i++) {
+        target[i] = decodeCode(data, codesOffset, target[i], deltaWidth);
+      }
+    }
+  }
+
+  /**
+   * Returns the first row in [from, to) whose values in two columns are at least the given pair, or
+   * {@code to}. The rows must be sorted by those columns.
+   */
+  static int findPair(
+      byte[] data,
+      int majorDescriptor,
+      int minorDescriptor,
+      long majorValue,
+      long minorValue,
+      int from,
+      int to) {
+    int low = from;
+    // There are to - from + 1 possible results. A sign bit selects each half without a branch.
+    for (int length = to - from + 1; length > 1; ) {
+      int half = length >>> 1;
+      int row = low + half - 1;
+      long difference = readValue(data, majorDescriptor, row) - majorValue;
+      if (minorValue != 0) {
+        difference += (readValue(data, minorDescriptor, row) - minorValue) >> 63;
+      }
+      low += half & (int) (difference >> 63);
+      length -= half;
+    }
+    return low;
+  }
+
+  /**
+   * Stores those of {@code count} rows that have {@code value} in {@code rows}; returns their
+   * number.
+   */
+  static int selectRows(
+      byte[] data, int descriptor, long value, int firstRow, int count, long[] rows) {
+    int codesOffset = descriptor >>> 16;
+    int codeWidth = getCodeWidth(descriptor);
+    int deltaWidth = descriptor & 0xff;
+    if (codeWidth == deltaWidth
+        && codeWidth < Long.SIZE
+        && (value - readBase(data, codesOffset, 0)) >>> codeWidth != 0) {
+      return 0;
+    }
+    decodeValues(data, descriptor, firstRow, count, rows, 0);
+    int matchCount = 0;
+    for (int i = 0; i < count; i++) {
+      long difference = rows[i] ^ value;
+      rows[matchCount] = (long) firstRow + i;
+      matchCount += difference == 0 ? 1 : 0;
+    }
+    return matchCount;
+  }
+
+  /** Writes {@code base} plus each code, taking as many codes from one read as it contains. */
+  private static void unpackCodes(
+      byte[] data,
+      int codesOffset,
+      int width,
+      int firstRow,
+      long base,
+      long[] target,
+      int start,
+      int end) {
+    long mask = getMask(width);
+    int bit = firstRow * width;
+    int i = start;
+    if (4 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; i < end - 3; i += 4, bit += 4 * width) {
+        long bits = readBits(data, codesOffset, bit);
+        target[i] = base + (bits & mask);
+        target[i + 1] = base + ((bits >>> width) & mask);
+        target[i + 2] = base + ((bits >>> (2 * width)) & mask);
+        target[i + 3] = base + ((bits >>> (3 * width)) & mask);
+      }
+    } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; i < end - 1; i += 2, bit += 2 * width) {
+        long bits = readBits(data, codesOffset, bit);
+        target[i] = base + (bits & mask);
+        target[i + 1] = base + ((bits >>> width) & mask);
+      }
+    }
+    for (; i < end; i++, bit += width) {
+      target[i] = base + (readBits(data, codesOffset, bit) & mask);
+    }
+  }
+
+  private static long decodeCode(byte[] data, int codesOffset, long code, int deltaWidth) {
+    return readBase(data, codesOffset, (int) (code >>> deltaWidth))
+        + (code & ((1L << deltaWidth) - 1));
+  }
+
+  private static int getCodeWidth(int descriptor) {
+    return (descriptor >>> 8) & 0xff;
+  }
+
+  private static long readBits(byte[] data, int codesOffset, int bit) {
+    return readLong(data, codesOffset + (bit >>> 3)) >>> (bit & 7);
+  }
+
+  private static long readBase(byte[] data, int codesOffset, int selector) {
+    return readLong(data, codesOffset - Long.BYTES - selector * Long.BYTES);
+  }
+
+  private static long getMask(int width) {
+    return ((1L << width) - 1) | -(width >>> 6);
+  }
+}

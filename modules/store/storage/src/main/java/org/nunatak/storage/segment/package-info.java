@@ -1,0 +1,2 @@
+/** The encoding of immutable segments, and searches in one segment. */
+package org.nunatak.storage.segment;

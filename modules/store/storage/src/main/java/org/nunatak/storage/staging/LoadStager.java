@@ -1,0 +1,339 @@
+package org.nunatak.storage.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.file.RecoveredFiles;
+import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.segment.Segment;
+
+/** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
+public final class LoadStager {
+  /** A staged file is named {@code PREFIX.staged.LOAD_ID.SEGMENT_ID.ORDER.segment}. */
+  private static final String STAGED_LABEL = "staged";
+
+  private record StagedSegment(IndexOrder order, SegmentFile file) {}
+
+  private static final class Load {
+    final Map<Long, StagedSegment> stagedSegments = new TreeMap<>();
+    long[] sealedSegmentIds = {};
+    @Nullable CompletableFuture<Void> sealResult;
+    @Nullable SealedLoad pendingSeal;
+    @Nullable SealedLoad sealed;
+    boolean isDiscarded;
+  }
+
+  private final SegmentDirectory directory;
+  private final int segmentRowCount;
+  private final Map<Long, Load> loads = new TreeMap<>();
+
+  /** Published loads, which a replay of the caller's log needs until the next checkpoint. */
+  private final Map<Long, SealedLoad> publishedLoads = new TreeMap<>();
+
+  /** Orders the writes and deletions of load files, whose names can repeat. */
+  private CompletableFuture<Void> lastFileOperation = CompletableFuture.completedFuture(null);
+
+  private volatile IntSupplier mergeThreadLimit = () -> 2;
+
+  public LoadStager(SegmentDirectory directory, int segmentRowCount) {
+    this.directory = directory;
+    this.segmentRowCount = segmentRowCount;
+  }
+
+  public void setMergeThreadLimit(IntSupplier limit) {
+    mergeThreadLimit = limit;
+  }
+
+  /** Recovers the sealed and staged loads, after the checkpoint has opened its {@code files}. */
+  public synchronized void recoverLoads(RecoveredFiles files) {
+    List<String> names = directory.getDisk().listNames();
+    for (String name : names) {
+      if (name.endsWith(SealedLoad.FILE_SUFFIX)) {
+        recoverSealedLoad(name, files);
+      }
+    }
+    for (String name : names) {
+      List<String> parts = Splitter.on('.').splitToList(name);
+      if (parts.size() == 6 && parts.get(1).equals(STAGED_LABEL) && !files.isReferenced(name)) {
+        Load load = getOrCreateLoad(Long.parseLong(parts.get(2)));
+        long segmentId = Long.parseLong(parts.get(3));
+        SegmentFile file = isSegmentNeeded(load, segmentId) ? files.openFile(name) : null;
+        if (file != null) {
+          file.retain();
+          load.stagedSegments.put(
+              segmentId, new StagedSegment(IndexOrder.valueOf(parts.get(4)), file));
+        }
+      }
+    }
+  }
+
+  private void recoverSealedLoad(String name, RecoveredFiles files) {
+    try {
+      SealedLoad sealed = SealedLoad.readFile(directory.getDisk(), name, files);
+      Load load = getOrCreateLoad(sealed.loadId());
+      load.sealedSegmentIds = sealed.segmentIds();
+      load.sealResult = CompletableFuture.completedFuture(null);
+      load.sealed = sealed;
+    } catch (CorruptDataException failure) {
+      files.addLostFile(name, failure);
+    }
+  }
+
+  /** Returns the IDs of the unpublished loads that use one of {@code fileNames}. */
+  public synchronized Set<Long> findLoads(Set<String> fileNames) {
+    Set<Long> loadIds = new TreeSet<>();
+    loads.forEach((loadId, load) -> {
+      if ((load.sealed != null && load.sealed.usesAnyFile(fileNames))
+          || load.stagedSegments.values().stream()
+              .anyMatch(segment -> fileNames.contains(segment.file().getName()))) {
+        loadIds.add(loadId);
+      }
+    });
+    return loadIds;
+  }
+
+  public synchronized CompletableFuture<Void> stageSegment(
+      long loadId, long segmentId, IndexOrder order, byte[] data) {
+    Load load = getOrCreateLoad(loadId);
+    if (!isSegmentNeeded(load, segmentId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    String label = STAGED_LABEL + "." + loadId + "." + segmentId + "." + order;
+    return directory.runTask(() -> {
+      if (Segment.verifyReceivedBytes(data).getMaxTimestamp() != 0) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "segment %d of load %d has timestamps".formatted(segmentId, loadId));
+      }
+      SegmentFile file = directory.writeSegment(label, data);
+      directory.getDisk().syncDirectory();
+      addSegment(loadId, load, segmentId, new StagedSegment(order, file));
+    });
+  }
+
+  public synchronized StagedSegments listSegments(long loadId) {
+    Load load = loads.getOrDefault(loadId, new Load());
+    return load.sealResult != null
+        ? new StagedSegments(load.sealedSegmentIds, true)
+        : new StagedSegments(Longs.toArray(load.stagedSegments.keySet()), false);
+  }
+
+  public synchronized CompletableFuture<byte[]> readSegment(long loadId, long segmentId) {
+    StagedSegment segment = loads.getOrDefault(loadId, new Load()).stagedSegments.get(segmentId);
+    if (segment == null) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.WRONG_NODE,
+              "segment %d of load %d is not staged".formatted(segmentId, loadId)));
+    }
+    SegmentFile file = segment.file();
+    file.retain();
+    CompletableFuture<byte[]> data = new CompletableFuture<>();
+    return directory
+        .runTask(() -> {
+          byte[] bytes = readFile(file.getName());
+          Segment.verifyReceivedBytes(bytes);
+          data.complete(bytes);
+        })
+        .whenComplete((_, _) -> file.release())
+        .thenCompose(_ -> data);
+  }
+
+  private byte[] readFile(String name) {
+    try (DiskFile file = directory.getDisk().openFile(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+      file.read(0, bytes);
+      return bytes.array();
+    }
+  }
+
+  public synchronized CompletableFuture<Void> sealLoad(
+      long loadId, long[] listedSegmentIds, @Nullable Replacement replacement) {
+    long[] segmentIds = Arrays.stream(listedSegmentIds).sorted().distinct().toArray();
+    SealedLoad published = publishedLoads.get(loadId);
+    if (published != null && Arrays.equals(segmentIds, published.segmentIds())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Load load = getOrCreateLoad(loadId);
+    if (published != null || load.sealResult != null) {
+      return load.sealResult != null && Arrays.equals(segmentIds, load.sealedSegmentIds)
+          ? load.sealResult.copy()
+          : failSeal("load %d is already sealed with other segments".formatted(loadId));
+    }
+    List<StagedSegment> segments = new ArrayList<>();
+    for (long segmentId : segmentIds) {
+      StagedSegment segment = load.stagedSegments.get(segmentId);
+      if (segment == null) {
+        return failSeal("segment %d of load %d is not staged".formatted(segmentId, loadId));
+      }
+      segments.add(segment);
+    }
+    List<StagedSegment> allSegments = List.copyOf(load.stagedSegments.values());
+    load.stagedSegments.clear();
+    load.sealedSegmentIds = segmentIds;
+    LoadMerger merger = new LoadMerger(directory, segmentRowCount, replacement);
+    load.sealResult =
+        directory
+            .runTask(() -> planMerge(merger, segments))
+            .thenCompose(_ -> merger.mergeSegments(mergeThreadLimit))
+            .thenCompose(runs -> finishSeal(load, new SealedLoad(loadId, segmentIds, runs)))
+            .whenComplete((_, _) -> releaseSegments(allSegments));
+    return load.sealResult.copy();
+  }
+
+  /** Returns the files of a sealed load that {@code selector} picks, with a reference to each. */
+  public synchronized List<SegmentFile> retainSealedFiles(
+      long loadId, Function<SealedLoad, List<SegmentFile>> selector) {
+    Load load = loads.get(loadId);
+    if (load == null || load.sealed == null) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE, "load %d is not sealed here".formatted(loadId));
+    }
+    List<SegmentFile> files = selector.apply(load.sealed);
+    files.forEach(SegmentFile::retain);
+    return files;
+  }
+
+  /** Passes a sealed load to {@code publisher}, or discards an unsealed one and returns false. */
+  public synchronized boolean publishLoad(long loadId, Consumer<SealedLoad> publisher) {
+    Load load = loads.remove(loadId);
+    if (load != null && load.sealed != null) {
+      publishedLoads.put(loadId, load.sealed);
+      publisher.accept(load.sealed);
+    } else if (load != null) {
+      discardLoad(load);
+    }
+    return publishedLoads.containsKey(loadId);
+  }
+
+  public synchronized List<Long> getPublishedLoadIds() {
+    return List.copyOf(publishedLoads.keySet());
+  }
+
+  /** Forgets published loads, once a checkpoint that covers them is durable. */
+  public synchronized void retireLoads(List<Long> loadIds) {
+    loadIds.forEach(loadId -> deleteSealedLoad(requireNonNull(publishedLoads.remove(loadId))));
+  }
+
+  public synchronized void discardLoads(LongPredicate isOpen) {
+    for (long loadId : List.copyOf(loads.keySet())) {
+      if (!isOpen.test(loadId)) {
+        discardLoad(requireNonNull(loads.remove(loadId)));
+      }
+    }
+  }
+
+  /** Unmaps all files. The directory must be closed, so that none is deleted. */
+  public synchronized void close() {
+    for (Load load : loads.values()) {
+      load.isDiscarded = true;
+      releaseSegments(load.stagedSegments.values());
+      if (load.sealed != null) {
+        load.sealed.releaseFiles();
+      }
+    }
+    publishedLoads.values().forEach(SealedLoad::releaseFiles);
+    loads.clear();
+    publishedLoads.clear();
+  }
+
+  private Load getOrCreateLoad(long loadId) {
+    return loads.computeIfAbsent(loadId, _ -> new Load());
+  }
+
+  private synchronized void addSegment(
+      long loadId, Load load, long segmentId, StagedSegment segment) {
+    if (!load.isDiscarded && isSegmentNeeded(load, segmentId)) {
+      load.stagedSegments.put(segmentId, segment);
+    } else {
+      segment.file().release();
+      checkNotDiscarded(loadId, load);
+    }
+  }
+
+  private synchronized CompletableFuture<Void> finishSeal(Load load, SealedLoad sealed) {
+    if (load.isDiscarded) {
+      sealed.releaseFiles();
+      checkNotDiscarded(sealed.loadId(), load);
+    }
+    // A discard from now on queues its deletion behind this write, and before any later seal.
+    load.pendingSeal = sealed;
+    return queueFileOperation(() -> sealed.writeFile(directory.getDisk()))
+        .thenRun(() -> markSealed(load, sealed));
+  }
+
+  private synchronized void markSealed(Load load, SealedLoad sealed) {
+    checkNotDiscarded(sealed.loadId(), load);
+    load.sealed = sealed;
+  }
+
+  private void discardLoad(Load load) {
+    load.isDiscarded = true;
+    releaseSegments(load.stagedSegments.values());
+    SealedLoad sealed = load.sealed != null ? load.sealed : load.pendingSeal;
+    if (sealed != null) {
+      deleteSealedLoad(sealed);
+    }
+  }
+
+  private void deleteSealedLoad(SealedLoad sealed) {
+    queueFileOperation(() -> sealed.deleteFile(directory.getDisk())).thenRun(sealed::releaseFiles);
+  }
+
+  private CompletableFuture<Void> queueFileOperation(Runnable operation) {
+    lastFileOperation = lastFileOperation.thenCompose(_ -> directory.runTask(operation));
+    return lastFileOperation;
+  }
+
+  private static void planMerge(LoadMerger merger, List<StagedSegment> segments) {
+    for (IndexOrder order : IndexOrder.values()) {
+      merger.addSegments(
+          order,
+          segments.stream()
+              .filter(segment -> segment.order() == order)
+              .map(StagedSegment::file)
+              .toList());
+    }
+  }
+
+  private static boolean isSegmentNeeded(Load load, long segmentId) {
+    return load.sealResult == null && !load.stagedSegments.containsKey(segmentId);
+  }
+
+  private static void releaseSegments(Collection<StagedSegment> segments) {
+    segments.forEach(segment -> segment.file().release());
+  }
+
+  private static void checkNotDiscarded(long loadId, Load load) {
+    if (load.isDiscarded) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED, "load %d was discarded".formatted(loadId));
+    }
+  }
+
+  private static CompletableFuture<Void> failSeal(String message) {
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Code.INVALID_INPUT, message));
+  }
+}

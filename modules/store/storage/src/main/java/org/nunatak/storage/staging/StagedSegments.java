@@ -1,0 +1,15 @@
+package org.nunatak.storage.staging;
+
+import java.util.Arrays;
+
+/**
+ * The segments of one load that a store has.
+ *
+ * @param segmentIds in ascending order
+ * @param isSealed whether a seal has begun, after which segments can be neither added nor read
+ */
+public record StagedSegments(long[] segmentIds, boolean isSealed) {
+  public boolean hasSegment(long segmentId) {
+    return Arrays.binarySearch(segmentIds, segmentId) >= 0;
+  }
+}

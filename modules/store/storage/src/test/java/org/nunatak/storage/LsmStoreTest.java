@@ -1,0 +1,427 @@
+package org.nunatak.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.DamagedReplicaException;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.SimulatedNode;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.file.StoreDamage;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.storage.read.StoreView;
+import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.staging.Replacement;
+
+class LsmStoreTest {
+  private static final IndexOrder ORDER = IndexOrder.POS;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNode node = simulation.addNode("node");
+  private StatementStore store = openStore();
+
+  @Test
+  void addingAndRetractingTheSameKeysLeavesNothingBehind() {
+    long[] keys = StoreReads.flattenKeys(createKeys(0, 1000));
+    for (int timestamp = 1; timestamp <= 200; timestamp++) {
+      store.addVersions(StoreReads.createBatch(ORDER, keys, timestamp, timestamp % 2 == 0));
+      runMaintenance(Duration.ofMillis(10));
+    }
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(store.getStatistics().currentBytes()).isZero();
+    assertThat(readKeys(101)).hasSize(1000);
+
+    store.setWatermark(200);
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(node.getDisk().listNames()).containsExactly("manifest");
+    assertThatThrownBy(() -> readKeys(101))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            failure ->
+                assertThat(failure.getCode()).isEqualTo(StoreException.Code.SNAPSHOT_COLLECTED));
+  }
+
+  @Test
+  void chunksImportedInAnyOrderAreExactAndNeedNoCompaction() {
+    List<Key> keys = createKeys(0, 50_000);
+    loadKeys(7, keys);
+    List<TransferChunk> chunks = new ArrayList<>();
+    Key end = keys.get(49_001);
+    try (StoreView view = store.openView()) {
+      for (Key start = keys.get(1_001); start.compareTo(end) < 0; start = chunks.getLast().end()) {
+        chunks.add(view.exportChunk(ORDER, new KeyInterval(start, end), 0, Long.MAX_VALUE, 2_000));
+      }
+    }
+    assertThat(chunks.stream().flatMap(chunk -> chunk.parts().stream()))
+        .filteredOn(part -> part.firstRow() > 0)
+        .hasSizeGreaterThan(3);
+
+    store.dropInterval(ORDER, new KeyInterval(Key.MIN, Key.MAX));
+    Collections.shuffle(chunks, new Random(1));
+    chunks.forEach(chunk -> simulation.await(store.importVersions(ORDER, chunk)));
+    assertThat(store.getStatistics().meanDepth()).isEqualTo(1);
+    assertThat(readKeys(6)).isEmpty();
+
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    store.close();
+    store = openStore();
+    assertThat(readKeys(7)).isEqualTo(keys.subList(1_001, 49_001));
+  }
+
+  @Test
+  void repeatedLoadsShrinkToTheSizeOfAFreshOne() {
+    loadKeys(1, createKeys(0, 50_000));
+    long freshByteCount = node.getDisk().getUsedBytes();
+    for (int load = 2; load <= 10; load++) {
+      loadKeys(load, createKeys(0, 50_000));
+      runMaintenance(Duration.ofSeconds(1));
+      assertThat(store.getStatistics().meanDepth()).isEqualTo(1);
+    }
+    store.setWatermark(10);
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(node.getDisk().getUsedBytes()).isLessThan(freshByteCount * 5 / 4);
+    assertThat(readKeys(10)).isEqualTo(createKeys(0, 50_000));
+  }
+
+  @Test
+  void scatteredCommitsKeepTheDepthAndTheRewrittenRowsBounded() {
+    loadKeys(1, createKeys(0, 200_000));
+    Random random = new Random(1);
+    for (int timestamp = 2; timestamp < 2000; timestamp++) {
+      List<Key> keys =
+          random
+              .ints(100, 0, 200_000)
+              .mapToObj(i -> new Key(i, 9, random.nextInt(1000), 0))
+              .toList();
+      store.addVersions(
+          StoreReads.createBatch(ORDER, StoreReads.flattenKeys(keys), timestamp, false));
+      runMaintenance(Duration.ofMillis(50));
+      assertThat(store.getStatistics().meanDepth()).isLessThanOrEqualTo(5);
+    }
+    assertThat(store.getStatistics().compactedRowCount()).isLessThan(15 * 200_000);
+  }
+
+  @Test
+  void committedRowsShrinkToTheSizeOfALoadOnceTheWatermarkPasses() {
+    List<Key> keys = createKeys(0, 8000);
+    for (int i = 0; i < keys.size(); i++) {
+      store.addVersions(
+          StoreReads.createBatch(ORDER, keys.get(i).toArray(), 1000L * (i + 1), false));
+    }
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    store.setWatermark(1000L * keys.size());
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(store.getStatistics().currentBytes())
+        .isEqualTo(StoreReads.encodeLoadSegment(keys, false).length);
+  }
+
+  @Test
+  void aLongRetentionKeepsEverySnapshotInABoundedNumberOfFiles() {
+    int commitCount = 1600;
+    for (int timestamp = 1; timestamp <= commitCount; timestamp++) {
+      store.addVersions(
+          StoreReads.createBatch(
+              ORDER,
+              StoreReads.flattenKeys(createKeys(timestamp, timestamp + 2)),
+              timestamp,
+              false));
+      store.addVersions(
+          StoreReads.createBatch(
+              ORDER,
+              StoreReads.flattenKeys(createKeys(timestamp - 1, timestamp)),
+              timestamp,
+              true));
+      simulation.await(store.checkpoint(new byte[0], DONE));
+    }
+    runMaintenance(Duration.ofSeconds(20));
+    assertThat(node.getDisk().listNames()).hasSizeBetween(1000, 1050);
+    for (int snapshot = 1; snapshot <= commitCount; snapshot++) {
+      assertThat(readKeys(snapshot)).isEqualTo(createKeys(snapshot, snapshot + 2));
+    }
+  }
+
+  @Test
+  void runsOfALargeMemtableMergeWithoutLosingRows() {
+    store = LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 30);
+    List<Key> keys = new ArrayList<>(createKeys(0, 100_000));
+    Collections.shuffle(keys, new Random(1));
+    int timestamp = 0;
+    for (List<Key> batch : Lists.partition(keys, 50)) {
+      store.addVersions(
+          StoreReads.createBatch(ORDER, StoreReads.flattenKeys(batch), ++timestamp, false));
+      simulation.runFor(Duration.ofNanos(timestamp % 700 == 0 ? 1_000_000_000 : 1));
+    }
+    assertThat(readKeys(timestamp)).isEqualTo(createKeys(0, 100_000));
+    assertThat(readKeys(1000)).isEqualTo(keys.subList(0, 50_000).stream().sorted().toList());
+  }
+
+  @Test
+  void oldViewsMoveTheirMemtablesToDiskWithoutDisturbingTheirCursors() {
+    List<StoreView> views = new ArrayList<>();
+    List<StatementCursor> cursors = new ArrayList<>();
+    long[][] columns = new long[4][3000];
+    for (int i = 0; i < 20; i++) {
+      store.addVersions(
+          StoreReads.createBatch(
+              ORDER, StoreReads.flattenKeys(createKeys(3000 * i, 3000 * (i + 1))), i + 1, false));
+      views.add(store.openView());
+      cursors.add(views.getLast().openCursor(ORDER, i + 1));
+      cursors.getLast().seek(new long[] {3000L * i, 0, 0, 0}, Key.MAX.toArray());
+      cursors.getLast().read(columns, 0, 100);
+      simulation.await(store.checkpoint(new byte[0], DONE));
+    }
+    assertThat(node.getDisk().listNames())
+        .filteredOn(name -> name.endsWith(".tmp"))
+        .hasSizeGreaterThan(3);
+    for (int i = 0; i < 20; i++) {
+      int rowCount = cursors.get(i).read(columns, 0, 3000);
+      assertThat(
+              IntStream.range(0, rowCount)
+                  .mapToObj(row -> StoreReads.getKey(columns, row))
+                  .toList())
+          .isEqualTo(createKeys(3000 * i + 100, 3000 * (i + 1)));
+      views.get(i).close();
+    }
+    runMaintenance(Duration.ofSeconds(1));
+    assertThat(node.getDisk().listNames()).noneMatch(name -> name.endsWith(".tmp"));
+  }
+
+  @Test
+  void damageToASpilledMemtableFailsOnlyTheViewsThatReadIt(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 10_000)), 1, false));
+    try (StoreView view = store.openView()) {
+      simulation.await(store.checkpoint(new byte[0], DONE));
+      simulation.await(store.checkpoint(new byte[0], DONE));
+      String name =
+          disk.listNames().stream().filter(other -> other.endsWith(".tmp")).findAny().orElseThrow();
+      try (DiskFile file = disk.openFile(name)) {
+        file.write(4096, ByteBuffer.allocate(8));
+      }
+      assertThatThrownBy(
+              () -> StoreReads.readKeys(view.openCursor(ORDER, 1), KeyInterval.ALL, 1000))
+          .isInstanceOf(DamagedReplicaException.class);
+    }
+    assertThat(readKeys(1)).isEqualTo(createKeys(0, 10_000));
+    store.close();
+  }
+
+  @Test
+  void aFlushAndAPublicationSucceedBesideADamagedBlock(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 24, 8192);
+    loadKeys(1, createKeys(8100, 8300));
+    String name = findSegmentName(disk);
+    try (DiskFile file = disk.openFile(name)) {
+      file.write(100, ByteBuffer.allocate(100));
+    }
+
+    // The retraction of a flushed add probes the block, and a second segment splits its partition.
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 20_000)), 2, false));
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(8200, 8201)), 3, true));
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    loadKeys(4, createKeys(10, 30_000));
+
+    assertThat(store.findDamage().fileNames()).containsExactly(name);
+    store.dropDamage(store.findDamage());
+    assertThat(readKeys(4))
+        .isEqualTo(
+            Stream.concat(createKeys(0, 8100).stream(), createKeys(8300, 30_000).stream())
+                .toList());
+    store.close();
+  }
+
+  @Test
+  void aDamagedBlockCostsOnlyTheKeysOfItsFile() {
+    loadKeys(1, createKeys(0, 1000));
+    String name = findSegmentName(node.getDisk());
+    loadKeys(2, createKeys(1000, 2000));
+    node.getDisk().corruptByte(name, 100);
+    store.verifyAllFiles();
+
+    StoreDamage damage = store.findDamage();
+    assertThat(damage.fileNames()).containsExactly(name);
+    store.dropDamage(damage);
+    assertThat(readKeys(2)).isEqualTo(createKeys(1000, 2000));
+    assertThat(store.findDamage().isEmpty()).isTrue();
+  }
+
+  @Test
+  void recoveryReportsASegmentThatWasReplacedByAnother() {
+    loadKeys(1, createKeys(0, 1000));
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    String name = findSegmentName(node.getDisk());
+    node.crash();
+    node.restart();
+    node.getDisk().delete(name);
+    try (DiskFile file = node.getDisk().openFile(name)) {
+      file.write(0, ByteBuffer.wrap(StoreReads.encodeLoadSegment(createKeys(1, 1001), false)));
+    }
+    store = openStore();
+    assertThat(store.findDamage().intervals()).isEqualTo(Map.of(ORDER, List.of(KeyInterval.ALL)));
+  }
+
+  @Test
+  void damageAfterAReadIsFoundByTheNextRead(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
+    loadKeys(1, createKeys(0, 1000));
+    assertThat(readKeys(1)).hasSize(1000);
+    try (DiskFile file = disk.openFile(findSegmentName(disk))) {
+      file.write(100, ByteBuffer.allocate(100));
+    }
+
+    assertThatThrownBy(() -> readKeys(1))
+        .extracting(failure -> StoreException.from(failure).getCode())
+        .isEqualTo(StoreException.Code.UNAVAILABLE);
+    assertThat(store.findDamage().fileNames()).containsExactly(findSegmentName(disk));
+    store.close();
+  }
+
+  @Test
+  void aTruncatedMappedSegmentIsDamage(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
+    loadKeys(1, createKeys(0, 1000));
+    try (DiskFile file = disk.openFile(findSegmentName(disk))) {
+      file.truncate(0);
+    }
+    store.checkFileSizes();
+
+    store.dropDamage(store.findDamage());
+    assertThat(readKeys(1)).isEmpty();
+    store.close();
+  }
+
+  private static String findSegmentName(Disk disk) {
+    return Iterables.getOnlyElement(
+        disk.listNames().stream().filter(name -> name.endsWith(".segment")).toList());
+  }
+
+  @Test
+  void refusesADamagedSegmentAndAnIncompleteLoad() {
+    byte[] segment = StoreReads.encodeLoadSegment(createKeys(0, 1000), false);
+    segment[100] ^= 1;
+    assertThatThrownBy(() -> simulation.await(store.stageSegment(1, 0, ORDER, segment)))
+        .hasMessageContaining("checksum");
+    assertThatThrownBy(() -> simulation.await(store.sealLoad(1, new long[] {0})))
+        .hasMessageContaining("not staged");
+    assertThat(store.publishLoad(1, 1)).isFalse();
+  }
+
+  @Test
+  void aReplacementWritesOnlyTheDifferenceAndNothingWhereItIsIncomplete() {
+    loadKeys(1, createKeys(0, 300));
+    simulation.await(
+        store.stageSegment(2, 0, ORDER, StoreReads.encodeLoadSegment(createKeys(0, 300), true)));
+    // Two sessions may stage the same add. The adds from 200 on are in a segment that is missing.
+    for (int segmentId = 1; segmentId <= 2; segmentId++) {
+      simulation.await(
+          store.stageSegment(
+              2, segmentId, ORDER, StoreReads.encodeLoadSegment(createKeys(100, 200), false)));
+    }
+    KeyInterval incomplete = new KeyInterval(createKeys(200, 201).getFirst(), Key.MAX);
+    simulation.await(
+        store.sealLoad(
+            2,
+            new long[] {0, 1, 2},
+            new Replacement(List.of(new Replacement.IncompleteKeys(ORDER, incomplete)))));
+    assertThat(store.publishLoad(2, 2)).isTrue();
+
+    assertThat(readKeys(2)).isEqualTo(createKeys(100, 300));
+    try (StoreView view = store.openView()) {
+      assertThat(createKeys(100, 300)).allMatch(key -> view.getLastChange(ORDER, key, 2) == 1);
+    }
+  }
+
+  @Test
+  void aCheckpointIsDurableOnlyAfterItsPrerequisite() {
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 10)), 1, false));
+    store.checkpoint(new byte[1], new CompletableFuture<>());
+    simulation.runFor(Duration.ofSeconds(10));
+    node.kill();
+    node.restart();
+    store = openStore();
+    assertThat(store.getRecoveredMetadata()).isNull();
+    assertThat(readKeys(1)).isEmpty();
+  }
+
+  @Test
+  void estimatesAreExactForOneRun() {
+    loadKeys(1, createKeys(0, 4000));
+    KeyInterval interval = new KeyInterval(new Key(1000, 0, 0, 0), new Key(2000, 0, 0, 0));
+    try (StoreView view = store.openView()) {
+      assertThat(view.estimateRowCount(ORDER, interval)).isEqualTo(1000);
+      assertThat(view.estimatePrefixCount(ORDER, interval, 1)).isEqualTo(1000);
+      List<Key> samples = view.sampleKeys(ORDER, interval, 9);
+      for (int i = 0; i < 9; i++) {
+        assertThat(samples.get(i).first()).isBetween(1075L + 100L * i, 1125L + 100L * i);
+      }
+    }
+  }
+
+  private StatementStore openStore() {
+    return LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 20, 8192);
+  }
+
+  private static List<Key> createKeys(int first, int end) {
+    return IntStream.range(first, end)
+        .mapToObj(i -> new Key(i, i % 7, i * 7919L % 100_003, 0))
+        .toList();
+  }
+
+  private void loadKeys(long timestamp, List<Key> keys) {
+    List<List<Key>> segments = Lists.partition(keys, 8192);
+    for (int i = 0; i < segments.size(); i++) {
+      simulation.await(
+          store.stageSegment(
+              timestamp, i, ORDER, StoreReads.encodeLoadSegment(segments.get(i), false)));
+    }
+    simulation.await(store.sealLoad(timestamp, LongStream.range(0, segments.size()).toArray()));
+    assertThat(store.publishLoad(timestamp, timestamp)).isTrue();
+  }
+
+  private List<Key> readKeys(long snapshot) {
+    try (StoreView view = store.openView()) {
+      return StoreReads.readKeys(view.openCursor(ORDER, snapshot), KeyInterval.ALL, 1000);
+    }
+  }
+
+  private void runMaintenance(Duration duration) {
+    for (int step = 0; step < 10; step++) {
+      if (store.needsCheckpoint()) {
+        simulation.await(store.checkpoint(new byte[0], DONE));
+      }
+      simulation.runFor(duration.dividedBy(10));
+    }
+  }
+}

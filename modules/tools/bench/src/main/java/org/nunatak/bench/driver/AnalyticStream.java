@@ -1,0 +1,69 @@
+package org.nunatak.bench.driver;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.nunatak.bench.http.HttpConnection;
+import org.nunatak.bench.http.SelectResult;
+import org.nunatak.bench.workload.AnswerRows;
+import org.nunatak.bench.workload.Query;
+import org.nunatak.bench.workload.Shape;
+
+/** Long queries in rotation. An expected answer needs a scan, so they are checked after the run. */
+final class AnalyticStream extends RequestStream {
+  private record Observation(Query query, int minimumState, int maximumState, AnswerRows rows) {}
+
+  private record AnswerKey(Query query, int state) {}
+
+  private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private final Map<AnswerKey, AnswerRows> expectedAnswers = new HashMap<>();
+
+  AnalyticStream(DriverContext context, StreamSettings settings) {
+    super(context, settings);
+  }
+
+  @Override
+  void runClient(int clientIndex, HttpConnection connection, RandomGenerator random) {
+    ReleaseTimeline timeline = context.timeline();
+    for (long sendNanos = pacer.awaitSendTime();
+        sendNanos != Pacer.FINISHED;
+        sendNanos = pacer.awaitSendTime()) {
+      Shape shape =
+          settings.shapes().get(requestCount.getAndIncrement() % settings.shapes().size());
+      int minimumState = timeline.getConfirmedState();
+      Query query = shape.createQuery(timeline.getGraph(minimumState), context.sampler(), random);
+      SelectResult result = measureQuery(connection, query, sendNanos);
+      if (result != null) {
+        observations.add(
+            new Observation(query, minimumState, timeline.getLastPossibleState(), result.rows()));
+      }
+    }
+  }
+
+  @Override
+  void runDeferredChecks() {
+    for (Observation observation : observations) {
+      Query query = observation.query();
+      if (IntStream.rangeClosed(observation.minimumState(), observation.maximumState())
+          .noneMatch(state ->
+              getExpectedAnswer(query, state)
+                  .matches(observation.rows(), query.shape().isOrdered()))) {
+        reportWrongAnswer(
+            query,
+            getExpectedAnswer(query, observation.minimumState())
+                .describeDifference(observation.rows()));
+      }
+    }
+  }
+
+  private AnswerRows getExpectedAnswer(Query query, int state) {
+    return expectedAnswers.computeIfAbsent(
+        new AnswerKey(query, state),
+        key -> query.computeAnswer(context.timeline().getGraph(state), protein -> 0));
+  }
+}

@@ -1,0 +1,34 @@
+package org.nunatak.bench.driver;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.bench.graph.Shard;
+import org.nunatak.bench.http.ConnectionSettings;
+
+/**
+ * The settings of one run. A null stream does not run.
+ *
+ * @param queryUrls where the driver reads the description of the graph and the final state
+ * @param shard the proteins that this driver commits to, if several drivers run at once
+ * @param deltaTripleCount the size of each delta, or 0 for the generator's default
+ * @param hasExternalLoads whether another process loads the following deltas during the run
+ * @param metricsUrls the nodes whose traffic is reported
+ */
+public record WorkloadSettings(
+    List<URI> queryUrls,
+    ConnectionSettings connectionSettings,
+    Duration warmup,
+    Duration duration,
+    long seed,
+    double zipfExponent,
+    Shard shard,
+    long deltaTripleCount,
+    boolean hasExternalLoads,
+    @Nullable StreamSettings interactive,
+    @Nullable StreamSettings analytic,
+    @Nullable StreamSettings commits,
+    @Nullable LoadSettings load,
+    @Nullable StreamSettings network,
+    List<URI> metricsUrls) {}

@@ -1,0 +1,70 @@
+package org.nunatak.clustersimulation;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+
+/**
+ * A commit or a load, as its client submitted it.
+ *
+ * @param adds the added quads, of which the first is unique to this change
+ * @param isBaseExact false if the cluster chooses the base, which is then at least {@code
+ *     baseSnapshot}
+ * @param terms the objects of further added quads, whose IDs only the log reveals
+ * @param isReplacement whether it is a load whose retractions are all present at its base
+ */
+record Change(
+    long baseSnapshot,
+    List<Key> adds,
+    List<Key> retractions,
+    boolean isBaseExact,
+    TermBatch terms,
+    boolean isReplacement) {
+  Change(long baseSnapshot, List<Key> adds, List<Key> retractions) {
+    this(baseSnapshot, adds, retractions, true, TermBatch.EMPTY, false);
+  }
+
+  /** Returns whether a replacement leaves {@code quad} without a new version. */
+  boolean keepsQuad(Key quad) {
+    return isReplacement && retractions.contains(quad) && adds.contains(quad);
+  }
+
+  /**
+   * Returns {@link #adds} and the further quads, given the IDs or placeholders of {@link #terms}.
+   */
+  List<Key> listAllAdds(long[] termIds) {
+    Key marker = getMarker();
+    return Stream.concat(
+            adds.stream(),
+            Arrays.stream(termIds)
+                .mapToObj(
+                    id -> new Key(marker.first(), marker.third(), id, IndexOrder.DEFAULT_GRAPH)))
+        .toList();
+  }
+
+  /** Returns the IDs that {@code record}, which commits this change, has for {@link #terms}. */
+  long[] findTermIds(LogRecord record) {
+    return record instanceof LogRecord.Commit commit
+        ? Quads.toKeys(commit.adds()).stream().skip(adds.size()).mapToLong(Key::third).toArray()
+        : new long[0];
+  }
+
+  IdempotencyKey createKey() {
+    return new IdempotencyKey(getMarker().toString(), getMarker().third());
+  }
+
+  Key getMarker() {
+    return adds.getFirst();
+  }
+
+  @Override
+  public String toString() {
+    return "change %s (base %d, %d adds, %d retractions)"
+        .formatted(getMarker(), baseSnapshot, adds.size(), retractions.size());
+  }
+}

@@ -1,0 +1,41 @@
+package org.nunatak.clustersimulation;
+
+/** The checkers to which clients report. */
+record Checkers(
+    SnapshotContents snapshotContents,
+    MonotonicSnapshots monotonicSnapshots,
+    UniqueTermIds uniqueTermIds,
+    TruthfulOutcomes truthfulOutcomes,
+    RetractionConflicts retractionConflicts,
+    MinorityRefusal minorityRefusal,
+    NoInternalErrors noInternalErrors,
+    SafeReconfiguration safeReconfiguration) {
+  static Checkers create(RunContext context) {
+    return new Checkers(
+        new SnapshotContents(context),
+        new MonotonicSnapshots(context.recorder()),
+        new UniqueTermIds(context.recorder()),
+        new TruthfulOutcomes(context),
+        new RetractionConflicts(context),
+        new MinorityRefusal(context),
+        new NoInternalErrors(context),
+        new SafeReconfiguration(context.recorder()));
+  }
+
+  /** Creates these checkers, and starts those that watch the cluster by themselves. */
+  static Checkers start(RunContext context) {
+    new SingleLog(context).startPolling();
+    context.cluster().addSubmissionListener(new DurableAcknowledgements(context));
+    Checkers checkers = create(context);
+    context.history().addStateListener(checkers.safeReconfiguration);
+    context
+        .history()
+        .addTermListener(
+            (terms, ids) -> checkers.uniqueTermIds.checkMappings("the log", terms, ids));
+    context.history().addChangeListener(checkers.truthfulOutcomes);
+    context.history().addChangeListener(checkers.retractionConflicts);
+    context.cluster().addSubmissionListener(checkers.retractionConflicts);
+    context.cluster().setHaltListener(checkers.noInternalErrors::checkHalt);
+    return checkers;
+  }
+}

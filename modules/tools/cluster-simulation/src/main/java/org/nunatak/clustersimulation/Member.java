@@ -1,0 +1,107 @@
+package org.nunatak.clustersimulation;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.simulatedruntime.SimulatedNode;
+
+/** One machine of the simulated cluster, across restarts. */
+final class Member {
+  private final SimulatedNode machine;
+  private final String zone;
+  private @Nullable Session session;
+  private long nodeId;
+  private boolean isRetired;
+  private long corruptNodeId;
+  private boolean hasFailingDisk;
+  private long diskLossNanos = Long.MIN_VALUE / 2;
+
+  Member(SimulatedNode machine, String zone) {
+    this.machine = machine;
+    this.zone = zone;
+  }
+
+  SimulatedNode getMachine() {
+    return machine;
+  }
+
+  String getZone() {
+    return zone;
+  }
+
+  /** Returns the session of the running node, or null if it is down or still starting. */
+  @Nullable Session getSession() {
+    return session != null && session.isAlive() ? session : null;
+  }
+
+  void beginSession(Session newSession) {
+    session = newSession;
+    nodeId = newSession.getNode().getGateway().getNodeId();
+  }
+
+  /** Fails the requests of a process that has stopped. */
+  void endSession() {
+    Session ended = session;
+    session = null;
+    if (ended != null) {
+      ended.end();
+    }
+  }
+
+  /** Returns the ID under which the node last ran, or 0. */
+  long getNodeId() {
+    return nodeId;
+  }
+
+  /** Takes the machine away for good. */
+  void retire() {
+    isRetired = true;
+    machine.crash();
+  }
+
+  boolean isRetired() {
+    return isRetired;
+  }
+
+  void markCorrupt() {
+    corruptNodeId = nodeId;
+  }
+
+  void markRepaired() {
+    corruptNodeId = 0;
+  }
+
+  String getStorePath() {
+    return "store-" + nodeId;
+  }
+
+  /** Returns whether the log of the current identity counts as complete. */
+  boolean hasVerifiedLog() {
+    return machine.getDisk().getFileSizes().containsKey(getStorePath() + "/log/origin");
+  }
+
+  /** Returns whether the files of the current identity may have injected damage. */
+  boolean isCorrupt() {
+    return corruptNodeId != 0 && corruptNodeId == nodeId;
+  }
+
+  void setFailingDisk(boolean isFailing) {
+    hasFailingDisk = isFailing;
+  }
+
+  boolean hasFailingDisk() {
+    return hasFailingDisk;
+  }
+
+  void setDiskLossNanos(long nanoTime) {
+    diskLossNanos = nanoTime;
+  }
+
+  /** Returns when the disk last lost synced data. */
+  long getDiskLossNanos() {
+    return diskLossNanos;
+  }
+
+  @Override
+  public String toString() {
+    return machine.getHost() + "/" + nodeId;
+  }
+}

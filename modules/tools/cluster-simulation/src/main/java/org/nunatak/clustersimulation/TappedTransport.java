@@ -1,0 +1,92 @@
+package org.nunatak.clustersimulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.EventLoop;
+
+/** Passes everything through, and lets checkers call a node's handlers and see its answers. */
+final class TappedTransport implements Transport {
+  /** Sees each successful answer in the task that produces it. */
+  interface ResponseListener {
+    void onResponse(TappedTransport transport, Object request, Object response);
+  }
+
+  private record Registration<Q, R>(Executor executor, Function<Q, CompletableFuture<R>> handler) {}
+
+  private final Transport transport;
+  private final ResponseListener submissionListener;
+  private final Map<String, Registration<?, ?>> registrationsByName = new HashMap<>();
+
+  TappedTransport(Transport transport, ResponseListener submissionListener) {
+    this.transport = transport;
+    this.submissionListener = submissionListener;
+  }
+
+  @Override
+  public EventLoop createControlLoop(Consumer<Throwable> failureHandler) {
+    return transport.createControlLoop(failureHandler);
+  }
+
+  @Override
+  public void setIdentity(long clusterId, long nodeId) {
+    transport.setIdentity(clusterId, nodeId);
+  }
+
+  @Override
+  public <Q, R> void register(
+      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
+    registrationsByName.put(method.name(), new Registration<>(executor, handler));
+    if (!method.name().startsWith(LeaderMethods.SUBMIT.name())) {
+      transport.register(method, executor, handler);
+      return;
+    }
+    transport.register(
+        method,
+        executor,
+        request -> {
+          CompletableFuture<R> future = handler.apply(request);
+          future.thenAccept(response -> submissionListener.onResponse(this, request, response));
+          return future;
+        });
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return transport.call(peer, method, request, timeout);
+  }
+
+  @Override
+  public <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request) {
+    transport.send(peer, method, request);
+  }
+
+  /** Calls the node's handler on its executor, past the network and its faults. */
+  <Q, R> CompletableFuture<R> callHandler(RpcMethod<Q, R> method, Q request) {
+    Registration<Q, R> registration = getRegistration(method);
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(registration.handler(), registration.executor());
+  }
+
+  /** Calls the node's handler within the current task, which must be on the handler's executor. */
+  <Q, R> CompletableFuture<R> callHandlerInline(RpcMethod<Q, R> method, Q request) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(getRegistration(method).handler());
+  }
+
+  @SuppressWarnings("unchecked") // A name identifies a method, and so its types.
+  private <Q, R> Registration<Q, R> getRegistration(RpcMethod<Q, R> method) {
+    return (Registration<Q, R>) requireNonNull(registrationsByName.get(method.name()));
+  }
+}

@@ -1,0 +1,150 @@
+package org.nunatak.clustersimulation;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.Key;
+
+/** Clients that commit transactions, and the steps that loads share with them. */
+final class Writers {
+  private static final int MAX_RETRY_COUNT = 3;
+
+  private final RunContext context;
+  private final Checkers checkers;
+  private final TermGenerator vocabulary;
+  private final Readers readers;
+  private final RandomGenerator random;
+
+  Writers(RunContext context, Checkers checkers, TermGenerator vocabulary, Readers readers) {
+    this.context = context;
+    this.checkers = checkers;
+    this.vocabulary = vocabulary;
+    this.readers = readers;
+    random = context.getRandom();
+  }
+
+  /** Commits new and earlier quads, often with retractions, sometimes under an idempotency key. */
+  CompletableFuture<Long> runTransaction(Session session, int retractionCount) {
+    Duration timeout =
+        random.nextInt(10) == 0 ? Choices.drawDuration(random, 200) : Readers.TIMEOUT;
+    return createChange(session, 1 + random.nextInt(4), retractionCount)
+        .thenCompose(
+            change -> context.delay(Choices.drawDuration(random, 500)).thenApply(_ -> change))
+        .thenCompose(change -> commitChange(session, change, timeout));
+  }
+
+  /** Commits new and earlier quads, without a retraction or a delay. */
+  CompletableFuture<Long> runPlainTransaction(Session session) {
+    return createChange(session, 4, 0)
+        .thenCompose(change -> commitChange(session, change, Readers.TIMEOUT));
+  }
+
+  CompletableFuture<Change> createChange(Session session, int newQuadCount, int retractionCount) {
+    CompletableFuture<Long> base =
+        retractionCount == 0
+            ? CompletableFuture.completedFuture(0L)
+            : readers.requestTimestamp(session);
+    return base.thenCompose(baseSnapshot ->
+        vocabulary
+            .createQuads(session, newQuadCount)
+            .thenApply(quads -> {
+              Set<Key> adds = new LinkedHashSet<>(quads);
+              adds.addAll(vocabulary.pickKnownQuads(random.nextInt(1 + newQuadCount)));
+              List<Key> retractions =
+                  vocabulary.pickKnownQuads(retractionCount).stream().distinct().toList();
+              return new Change(baseSnapshot, List.copyOf(adds), retractions);
+            }));
+  }
+
+  /** Submits {@code change} and checks the answer. An idempotent one is also retried elsewhere. */
+  CompletableFuture<Long> submitChange(
+      Session session,
+      Change change,
+      boolean isIdempotent,
+      Function<Gateway, CompletableFuture<Long>> submission) {
+    boolean retries = isIdempotent && context.scenario().retainsOutcomes() && random.nextBoolean();
+    for (int count = retries ? 1 + random.nextInt(MAX_RETRY_COUNT) : 0; count > 0; count--) {
+      context
+          .delay(Choices.drawDuration(random, 4000))
+          .thenRun(() -> retryChange(change, submission));
+    }
+    long startNanos = context.getNanoTime();
+    return session
+        .call("commit", submission)
+        .whenComplete((timestamp, error) -> {
+          if (error == null && !retries) {
+            checkers.minorityRefusal().checkAcknowledged(session, startNanos, change);
+          }
+          checkAnswer(change, timestamp, error, !retries);
+        });
+  }
+
+  /** Commits {@code draft} with further terms, and sometimes without its base snapshot. */
+  CompletableFuture<Long> commitChange(Session session, Change draft, Duration timeout) {
+    boolean isBaseExact = random.nextInt(3) > 0;
+    Change change =
+        new Change(
+            isBaseExact
+                ? draft.baseSnapshot()
+                : checkers.monotonicSnapshots().getHighestTimestamp(),
+            draft.adds(),
+            draft.retractions(),
+            isBaseExact,
+            vocabulary.drawTerms(),
+            false);
+    long[] placeholders =
+        IntStream.range(0, change.terms().getCount()).mapToLong(Placeholders::create).toArray();
+    context.history().registerCommit(change);
+    IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
+    Transaction transaction =
+        new Transaction(
+            key,
+            "writer",
+            isBaseExact ? change.baseSnapshot() : Transaction.CURRENT_SNAPSHOT,
+            Quads.flatten(change.listAllAdds(placeholders)),
+            Quads.flatten(change.retractions()),
+            change.terms());
+    return submitChange(
+        session, change, key != null, gateway -> gateway.commit(transaction, timeout));
+  }
+
+  private void retryChange(Change change, Function<Gateway, CompletableFuture<Long>> submission) {
+    Session session = context.cluster().pickSession();
+    if (session != null) {
+      session
+          .call("retry", submission)
+          .whenComplete((timestamp, error) -> {
+            checkAnswer(change, timestamp, error, false);
+            checkers.noInternalErrors().checkOutcome("retry", error);
+          });
+    }
+  }
+
+  /** A refusal speaks only for its own attempt, whereas an abort is final for all of them. */
+  private void checkAnswer(
+      Change change, Long timestamp, @Nullable Throwable error, boolean isOnlyAttempt) {
+    if (error == null) {
+      checkers.monotonicSnapshots().addTimestamp(timestamp);
+      checkers.truthfulOutcomes().checkAcknowledged(change, timestamp);
+      return;
+    }
+    StoreException failure = StoreException.from(error);
+    if (failure.getCode() == StoreException.Code.CONFLICT) {
+      checkers.retractionConflicts().checkAborted(change);
+      checkers.truthfulOutcomes().checkNotApplied(change, failure);
+    } else if (isOnlyAttempt && failure.getCode() != StoreException.Code.TIMEOUT) {
+      checkers.truthfulOutcomes().checkNotApplied(change, failure);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Deterministic whole-cluster simulation with fault injection and checkers. */
+package org.nunatak.clustersimulation;

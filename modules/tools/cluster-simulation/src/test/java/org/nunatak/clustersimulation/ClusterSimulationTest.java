@@ -1,0 +1,38 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class ClusterSimulationTest {
+  static LongStream listSeeds() {
+    return LongStream.range(0, 16);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsAllPromisesUnderFaults(long seed) {
+    ClusterSimulation.Summary summary = ClusterSimulation.run(Scenario.createSmall(seed), _ -> {});
+
+    assertThat(summary.counts()).containsKeys("transaction succeeded", "reads checked");
+  }
+
+  @Test
+  void repeatsARunExactly() {
+    List<String> firstTrace = new ArrayList<>();
+    List<String> secondTrace = new ArrayList<>();
+
+    ClusterSimulation.Summary first =
+        ClusterSimulation.run(Scenario.createSmall(1), firstTrace::add);
+    ClusterSimulation.Summary second =
+        ClusterSimulation.run(Scenario.createSmall(1), secondTrace::add);
+
+    assertThat(secondTrace).isEqualTo(firstTrace);
+    assertThat(second).isEqualTo(first);
+  }
+}

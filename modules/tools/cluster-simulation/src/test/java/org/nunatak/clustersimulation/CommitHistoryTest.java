@@ -1,0 +1,83 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderMethods.HistoryEntry;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.Simulation;
+
+/** Reads the history of several leaders, whose simulated wall clocks differ by days. */
+final class CommitHistoryTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void findsTheSnapshotBeforeTheFirstLaterRecord(long seed) {
+    SettledCluster settled =
+        SettledCluster.startCluster(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS));
+    RunContext context = settled.context();
+    Simulation simulation = context.simulation();
+    Workload workload = settled.workload();
+    Session session = context.cluster().listSessions().getFirst();
+    for (int count = 1; count <= 200; count++) {
+      simulation.await(workload.getWriters().runPlainTransaction(session));
+      if (count % 50 == 25) {
+        context.cluster().listSessions().forEach(other -> other.getNode().prepareShutdown());
+        simulation.runFor(Duration.ofSeconds(20));
+      }
+    }
+
+    Gateway gateway = session.getNode().getGateway();
+    CommitHistory history = gateway.getCommitHistory();
+    long snapshot = simulation.await(gateway.openSnapshot(Duration.ofSeconds(10))).getTimestamp();
+    List<HistoryEntry> entries = new ArrayList<>();
+    for (long position = 0; position < snapshot; ) {
+      LeaderMethods.HistoryPage page = simulation.await(history.readPage(position, snapshot));
+      entries.addAll(page.entries());
+      position = page.lastPosition();
+    }
+    assertThat(entries)
+        .filteredOn(entry -> entry.attribution().user().equals("writer"))
+        .hasSize(200);
+    assertThat(
+            entries.stream()
+                .map(entry -> getTime(entry) / Duration.ofHours(1).toMillis())
+                .distinct())
+        .hasSizeGreaterThan(1);
+
+    for (HistoryEntry entry : entries) {
+      long epochMillis = getTime(entry);
+      Object expected;
+      if (epochMillis > getTime(entries.getLast())) {
+        expected = StoreException.Code.INVALID_INPUT;
+      } else if (epochMillis < getTime(entries.getFirst())) {
+        expected = StoreException.Code.SNAPSHOT_COLLECTED;
+      } else {
+        expected =
+            entries.stream()
+                .filter(other -> getTime(other) > epochMillis)
+                .map(other -> other.position() - 1)
+                .findFirst()
+                .orElse(snapshot);
+      }
+      Object actual =
+          simulation.await(
+              history
+                  .findSnapshot(epochMillis)
+                  .<Object>handle((found, error) ->
+                      error == null ? found : StoreException.from(error).getCode()));
+      assertThat(actual).as("time %d", epochMillis).isEqualTo(expected);
+    }
+  }
+
+  private static long getTime(HistoryEntry entry) {
+    return entry.attribution().epochMillis();
+  }
+}

@@ -1,0 +1,79 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Pacing;
+
+/** The rounds and messages of a commit in a cluster with relays. */
+final class CommitPathTest {
+  @Test
+  void aCommitTakesFourRoundTripsAndSharesTwoMessagesPerNode() {
+    int nodeCount = 20;
+    CommitTraffic traffic = new CommitTraffic(1, nodeCount);
+
+    // The gateways start to follow the lexicon within two polls.
+    traffic.runCommits(500, Duration.ofSeconds(4));
+
+    CommitTraffic.Result result = traffic.runCommits(2000, Duration.ofSeconds(1));
+
+    long roundCount = Duration.ofSeconds(1).dividedBy(Pacing.getRoundInterval(3));
+    long logMessageCount =
+        result.messageCounts().entrySet().stream()
+            .filter(entry ->
+                !entry.getKey().startsWith("lexicon.")
+                    && !entry.getKey().equals(LeaderMethods.SUBMIT.name()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    // Voters also exchange appends, and heartbeats and late reports add a few.
+    assertThat(logMessageCount).isLessThan(roundCount * nodeCount * 5 / 2);
+    assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
+    // Four round trips of 3 ms, two fsyncs, and the wait for a round.
+    assertThat(result.getLatencyMillis(0.5)).isLessThan(17);
+    assertThat(result.failureCount()).isZero();
+  }
+
+  @Test
+  void anOverloadRepeatsNoSubmissionAndEndsWithItsCause() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    // The leader can then send about 4,500 commits per second.
+    traffic
+        .getContext()
+        .simulation()
+        .getNetwork()
+        .setPacketCost(Duration.ofNanos(50_000), Duration.ofNanos(60));
+    traffic.runCommits(300, Duration.ofSeconds(4));
+
+    CommitTraffic.Result overload = traffic.runCommits(6000, Duration.ofSeconds(2));
+    CommitTraffic.Result recovered = traffic.runCommits(1000, Duration.ofMillis(500));
+
+    assertThat(overload.getLatencyMillis(0.99)).isGreaterThan(500);
+    assertThat(overload.failureCount()).isZero();
+    assertThat(overload.messageCounts().get(LeaderMethods.SUBMIT.name()))
+        .isLessThanOrEqualTo(2L * overload.latencyNanos().length);
+    assertThat(recovered.getLatencyMillis(0.99)).isLessThan(25);
+  }
+
+  @Test
+  void relaysBatchFrequentCommitsAndAFailedRelayIsBypassed() {
+    int commitsPerSecond = 8000;
+    CommitTraffic traffic = new CommitTraffic(1, 20);
+    traffic.chargePackets();
+    traffic.runCommits(500, Duration.ofSeconds(4));
+
+    CommitTraffic.Result steady = traffic.runCommits(commitsPerSecond, Duration.ofSeconds(1));
+    traffic
+        .getContext()
+        .simulation()
+        .schedule(Duration.ofMillis(300), traffic.findRelay().getMachine()::crash);
+    CommitTraffic.Result failover = traffic.runCommits(commitsPerSecond, Duration.ofSeconds(1));
+
+    // A direct submission and its answer would be two packets.
+    assertThat(steady.busiestNodePacketCount()).isLessThan(commitsPerSecond * 3 / 2);
+    assertThat(failover.getLatencyMillis(1)).isBetween(100.0, 250.0);
+    assertThat(failover.failureCount()).isZero();
+  }
+}

@@ -1,0 +1,125 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.node.RecoveryPlan;
+import org.nunatak.node.SurvivorDirectory;
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.simulatedruntime.Simulation;
+
+/** Continues a cluster from a minority of its nodes. The checkers verify that no commit is lost. */
+final class ForcedRecoveryTest {
+  private static final int COMMIT_COUNT = 100;
+
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private Checkers checkers;
+  private Recovery recovery;
+  private ClusterStatus status;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void continuesFromOneNodeOfThree(int survivorIndex) {
+    startFilledCluster(3);
+
+    recoverCluster(List.of(cluster.listMembers().get(survivorIndex)));
+    cluster.addMember();
+    cluster.addMember();
+
+    assertThat(recovery.awaitSettled().nodes()).hasSize(3);
+    recovery.checkRecovery();
+  }
+
+  @Test
+  void continuesFromOneZoneOfThree() {
+    startFilledCluster(9);
+
+    recoverCluster(
+        cluster.listMembers().stream().filter(member -> member.getZone().equals("zone1")).toList());
+
+    assertThat(recovery.awaitSettled().nodes()).hasSize(3);
+    recovery.checkRecovery();
+  }
+
+  @Test
+  void continuesFromAReplicaWithoutALog() {
+    startFilledCluster(4);
+    List<Member> survivors =
+        cluster.listMembers().stream()
+            .filter(member -> !member.getZone().equals("zone0"))
+            .limit(1)
+            .toList();
+    survivors
+        .getFirst()
+        .getMachine()
+        .getDisk()
+        .openDirectory("store-" + survivors.getFirst().getNodeId())
+        .delete("log");
+
+    recoverCluster(survivors);
+
+    recovery.checkRecovery();
+  }
+
+  @Test
+  void refusesIfARangeHasNoSurvivor() {
+    startFilledCluster(9);
+    List<Long> lostIds = status.metadata().ranges().getFirst().voters();
+
+    assertThatThrownBy(() ->
+            recoverCluster(
+                cluster.listMembers().stream()
+                    .filter(member -> !lostIds.contains(member.getNodeId()))
+                    .toList()))
+        .hasMessageContaining("no complete replica");
+  }
+
+  private void startFilledCluster(int nodeCount) {
+    SettledCluster settled = SettledCluster.startCluster(Scenario.createLarge(1, nodeCount));
+    RunContext context = settled.context();
+    simulation = context.simulation();
+    cluster = context.cluster();
+    checkers = settled.checkers();
+    Workload workload = settled.workload();
+    recovery = settled.recovery();
+    Session session = cluster.listSessions().getFirst();
+    simulation.await(workload.getLoaders().runLoad(session, 0, true));
+    for (int count = 0; count < COMMIT_COUNT; count++) {
+      simulation.await(workload.getWriters().runPlainTransaction(session));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    status = recovery.awaitSettled();
+  }
+
+  private void recoverCluster(List<Member> survivors) {
+    cluster.listMembers().stream()
+        .filter(member -> !survivors.contains(member))
+        .forEach(cluster::retireMember);
+    simulation.runFor(Duration.ofSeconds(5));
+    for (Member survivor : survivors) {
+      survivor.getMachine().kill();
+      survivor.getMachine().restart();
+    }
+    List<SurvivorDirectory> directories =
+        survivors.stream()
+            .map(survivor -> new SurvivorDirectory(survivor.getMachine().getEnvironment()))
+            .toList();
+    RecoveryPlan plan =
+        RecoveryPlan.create(directories.stream().map(SurvivorDirectory::getReport).toList());
+    checkers
+        .safeReconfiguration()
+        .addLostNodes(plan.listRemovedNodes().stream().map(NodeInfo::getNodeId).toList());
+    directories.forEach(directory -> directory.applyPlan(plan));
+    for (Member survivor : survivors) {
+      survivor.getMachine().crash();
+      cluster.startMember(survivor);
+    }
+  }
+}

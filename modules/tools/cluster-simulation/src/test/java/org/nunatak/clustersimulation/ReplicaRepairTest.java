@@ -1,0 +1,322 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.node.Node;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DamageMarker;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
+import org.nunatak.simulatedruntime.SimulatedDisk;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.term.TermIds;
+
+/** Damages the files of a replica, which must repair them under the same node ID. */
+final class ReplicaRepairTest {
+  private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(1);
+  private static final List<String> FILE_SUFFIXES =
+      List.of("statements/manifest", ".segment", "lexicon/manifest", ".terms", ".wal");
+
+  enum Damage {
+    DELETE,
+    TRUNCATE,
+    FLIP,
+    FLIP_AND_HALT,
+    ROLL_BACK,
+    DELETE_DIRECTORY
+  }
+
+  private RunContext context;
+  private Simulation simulation;
+  private Workload workload;
+  private Recovery recovery;
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsEachKindOfFileAtTheStart(Damage damage) {
+    Member victim = startCluster(3, 3).get(1);
+    long nodeId = victim.getNodeId();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    for (String suffix : FILE_SUFFIXES) {
+      writeUntilAllFilesExist(victim);
+      SimulatedDisk olderDisk = victim.getMachine().getDisk().copy();
+      writeData(victim);
+      victim.getMachine().crash();
+      damageFile(victim, suffix, damage, olderDisk);
+      context.cluster().startMember(victim);
+      scrubAndCheck(victim);
+      assertThat(haltCauses).isEmpty();
+      assertThat(victim.getNodeId()).as(suffix).isEqualTo(nodeId);
+      assertThat(victim.getMachine().getDisk().getFileSizes().keySet())
+          .noneMatch(path -> path.contains("damaged"));
+    }
+  }
+
+  @Test
+  void repairsAColdBlockWhileAnotherNodeIsEmpty() {
+    List<Member> members = startCluster(3, 3);
+    Member victim = members.get(1);
+    Session session = victim.getSession();
+    members.get(2).getMachine().crash();
+    members.get(2).getMachine().getDisk().wipe();
+    for (String suffix : List.of(".segment", ".terms")) {
+      victim.getMachine().getDisk().corruptByte(findLargestFile(victim, suffix), 20);
+    }
+    session.getNode().setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(2));
+    context.cluster().startMember(members.get(2));
+
+    scrubAndCheck(victim);
+    assertThat(victim.getSession()).isSameAs(session);
+    assertThat(session.getNode().getDamageStatistics().repairCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 1"})
+  void aNodeWithTheOnlyCopyRefusesToStartAndKeepsItsFiles(int nodeCount, int replicationFactor) {
+    Member member = startCluster(nodeCount, replicationFactor).getFirst();
+    writeData(member);
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    member.getMachine().crash();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    SimulatedDisk intactDisk = disk.copy();
+    for (String suffix : Iterables.concat(FILE_SUFFIXES.subList(0, 4), List.of("identity"))) {
+      disk.restoreFrom(intactDisk);
+      member.markCorrupt();
+      disk.deletePath(findLargestFile(member, suffix));
+      Map<String, Long> expectedSizes = disk.getFileSizes();
+      context.cluster().startMember(member);
+      simulation.runFor(Duration.ofSeconds(2));
+
+      assertThat(haltCauses).as(suffix).hasSize(1);
+      assertThat(haltCauses.removeLast()).rootCause().isInstanceOf(CorruptDataException.class);
+      assertThat(disk.getFileSizes().keySet()).as(suffix).containsAll(expectedSizes.keySet());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, false", "1, 3, true", "3, 1, false", "3, 1, true"})
+  void aNodeWithTheOnlyCopyOfALoadStopsUntilItsFileIsBack(
+      int nodeCount, int replicationFactor, boolean isInWriteAheadLog) {
+    List<Member> members = startCluster(nodeCount, replicationFactor);
+    // A recent checkpoint delays the next one, which would cover the load.
+    members.forEach(member -> simulation.await(member.getSession().getNode().prepareShutdown()));
+    simulation.await(workload.getLoaders().runLoad(members.getFirst().getSession(), 0, true));
+    simulation.runFor(Duration.ofMillis(isInWriteAheadLog ? 300 : 0));
+    Member member =
+        members.stream()
+            .filter(candidate ->
+                candidate.getMachine().getDisk().getFileSizes().keySet().stream()
+                    .anyMatch(path -> path.endsWith(".load")))
+            .findFirst()
+            .orElseThrow();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    member.getMachine().crash();
+    member.markCorrupt();
+    List<String> names = List.of(findLargestFile(member, ".load").split("/"));
+    Disk directory =
+        member.getMachine().getDisk().openDirectory(names.get(0)).openDirectory(names.get(1));
+    directory.rename(names.get(2), "moved");
+    directory.syncDirectory();
+
+    for (int startCount = 1; startCount <= 2; startCount++) {
+      context.cluster().startMember(member);
+      simulation.runFor(Duration.ofSeconds(5));
+      assertThat(haltCauses).hasSize(startCount);
+      assertThat(Throwables.getRootCause(haltCauses.getLast())).hasMessageContaining(names.get(2));
+    }
+
+    member
+        .getMachine()
+        .getDisk()
+        .openDirectory(names.get(0))
+        .openDirectory(names.get(1))
+        .rename("moved", names.get(2));
+    context.cluster().startMember(member);
+    recovery.checkRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".terms"})
+  void aNodeKeepsRunningWhileItsNewFilesAreDamagedUnderLoad(String suffix) {
+    List<Member> members = startCluster(3, 3);
+    Member victim = members.get(1);
+    Session session = victim.getSession();
+    victim.markCorrupt();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    SimulatedDisk disk = victim.getMachine().getDisk();
+    Set<String> damagedPaths = new HashSet<>();
+    for (int round = 0; round < 30; round++) {
+      var _ = workload.getLoaders().runLoad(members.getFirst().getSession(), 0, true);
+      for (int step = 0; step < 40; step++) {
+        var _ = workload.getWriters().runPlainTransaction(members.getFirst().getSession());
+        simulation.runFor(Duration.ofMillis(25));
+        if (step == round) {
+          disk.getFileSizes().keySet().stream()
+              .filter(path -> path.endsWith(suffix) && damagedPaths.add(path))
+              .forEach(path -> disk.corruptByte(path, 20));
+        }
+      }
+      assertThat(haltCauses).isEmpty();
+    }
+    scrubAndCheck(victim);
+    assertThat(victim.getSession()).isSameAs(session);
+  }
+
+  @Test
+  void aSoleNodeKeepsRunningWithColdDamageAndReportsIt() {
+    Member member = startCluster(1, 3).getFirst();
+    String path = findLargestFile(member, ".terms");
+    member.getMachine().getDisk().corruptByte(path, 20);
+    Node node = member.getSession().getNode();
+    node.setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(2));
+
+    assertThat(node.getDamageStatistics().hasUnrepairedDamage()).isTrue();
+    assertThat(node.isReady()).isTrue();
+    assertThat(member.getMachine().getDisk().getFileSizes()).containsKey(path);
+  }
+
+  private List<Member> startCluster(int nodeCount, int replicationFactor) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            replicationFactor,
+            defaults.retention(),
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true);
+    SettledCluster settled =
+        SettledCluster.startCluster(Scenario.createLarge(1, nodeCount, settings));
+    context = settled.context();
+    simulation = context.simulation();
+    workload = settled.workload();
+    recovery = settled.recovery();
+    List<Member> members = context.cluster().listMembers();
+    writeData(members.get(nodeCount / 2));
+    return members;
+  }
+
+  /**
+   * Leaves commits and a load in a checkpoint of {@code member}, and commits in its write-ahead
+   * log.
+   */
+  private void writeData(Member member) {
+    Session session = member.getSession();
+    runTransactions(session);
+    simulation.await(workload.getLoaders().runLoad(session, 0, true));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.await(session.getNode().prepareShutdown());
+    simulation.runFor(Duration.ofSeconds(20));
+    writeUntilAllFilesExist(member);
+  }
+
+  /** A checkpoint at any moment may delete the last file of the write-ahead log. */
+  private void writeUntilAllFilesExist(Member member) {
+    SimulatedDisk disk = member.getMachine().getDisk();
+    do {
+      runTransactions(member.getSession());
+      simulation.runFor(Duration.ofMillis(200));
+    } while (!FILE_SUFFIXES.stream()
+        .allMatch(suffix ->
+            disk.getFileSizes().keySet().stream().anyMatch(path -> path.endsWith(suffix))));
+  }
+
+  private void runTransactions(Session session) {
+    for (int count = 0; count < 20; count++) {
+      simulation.await(workload.getWriters().runPlainTransaction(session));
+    }
+  }
+
+  private void scrubAndCheck(Member member) {
+    recovery.awaitSettled();
+    Node node = member.getSession().getNode();
+    node.setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(3));
+    recovery.checkRecovery();
+    assertThat(member.getSession().getNode().getDamageStatistics().hasUnrepairedDamage()).isFalse();
+    assertThat(context.cluster().listSessions().stream().map(this::listTermCounts).distinct())
+        .hasSize(1);
+  }
+
+  private List<Long> listTermCounts(Session session) {
+    try (var snapshot = simulation.await(workload.getReaders().openSnapshot(session))) {
+      simulation.runFor(Duration.ofMillis(100));
+      return IntStream.range(0, TermIds.SHARD_COUNT)
+          .mapToObj(snapshot.getLocalRead().getLexicon()::getTermCount)
+          .toList();
+    }
+  }
+
+  private static void damageFile(
+      Member member, String suffix, Damage damage, SimulatedDisk olderDisk) {
+    member.markCorrupt();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    String path = findLargestFile(member, suffix);
+    List<String> names = List.of(path.split("/"));
+    Disk store = disk.openDirectory(names.get(0));
+    Disk directory = store.openDirectory(names.get(1));
+    String name = names.get(2);
+    switch (damage) {
+      case DELETE -> directory.delete(name);
+      case DELETE_DIRECTORY -> store.delete(names.get(1));
+      case FLIP -> disk.corruptByte(path, 30);
+      case FLIP_AND_HALT -> {
+        disk.corruptByte(path, 30);
+        DamageMarker.recordFailure(disk, new CorruptDataException(path));
+      }
+      case TRUNCATE -> {
+        try (DiskFile file = directory.openFile(name)) {
+          file.truncate(file.getSize() / 3);
+        }
+      }
+      case ROLL_BACK -> {
+        Disk olderDirectory = olderDisk.openDirectory(names.get(0)).openDirectory(names.get(1));
+        String extension = name.substring(name.lastIndexOf('.') + 1);
+        String olderName =
+            olderDirectory.listNames().stream()
+                .filter(other -> other.endsWith(extension))
+                .findFirst()
+                .orElseThrow();
+        directory.delete(name);
+        try (DiskFile source = olderDirectory.openFile(olderName);
+            DiskFile target = directory.openFile(name)) {
+          ByteBuffer contents = ByteBuffer.allocate((int) source.getSize());
+          source.read(0, contents);
+          target.write(0, contents.flip());
+        }
+      }
+    }
+  }
+
+  private static String findLargestFile(Member member, String suffix) {
+    return member.getMachine().getDisk().getFileSizes().entrySet().stream()
+        .filter(file -> file.getKey().endsWith(suffix))
+        .max(Map.Entry.comparingByValue())
+        .orElseThrow()
+        .getKey();
+  }
+}

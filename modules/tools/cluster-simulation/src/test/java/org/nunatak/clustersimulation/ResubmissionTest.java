@@ -1,0 +1,106 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.context.LeaderClient;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Retrier;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.simulatedruntime.SimulatedNode;
+import org.nunatak.simulatedruntime.Simulation;
+
+/** Commits whose first attempt never reaches the leader. */
+final class ResubmissionTest {
+  private RunContext context;
+  private Simulation simulation;
+  private Writers writers;
+  private Member leader;
+  private Session client;
+
+  @Test
+  void commitsAfterTheLogHasReleasedThePositionOfTheFirstAttempt() {
+    startCluster(Duration.ofMillis(100));
+    Change change = simulation.await(writers.createChange(client, 1, 0));
+    simulation.getNetwork().blockLink(client.getMember().getMachine(), leader.getMachine());
+    CompletableFuture<Long> commit = writers.commitChange(client, change, Readers.TIMEOUT);
+    simulation.runFor(Duration.ofMillis(1500));
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void repeatsARequestAsSoonAsTheSameNodeLeadsAgain() {
+    simulation = new Simulation(1);
+    SimulatedNode node = simulation.addNode("node");
+    Transport transport = node.getTransport();
+    transport.setIdentity(1, 1);
+    Peer peer = node.createPeer(1);
+    EventLoop loop = node.getEnvironment().createEventLoop("control");
+    LeaderClient leaderClient =
+        new LeaderClient(
+            loop,
+            transport,
+            new LeaderTracker(loop, transport),
+            new Retrier(loop, simulation.getRandom()));
+    AtomicInteger attemptCount = new AtomicInteger();
+    transport.register(
+        LeaderMethods.BEGIN_LOAD,
+        loop,
+        _ -> {
+          attemptCount.incrementAndGet();
+          return new CompletableFuture<>();
+        });
+    leaderClient.call(LeaderMethods.BEGIN_LOAD, Empty.INSTANCE, Readers.TIMEOUT);
+
+    for (long term : List.of(1L, 1L, 2L, 2L)) {
+      transport.send(
+          peer,
+          LeaderTracker.HEARTBEAT,
+          new Heartbeat(peer, term, 1, 1, List.of(), 0, false, null, false));
+      simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
+
+      assertThat(attemptCount).hasValue((int) term);
+    }
+  }
+
+  private void startCluster(Duration retention) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            retention,
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true);
+    SettledCluster settled = SettledCluster.startCluster(Scenario.createLarge(1, 3, settings));
+    context = settled.context();
+    simulation = context.simulation();
+    Workload workload = settled.workload();
+    writers = workload.getWriters();
+    ClusterStatus status = settled.status();
+    leader = context.cluster().findMember(status.leaderId());
+    client =
+        context.cluster().listSessions().stream()
+            .filter(session -> !session.getMember().equals(leader))
+            .findFirst()
+            .orElseThrow();
+  }
+}

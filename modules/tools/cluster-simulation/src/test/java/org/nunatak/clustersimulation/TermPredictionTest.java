@@ -1,0 +1,69 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.term.TermIds;
+
+/** New terms get their IDs without repeated lookups that cause further ones. */
+final class TermPredictionTest {
+  private static final int COMMITS_PER_SECOND = 2000;
+
+  @Test
+  void readCopiesReplaceTheLookupsInALexiconThatExceedsTheTails() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    traffic.copyLexicon(250_000);
+    traffic.startLoad(Duration.ofMillis(200));
+    traffic.runCommits(300, Duration.ofSeconds(6));
+    traffic.reuseTerms();
+
+    CommitTraffic.Result result = traffic.runCommits(300, Duration.ofSeconds(3));
+
+    assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
+    assertThat(result.repeatedLookupCount()).isZero();
+    assertThat(result.failureCount()).isZero();
+  }
+
+  @Test
+  void theTermsOfAFailedReplicaEnterTheLogAtALimitedRate() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    Simulation simulation = traffic.getContext().simulation();
+    traffic.findRelay().getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    long startNanos = simulation.getNanoTime();
+
+    List<long[]> ids = simulation.await(traffic.internBatches(40, 10_000));
+
+    assertThat(
+            ids.stream().flatMapToLong(Arrays::stream).filter(TermIds::isMinted).distinct().count())
+        .isEqualTo(400_000);
+    // A third of 15 MB takes the log, at 4.6 MB per second.
+    assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos))
+        .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(10));
+  }
+
+  @Test
+  void onlyAChangeOfLeaderRepeatsLookups() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    traffic.chargePackets();
+    traffic.setSeparateTermFraction(0.25);
+    traffic.startLoad(Duration.ofMillis(50));
+
+    CommitTraffic.Result steady = traffic.runCommits(COMMITS_PER_SECOND, Duration.ofMillis(500));
+    traffic.findLeader().getMachine().crash();
+    CommitTraffic.Result failover = traffic.runCommits(COMMITS_PER_SECOND, Duration.ofMillis(1500));
+    CommitTraffic.Result recovered = traffic.runCommits(COMMITS_PER_SECOND, Duration.ofMillis(500));
+
+    assertThat(steady.repeatedLookupCount()).isZero();
+    // Only the commits that waited for the new leader repeat their lookups, once each.
+    assertThat(failover.repeatedLookupCount()).isBetween(1, COMMITS_PER_SECOND);
+    assertThat(recovered.repeatedLookupCount()).isZero();
+    assertThat(recovered.getLatencyMillis(0.99)).isLessThan(2 * steady.getLatencyMillis(0.99));
+    assertThat(failover.getLatencyMillis(1)).isLessThan(1500);
+    assertThat(List.of(steady, failover, recovered)).allMatch(result -> result.failureCount() == 0);
+  }
+}
