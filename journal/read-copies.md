@@ -14,7 +14,7 @@ here are single runs.
 | Where statements go | A second store with its own loop, without a write-ahead log | The replica's store: a slow copy would delay acknowledgements |
 | Lexicon | The replicas' files as they are, and a cache of the log's recent terms | Interning the terms again, which repairs do at 21 MiB/s |
 | Restart | Delete the copies | Keeping them needs proof that they belong to the current history, which `recover` and a restore can replace. Not built |
-| Loads | Fetch sealed rows before the publication, which waits at most a sixth of the load's duration | Publishing at once: every query then returns to the replicas until the rows have arrived. So a load does wait for copies, but for a bounded time |
+| Loads | Fetch sealed rows before the publication, which waits at most twice as long as staging took | Publishing at once: every query then returns to the replicas until the rows have arrived. So a load does wait for copies, but for a bounded time |
 
 With complete copies and no commits (9038760), a query made no read round: p50 6.2 ms, p99 18. With the statements but not
 the lexicon copied, it was 11.3 and 38.
@@ -36,3 +36,5 @@ the lexicon copied, it was 11.3 and 38.
 - **The copies did not fit the page cache.** 11 GB of files had 9 GB beside a heap that had grown to its 6.2 GB maximum: 1,000 major
   faults a second, and prefetch calls took a quarter of each query. A large heap now has a soft limit of 60% and returns what it does not use.
   It stayed at 3.7 GB through the working day.
+- **The head start was a sixth of the time since the load's first log record**, which follows its parsing. A load of 48 million triples got 4 s
+  for 400 MB. Query p99 was 28 ms in most 10 s windows of the working day, and 130 ms in those with a publication.

@@ -33,6 +33,9 @@ final class CopySession implements AutoCloseable {
    */
   private static final int FILL_RATE_FACTOR = 4;
 
+  /** By default this leaves 16 MB/s under pressure, five times what a nightly load produces. */
+  private static final int PREFETCH_RATE_FACTOR = 2;
+
   /** The memtables, the recent terms and the row cache get equal shares of the memory. */
   private static final int MEMORY_SHARE_COUNT = 3;
 
@@ -92,7 +95,10 @@ final class CopySession implements AutoCloseable {
             context,
             statements,
             sources.loadRows,
-            new TransferPacer(context.loop()::getNanoTime, copyBytesPerSecond, () -> false));
+            new TransferPacer(
+                context.loop()::getNanoTime,
+                PREFETCH_RATE_FACTOR * copyBytesPerSecond,
+                context.replica()::isUnderPressure));
     statements.setDropListener(versionFetcher::cancelFetches);
   }
 

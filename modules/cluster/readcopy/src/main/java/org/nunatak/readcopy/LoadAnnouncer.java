@@ -4,26 +4,32 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 
 /** Gives the copies of all nodes a bounded head start on a load's publication. Thread-safe. */
 final class LoadAnnouncer {
-  /** The head start is at most the load's duration so far divided by this. */
-  private static final int HEAD_START_DIVISOR = 6;
+  /** The head start is at most this multiple of the time that staging the load has taken. */
+  private static final int HEAD_START_FACTOR = 2;
 
-  private static final Duration MAX_HEAD_START = Duration.ofMinutes(2);
+  private static final Duration MAX_HEAD_START = Duration.ofMinutes(6);
   private static final RpcMethod<LogRecord.Publish, Empty> PREFETCH_LOAD =
       RpcMethod.ofBulk("copy.prefetchLoad", LogRecord.Publish.class, Empty.class);
 
+  private record Prefetch(long nodeId, CompletableFuture<Empty> completion) {}
+
   private final CopyContext context;
+  private final Queue<Prefetch> prefetches = new ConcurrentLinkedQueue<>();
   private final Map<Long, Long> startNanosByLoadId = new ConcurrentHashMap<>();
 
   /** {@code prefetch} runs on the copy loop, and completes when this node has fetched its part. */
@@ -33,8 +39,18 @@ final class LoadAnnouncer {
     context.transport().register(PREFETCH_LOAD, context.loop(), prefetch);
   }
 
-  /** Notes when loads begin. A load that ends between two calls gets no head start. */
+  /**
+   * Notes when loads begin, and stops waiting for failed nodes. A load that ends between two calls
+   * gets no head start.
+   */
   void observeLoads() {
+    for (Prefetch prefetch : prefetches) {
+      if (context.leaderTracker().isSuspected(prefetch.nodeId())) {
+        prefetch.completion().complete(Empty.INSTANCE);
+      }
+    }
+    prefetches.removeIf(prefetch -> prefetch.completion().isDone());
+
     ClusterState state = context.getState();
     startNanosByLoadId.keySet().removeIf(loadId -> !state.isLoadOpen(loadId));
     state
@@ -51,15 +67,26 @@ final class LoadAnnouncer {
     }
     Duration headStart =
         Comparators.min(
-            Duration.ofNanos((context.loop().getNanoTime() - startNanos) / HEAD_START_DIVISOR + 1),
+            Duration.ofNanos((context.loop().getNanoTime() - startNanos) * HEAD_START_FACTOR + 1),
             MAX_HEAD_START);
     List<CompletableFuture<Empty>> answers =
         context.getState().getNodes().stream()
             .filter(node ->
                 node.state() == NodeInfo.State.ACTIVE
                     && !context.leaderTracker().isSuspected(node.getNodeId()))
-            .map(node -> context.transport().call(node.peer(), PREFETCH_LOAD, publish, headStart))
+            .map(node -> startPrefetch(node.peer(), publish, headStart))
             .toList();
-    return Futures.collect(answers).handle((_, _) -> null);
+    return Futures.collect(answers).thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Empty> startPrefetch(
+      Peer peer, LogRecord.Publish publish, Duration timeout) {
+    CompletableFuture<Empty> completion =
+        context
+            .transport()
+            .call(peer, PREFETCH_LOAD, publish, timeout)
+            .exceptionally(_ -> Empty.INSTANCE);
+    prefetches.add(new Prefetch(peer.nodeId(), completion));
+    return completion;
   }
 }

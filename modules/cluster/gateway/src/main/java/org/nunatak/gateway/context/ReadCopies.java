@@ -68,7 +68,7 @@ public interface ReadCopies extends AutoCloseable {
 
   /**
    * Lets all nodes copy the rows of a sealed load before it is published. Completes when they have,
-   * and in any case after a small fraction of the time that the load has taken.
+   * and in any case after twice the time that its staging has taken.
    */
   CompletableFuture<Void> announceLoad(LogRecord.Publish publish);
 
