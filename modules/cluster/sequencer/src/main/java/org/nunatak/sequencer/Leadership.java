@@ -77,7 +77,9 @@ final class Leadership {
     slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes);
     this.context = context;
-    snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);
+    snapshots =
+        new SnapshotCoordinator(
+            transport, context, slowNodes::isSlow, this::scheduleAcknowledgements);
     acknowledgements =
         new AcknowledgementTracker(
             context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());

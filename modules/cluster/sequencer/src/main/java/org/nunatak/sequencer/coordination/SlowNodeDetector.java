@@ -9,8 +9,8 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 
 /**
- * Finds the slow machines that clients of other nodes depend on: relays, and the leader itself.
- * Majorities and hedged reads already mask any other (journal/peer-health.md).
+ * Finds the slow machines that clients of other nodes depend on: relays, the snapshot delegate and
+ * the leader itself. Majorities and hedged reads already mask any other (journal/peer-health.md).
  */
 public final class SlowNodeDetector {
   /** Bounds the rate of handovers if the work of leading is what makes a node slow. */
@@ -44,6 +44,10 @@ public final class SlowNodeDetector {
     }
     lastHandoverNanos = nowNanos;
     return true;
+  }
+
+  public boolean isSlow(long nodeId) {
+    return slowNodeIds.contains(nodeId);
   }
 
   public void stopWatching() {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
@@ -31,6 +32,7 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   private final Transport transport;
   private final LeaderContext context;
   private final Runnable progressListener;
+  private final LongPredicate isSlow;
   private final long term;
   private final SnapshotIssuer issuer;
   private @Nullable Peer lastDelegate;
@@ -38,7 +40,8 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   private long lastCheckPosition;
 
   public SnapshotCoordinator(
-      Transport transport, LeaderContext context, Runnable progressListener) {
+      Transport transport, LeaderContext context, LongPredicate isSlow, Runnable progressListener) {
+    this.isSlow = isSlow;
     this.transport = transport;
     this.context = context;
     this.progressListener = progressListener;
@@ -81,8 +84,9 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
     lastCheckPosition = getCommittedPosition();
     Peer delegate = issuer.getDelegate();
     if (delegate != null) {
-      if (isContended(delegate)
-          && chooseDelegate().filter(peer -> !isContended(peer)).isPresent()) {
+      if (isSlow.test(delegate.nodeId())
+          || (isContended(delegate)
+              && chooseDelegate().filter(peer -> !isContended(peer)).isPresent())) {
         issuer.revokeDelegation();
       }
     } else if (context.getState().getNodes().size() > context.settings().relayThreshold()
@@ -106,6 +110,7 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
     return context.log().getLatestVoters().stream()
         .filter(
             peer -> peer.nodeId() != nodes.getLeaderId() && !suspectedIds.contains(peer.nodeId()))
+        .filter(peer -> !isSlow.test(peer.nodeId()))
         .min(
             Comparator.comparing((Peer peer) -> peer.equals(lastDelegate))
                 .thenComparingDouble(
