@@ -23,7 +23,8 @@ VICTIM_KINDS = ["leader", "delegate", "both", "any", "majority"]
 FAULT_KINDS = [
     *(f"{action}:{victims}" for action in ("kill", "pause") for victims in VICTIM_KINDS),
     *("kill:all", "throttle:any", "throttle:delegate", "throttle:leader"),
-    *("flood:any", "flood:leader", "wipe:any", "rollback:leader", "damage:any"),
+    *("flood:any", "flood:leader", "wipe:any", "wipe:delegate"),
+    *("rollback:leader", "rollback:delegate", "damage:any", "damage:leader"),
     *["damage_copies:any"] * 3,
 ]
 
@@ -84,7 +85,6 @@ class Cluster:
                 f"--data-dir={self.get_directory(index)}",
                 f"--port={self.workload.ports[index]}",
                 "--join=" + ",".join(f"{HOST}:{port}" for port in self.workload.ports),
-                f"--scrub-interval={SCRUB_SECONDS}s",
                 f"--max-requests={MAX_REQUESTS}",
                 *self.options,
             ]
@@ -232,8 +232,11 @@ class Cluster:
         directory.with_suffix(".old").rename(directory)
         self.start_nodes(fault.node_indexes)
 
-    def inject_damage(self, fault: Fault, _seconds: float) -> None:
+    def inject_damage(self, fault: Fault, seconds: float) -> None:
+        """Damages files while the node runs, and others while it is down."""
         self.damaged_index = fault.node_indexes[0]
+        damage_files(self.get_directory(self.damaged_index), 6)
+        time.sleep(seconds)
         self.kill_nodes(fault.node_indexes)
         damage_files(self.get_directory(self.damaged_index), 6)
         self.start_nodes(fault.node_indexes)
@@ -242,7 +245,7 @@ class Cluster:
 
     def inject_damage_copies(self, fault: Fault, _seconds: float) -> None:
         for directory in self.get_directory(fault.node_indexes[0]).glob("**/read-copies"):
-            damage_files(directory, 6)
+            damage_files(directory, random.choice([2, 100]))
 
     def create_client(self) -> Client:
         return Client(self.workload, self.history)

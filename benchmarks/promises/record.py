@@ -16,7 +16,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from clients import HOST, Client, Workload
-from faults import FAULT_KINDS, Cluster, wait_until
+from faults import FAULT_KINDS, SCRUB_SECONDS, Cluster, wait_until
 from history import MARKER_GROUP, Failure, HistoryWriter, is_success
 
 # The operation and the number of clients of each client process.
@@ -83,6 +83,9 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=300, help="seconds")
     parser.add_argument("--faults", default=",".join(FAULT_KINDS), help="default: %(default)s")
     arguments, server_options = parser.parse_known_args()
+    # In other runs, queries rather than the scrub have to detect the damage to read copies.
+    if "damage:" in arguments.faults:
+        server_options.append(f"--scrub-interval={SCRUB_SECONDS}s")
     arguments.directory.mkdir(parents=True)
     context = multiprocessing.get_context("spawn")
     workload = Workload(
