@@ -7,6 +7,8 @@ import subprocess
 import threading
 import time
 import uuid
+from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
@@ -34,6 +36,7 @@ LOAD_SUBJECT_COUNT = 30_000  # Two statements each: above the limit of a commit 
 REQUEST_TIMEOUT_SECONDS = 20
 BULK_TIMEOUT_SECONDS = 180
 RETRY_TIMEOUT_SECONDS = 60
+LATE_RETRY_SECONDS = 30
 SLOW_REQUEST_SECONDS = 0.3
 CYCLE_SECONDS = 60
 BUSY_SECONDS = 42  # Commits are rare in the rest of a cycle, so that queries run speculatively.
@@ -152,6 +155,7 @@ class Client:
         self.connections: dict[int, http.client.HTTPConnection] = {}
         self.earlier_snapshot: int | None = None
         self.feed_timestamp = 0
+        self.late_retries: deque[tuple[float, Callable[[], int]]] = deque()
 
     def choose_node(self) -> int:
         """Mostly avoids nodes with a slow request, so that a paused node does not stop the load."""
@@ -231,6 +235,8 @@ class Client:
                 "constant": [get_load_subject(group, indexes[0])],
                 "count": [],
             }
+            if random.random() < 0.002:
+                terms_by_path = {"predicate": [], "graph": []}  # Results that are streamed.
         else:
             last_index = self.workload.last_written_index.value
             group = f"group{last_index if selector < 0.7 else self.choose_group_index()}"
@@ -272,6 +278,10 @@ class Client:
             arguments = (Client(self.workload, self.history), timeout_seconds)
             duplicate = threading.Thread(target=send_attempt, args=arguments)
             duplicate.start()
+        if has_key and random.random() < 0.05:
+            self.late_retries.append(
+                (time.monotonic(), lambda: send_attempt(self, timeout_seconds))
+            )
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         status = send_attempt(self, 0.005 if random.random() < 0.03 else timeout_seconds)
         while has_key and time.monotonic() < deadline:
@@ -282,7 +292,15 @@ class Client:
             duplicate.join()
         return is_success(status)
 
+    def send_late_retries(self) -> None:
+        """Repeats earlier keys, so that restarts and leader changes lie between the attempts."""
+        while self.late_retries and time.monotonic() > self.late_retries[0][0] + LATE_RETRY_SECONDS:
+            start_time, send_attempt = self.late_retries.popleft()
+            if time.monotonic() < start_time + RETRY_TIMEOUT_SECONDS:
+                send_attempt()
+
     def run_update(self) -> None:
+        self.send_late_retries()
         if not self.workload.is_busy():
             time.sleep(0.5)
             if random.random() > 0.01:
