@@ -38,3 +38,4 @@ the lexicon copied, it was 11.3 and 38.
   It stayed at 3.7 GB through the working day.
 - **The head start was a sixth of the time since the load's first log record**, which follows its parsing. A load of 48 million triples got 4 s
   for 400 MB. Query p99 was 28 ms in most 10 s windows of the working day, and 130 ms in those with a publication.
+  With twice the staging time and half the rate, over 99.9% of queries made no remote read.

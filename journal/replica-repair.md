@@ -88,7 +88,8 @@ All on one 32-core machine that other work overloaded about threefold.
 |---|---|
 | `verify --nodes 3 --sweep-files 1 --file-filter /statements`, before the two sections above | 60 faults, 115,183 commits, no violation. One exit in the range statistics and one after a deleted directory |
 | `verify --nodes 6 --sweep-files 1 --faults damage_live --triples 300000`, on the segments and term files of read copies | 8 faults, no violation, no wrong answer, no exit. 48 of 80,000 workload requests failed while nodes were killed |
-| `simulate --seeds 10000`, with the changes above | The first 4,000 seeds passed; the run was not completed |
+| `simulate --seeds 10000`, with the changes above | The first 5,000 seeds passed; the run was not completed |
+| `verify --nodes 3 --sweep-files 1`, with the changes above | 190 faults, 436,742 commits, 177 loads, no violation |
 
 The first sweep tried only 4 of the 12 cases for `.load` files, because it ended as soon as one node had no untried file.
 It now remembers every kind that it has seen, and waits for it.

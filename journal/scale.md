@@ -77,3 +77,96 @@ with 632 of 667 commits/s. The third driver was itself up to 32 ms late in sendi
   (1,381 ms before, 1,541 ms after).
 - A first set of "wrong answers" on 48 machines was a mistake of the experiment: a second driver
   committed while the first assumed that nothing changed.
+
+## The figures of 0.1.0
+
+Single runs on the machines of [scale.md](../docs/scale.md), before read copies.
+
+### 3, 12 and 48 machines
+
+200 million triples; commit c67d941, and 9b01144 for 3 machines. Queries are closed loops of 10 s after a
+minute of warm-up. The target is three times better from 12 to 48 machines; **every row misses it**.
+
+| Machines | 3 | 12 | 48 | 12 to 48 |
+|---|---|---|---|---|
+| Load into a cold cluster, one loader per machine, million triples/s | 1.26 | 2.7 | 4.3 | 1.6x |
+| One analytic client: geometric mean of 13 shapes, ms | 330 | 187 | 167 | 1.1x |
+| Queries/s with p99 at most 50 ms | 22,311 | None | 2,603 | |
+| 48 clients: queries/s; p50; p99 in ms | 8,687; 5; 12 | 3,451; 13; 60 | 2,603; 18; 48 | |
+| 192 clients | 18,985; 9; 25 | 7,588; 23; 110 | 8,085; 23; 54 | |
+| 768 clients | 25,020; 29; 67 | 16,523; 43; 161 | 20,305; 38; 85 | 1.2x |
+| 1,536 clients | | | 27,711; 54; 123 | |
+
+With 3 machines every read is local. With more, a query waits for several round trips in sequence, each
+to the slowest of several nodes. The 48 machines were 53% busy at their highest rate. On 12 machines, one
+of the two drivers saw p99 below 40 ms up to 96 clients.
+
+### 2 billion triples on 201 machines
+
+Commit 1a25a8e. The leader chose 15 relays.
+
+| Step | Result |
+|---|---|
+| Unthrottled load of 2 billion triples into a cold cluster, 201 loaders | 139 s, **14.4 million triples/s** (target 10) |
+| 1,200 closed-loop clients and 4 analytic clients, 30 s | 20,474 queries/s, p50 56 ms, p99 188 ms |
+| 4 analytic clients alone, 25 s | 12 shapes took 0.2 to 9 s. **One, which groups by compound in a subquery, ran on one node and timed out after 120 s every time** |
+| 4,000 queries/s and 2,000 commits/s offered, 20 s | **Missed:** query p50 39 ms, worst 10 s p99 128 ms; 1,698 commits/s |
+| `check` of 2.6 billion statements, after the working day and the faults | Passed in 43 s |
+| Size then | 23.4 bytes per triple and replica, lexicon included; the fullest node had 1.05 times the mean |
+
+The working day ran for 90 s after 12 s of warm-up, beside a load of 600 million triples from 20 loaders at
+the default guaranteed rate. It covers only the first tenth of that load: the clients stopped after the faults,
+and the load then ran unthrottled and was published 354 s after its start.
+
+| Working day | Limit | Result |
+|---|---|---|
+| 4,000 queries/s: p99 of the worst 10 s | 50 ms | **Missed:** 766 ms; p50 78 ms; none failed |
+| 2,000 commits/s: p99 of the worst 10 s | 25 ms | **Missed:** 150 clients completed 642 commits/s, so each took about 230 ms and the backlog grew throughout |
+| 4 analytic clients, faults included: geometric mean | 3 times that alone | 2.9 s, against 3.0 s alone. Both count the timed-out shape as 120 s |
+| Aborts | None | None |
+| Load | 300,000/s | 607,000 triples/s |
+| Peak memory of a node over the whole run, mapped files aside | 8 GiB | 4.1 to 6.5 GiB, median 6.2; with mapped files at most 13 GiB |
+| Busiest node | | 2.1 cores, 1.7% of all nodes' CPU time and 3.4 times the mean. It coordinated analytic queries |
+| The leader | | 1.2 cores, of which the control thread 0.36; that thread took 0.52 at 1,698 commits/s |
+
+The balancer did not come to rest at this size: it planned about 700 replica changes, 250 splits and 250
+merges a minute. This version disregards bursts of read work, and lets the planner run groupings of that size in
+stages; neither change has been measured on 201 machines.
+
+#### Faults
+
+The faults followed within 85 s under the same offered workload; about 1,100 commits/s completed. The table is
+from the clients of nodes that did not fail, none of whose requests failed. `verify` checked 13,539 reads and
+4,491 commits from 20 nodes meanwhile, the failed ones among them, and found no violation.
+
+| Fault | Query p99 of the worst second, ms | Longest operation of `verify`, ms | Stall limit, ms |
+|---|---|---|---|
+| None | Mostly 80 to 190 | | |
+| A storage node killed | 148 | Under 950 | 250 |
+| That node restarted | **520** | Under 950 | 250 |
+| A storage node paused for 8 s | 158 | Under 950 | 250 |
+| The leader killed | 705 | 1,226 | 1,500 |
+| A zone of 67 nodes cut off for 12 s | 375 | 1,249 | |
+| That zone reconnected | 926 | 1,219 | |
+
+The longest time without a successful commit was 0.6 s. The load survived, but made no net progress during the
+faults, because it parsed the parts of the failed nodes again. On 48 machines (commit ed0c31f), killing a relay left the
+worst second's query p99 at 240 ms, and the leader replaced it within 0.5 s.
+
+### Many nodes on one machine
+
+| Run | Result |
+|---|---|
+| `nunatak simulate --nodes 500 --seeds 1` | Passes |
+| 48 processes with `--memory 384m`, 2 million triples, 200 queries/s and 100 commits/s | Query p99 105 ms, commit p99 153 ms |
+| 100 processes, likewise | Overloaded: 115 queries/s and 74 commits/s, and 34 requests failed; `check` passed |
+
+The processes shared 32 cores with other work, and ran with `-XX:TieredStopAtLevel=1`. With both compilers, 48 new
+JVMs were still overloaded after 45 s.
+
+## A load that seemed to have become slower
+
+Unthrottled loads of 500 million triples on 48 machines took 107, 172 and 124 s, and then 266, 185, 224 and 341 s; 0.1.0 took 218 s among the latter.
+The first guess was term batches that fell back into the log, which did happen and was fixed. But in the last run most terms were minted within 70 s,
+and a trickle followed. Only the later runs had a script that polled one node with a query until the data appeared, and slow queries make a node
+throttle its loader. That is the likely cause; it was not confirmed by a run without the polling.

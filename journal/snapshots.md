@@ -49,6 +49,9 @@ such an entry. A volatile epoch was rejected, because a restarted voter forgets 
 For the same reason an update names the run of the process that it is for. The leader can still issue a snapshot at any
 time, by waiting for the confirmation of what it last sent, so it is the hedge for a slow or unreachable delegate.
 
+In the working day on 48 machines, the probe then took 5 ms at the median node (p99 15) in place of 7 (24), and commit p50 fell from 50 to 29 ms.
+The same build also kept analytic stages off the voters and packed the log, so that gain is not the delegation's alone.
+
 ## Choosing hosts
 
 Timer lateness would need no operating system's help, but leading raises it, so the role would circulate. The withheld
