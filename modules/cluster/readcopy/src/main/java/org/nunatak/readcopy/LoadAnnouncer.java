@@ -15,6 +15,7 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 
 /** Gives the copies of all nodes a bounded head start on a load's publication. Thread-safe. */
@@ -81,12 +82,33 @@ final class LoadAnnouncer {
 
   private CompletableFuture<Empty> startPrefetch(
       Peer peer, LogRecord.Publish publish, Duration timeout) {
-    CompletableFuture<Empty> completion =
-        context
-            .transport()
-            .call(peer, PREFETCH_LOAD, publish, timeout)
-            .exceptionally(_ -> Empty.INSTANCE);
+    CompletableFuture<Empty> completion = new CompletableFuture<>();
+    requestPrefetch(
+        callTimeout -> context.transport().call(peer, PREFETCH_LOAD, publish, callTimeout),
+        new Deadline(timeout, context.loop()::getNanoTime),
+        completion);
     prefetches.add(new Prefetch(peer.nodeId(), completion));
     return completion;
+  }
+
+  /**
+   * Repeats {@code call} after each {@link CopyContext#CALL_TIMEOUT}, so that a lost message does
+   * not delay {@code completion} until {@code deadline}. Any other failure also completes it.
+   */
+  static void requestPrefetch(
+      Function<Duration, CompletableFuture<Empty>> call,
+      Deadline deadline,
+      CompletableFuture<Empty> completion) {
+    Duration initialRemaining = deadline.getRemaining();
+    call.apply(Comparators.min(initialRemaining, CopyContext.CALL_TIMEOUT))
+        .whenComplete((_, error) -> {
+          Duration elapsed = initialRemaining.minus(deadline.getRemaining());
+          boolean hasTimedOut = error != null && elapsed.compareTo(CopyContext.CALL_TIMEOUT) >= 0;
+          if (hasTimedOut && !deadline.hasPassed() && !completion.isDone()) {
+            requestPrefetch(call, deadline, completion);
+          } else {
+            completion.complete(Empty.INSTANCE);
+          }
+        });
   }
 }
