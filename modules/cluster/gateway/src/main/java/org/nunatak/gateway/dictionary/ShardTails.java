@@ -91,7 +91,10 @@ final class ShardTails {
   }
 
   private void schedulePoll() {
-    Futures.delay(context.loop(), POLL_INTERVAL)
+    // Nodes that start together would otherwise poll together, and delay commits in bursts.
+    long intervalNanos = POLL_INTERVAL.toNanos();
+    long delayNanos = context.environment().getRandom().nextLong(intervalNanos / 2, intervalNanos);
+    Futures.delay(context.loop(), Duration.ofNanos(delayNanos))
         .thenComposeAsync(_ -> pollTails(), context.environment().getIoExecutor())
         .whenComplete((_, _) -> schedulePoll());
   }
