@@ -73,7 +73,10 @@ public final class StageServer implements AutoCloseable {
       gateway.getReadCopies().recordLookup(IndexOrder.SPO, Key.MIN);
       gateway.getReadCopies().recordLookup(IndexOrder.POS, Key.MIN);
     }
-    return CompletableFuture.completedFuture(new NodeStatus(hasAllStatements(), isReserved()));
+    // Without copies, the next move of a range would make this status wrong.
+    boolean isHolder =
+        gateway.getReadCopies().getStatistics().budgetBytes() > 0 && hasAllStatements();
+    return CompletableFuture.completedFuture(new NodeStatus(isHolder, isReserved()));
   }
 
   private boolean hasAllStatements() {
