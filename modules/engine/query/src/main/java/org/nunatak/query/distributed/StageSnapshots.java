@@ -35,11 +35,12 @@ final class StageSnapshots {
         return snapshot;
       }
       isApplied &= !snapshot.getLocalRead().getServedSpans().getSpans().isEmpty();
-      boolean hasCopies = copies.getStatistics().budgetBytes() > 0;
-      boolean isTooOld = isApplied && hasCopies && snapshot.getCopyRead() == null;
+      boolean isTooOld =
+          isApplied
+              && snapshot.getCopyRead() == null
+              && copies.getStatistics().statementBytes() > 0;
       snapshot.close();
-      // Copies that have applied a publication may still be fetching its rows.
-      if (isTooOld || (isApplied && !hasCopies) || catchUp.getRemaining().isZero()) {
+      if (isApplied || catchUp.getRemaining().isZero()) {
         throw new StoreException(
             isTooOld ? StoreException.Code.SNAPSHOT_COLLECTED : StoreException.Code.WRONG_NODE,
             "the node does not have all statements at snapshot %d".formatted(timestamp));
