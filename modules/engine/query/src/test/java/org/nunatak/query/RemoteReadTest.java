@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
@@ -43,6 +44,7 @@ class RemoteReadTest {
     Random random = new Random(1);
     for (int index = 0; index < ITEM_COUNT; index++) {
       quads.add(createQuad(index, "label", createLabel(index)));
+      quads.add(createQuad(index, "comment", createComment(index)));
       // A tree with a cycle at its root, in which some nodes have a second parent.
       quads.add(createQuad(index, "parent", createItem(index == 0 ? 5 : index / 3)));
       if (index % 4 == 1) {
@@ -125,15 +127,20 @@ class RemoteReadTest {
   @Test
   @Timeout(60)
   void replicasLoadAndAttachTheTermsOfTheirRows() throws InterruptedException {
-    // No query reads this label, so only reading ahead can load it.
-    long[] labelIds =
+    // No query reads the comment of an odd item, so only reading ahead can load it.
+    List<Node> unreadComments =
+        IntStream.range(0, ITEM_COUNT / 2).mapToObj(index -> createComment(2 * index + 1)).toList();
+    long[] unreadIds =
         cluster
             .getNodes()
             .getGateway(0)
             .getDictionary()
-            .findIds(TermBatch.fromNodes(List.of(createLabel(2), createLabel(ITEM_COUNT - 2))), 0);
-    while (IntStream.range(0, 6)
-        .allMatch(index -> createAttachment(index, labelIds).ids().length == 0)) {
+            .findIds(TermBatch.fromNodes(unreadComments), 0);
+    // Reading ahead continues only while terms are missed, so each query reads a new comment.
+    for (int index = 0;
+        countAttachedTerms(unreadIds) < unreadIds.length / 50;
+        index = (index + 502) % ITEM_COUNT) {
+      assertAgreesWithJena("SELECT * { :item%d :comment ?comment }".formatted(index));
       readLabels();
       Thread.sleep(100);
     }
@@ -144,6 +151,14 @@ class RemoteReadTest {
     for (int index = 7; index < ITEM_COUNT; index += 500) {
       assertAgreesWithJena("SELECT * { :item%d :label ?a ; :next/:label ?b }".formatted(index));
     }
+  }
+
+  private static long countAttachedTerms(long[] ids) {
+    return IntStream.range(0, 6)
+        .mapToObj(nodeIndex -> createAttachment(nodeIndex, ids).ids())
+        .flatMapToLong(Arrays::stream)
+        .distinct()
+        .count();
   }
 
   private static RowTerms.Attachment createAttachment(int nodeIndex, long[] ids) {
@@ -175,6 +190,10 @@ class RemoteReadTest {
 
   private static Node createItem(int index) {
     return SocialGraph.createIri("item" + index);
+  }
+
+  private static Node createComment(int index) {
+    return NodeFactory.createLiteralString("comment " + index);
   }
 
   /** Some labels are too long for the caches. */
