@@ -25,12 +25,36 @@ nodes are all emptied and cut off together.
 The first version passed a delay of `0s`, which the settings parser refuses. Only simulated tests had
 run, so `cluster start` was broken for eight minutes.
 
-## A failing replacement
+## Failures during a change of voters
 
-Voters changed from {A, B, lost C} through {A, B, C, C'} to {A, B, C'}. The middle step needs three of
-four, so the failure of C' there stopped the log for good. An unresponsive voter now goes first, once its
-replacement has caught up: {A, B} needs the same two nodes as {A, B, C} did. Joint consensus would also
-survive the loss of B in that step if C was only paused; the step lasts one tick, and we did not build it.
+The leader A replaces the voter C by D. It cannot know who else has just failed: a voter that was wiped
+100 ms ago still counts as responsive. A configuration takes effect when it is appended, so one that
+cannot commit cannot be taken back either.
+
+| Between {A, B, C} and {A, B, D} | Quorums | C is lost, D fails | B is lost, C returns |
+|---|---|---|---|
+| {A, B, C, D}, at c011a3e | Any three | Stops until D returns | Recovers |
+| {A, B}, our first fix | AB | Serves | Stops for good |
+| Half a vote each for C and D | AB, ACD, BCD | Serves | Recovers |
+| Joint consensus (chosen) | AB, ACD, BCD | Serves | Recovers |
+
+The first fix assumed that {A, B} needs the same two nodes as {A, B, C} with a silent C, and that a step
+of one tick is too short to matter. Both were wrong. A silent C may return, and the window includes the
+time to notice the loss of B. Simulation seed 3614 at 7c1f575 hit it.
+
+Half votes were not built. They cover one replacement, but growth from one voter to three or from three
+to five would still pass through an even count. A joint configuration needs a majority of both sets, so
+by construction it survives whatever both survive. `VoterChangesTest` checks that for all subsets of
+failed nodes. `VoterReplacementTest` destroys A, B or D at every 5 ms of a replacement; with the first
+fix, the cases of A and B fail.
+
+- Both sets share the stored list of voters, with a separator between them. A second field would have
+  changed the formats of the log's segments and state file for an entry that lives 100 ms.
+- The leader reverts to the old set if the new one has lost its majority or omits a leader that should stay.
+- A query still probes one set: the old one, since any next leader needs a majority of it. That does not
+  hold for the entry that ends a [snapshot delegation](snapshots.md), so none starts in a joint configuration.
+- At first the committed voters were reported as the union of both sets. A cluster that grew from one voter to three
+  then looked fault-tolerant while it still needed its founder, and 12 tests failed. Now the old set is reported.
 
 ## Decommissioned nodes
 

@@ -36,7 +36,7 @@ final class Follower {
     // Released entries are committed, and so equal the leader's.
     boolean isAttached =
         previousId.position() < outline.getBasePosition() || outline.containsId(previousId);
-    boolean lacksVoters = outline.getVoters().peers().isEmpty();
+    boolean lacksVoters = outline.getVoters().getPeers().isEmpty();
     if (append.base() != null && (!isAttached || lacksVoters)) {
       if (!lacksVoters) {
         store.checkReplaceable(previousId);

@@ -77,7 +77,7 @@ final class Leader {
 
   void setTargetVoters(Voters voters) {
     if (targetVoters == null
-        || !Set.copyOf(targetVoters.peers()).equals(Set.copyOf(voters.peers()))) {
+        || !Set.copyOf(targetVoters.getPeers()).equals(Set.copyOf(voters.getPeers()))) {
       targetAgeTicks = 0;
     }
     targetVoters = voters;
@@ -125,7 +125,7 @@ final class Leader {
     return target != null
         && !target.containsNode(selfNodeId)
         && store.getOutline().getVotersPosition() <= store.getCommitPosition()
-        && target.peers().stream().allMatch(peer -> getVoters().containsNode(peer.nodeId()));
+        && target.getPeers().stream().allMatch(peer -> getVoters().containsNode(peer.nodeId()));
   }
 
   /** Returns a voter that could win an election now, preferably a target voter, or null. */
@@ -239,24 +239,28 @@ final class Leader {
     replicators.values().forEach(replicator -> replicator.sendHeartbeat(true));
   }
 
-  /** Single-voter changes are safe only one at a time, and after a commit in the current term. */
+  /** Configuration changes are safe only one at a time, and after a commit in the current term. */
   private void changeVoters() {
     long requiredPosition = Math.max(firstPosition, store.getOutline().getVotersPosition());
-    Voters target = targetVoters;
-    if (target == null || previousTickCommitPosition < requiredPosition) {
+    if (previousTickCommitPosition < requiredPosition) {
       return;
     }
+    Voters target = targetVoters == null ? getVoters().getNewVoters() : targetVoters;
     updateReplicators();
     Voters voters =
-        VoterChanges.chooseNextVoters(
-            getVoters(),
-            target,
-            selfNodeId,
-            targetAgeTicks >= Timing.TARGET_STABILITY_TICKS,
-            this::isResponsive,
-            nodeId -> getSyncedPosition(nodeId) >= previousTickCommitPosition);
+        new VoterChanges(
+                target,
+                selfNodeId,
+                targetAgeTicks >= Timing.TARGET_STABILITY_TICKS,
+                this::isResponsive,
+                nodeId -> getSyncedPosition(nodeId) >= previousTickCommitPosition)
+            .chooseNextVoters(getVoters());
     if (voters != null) {
-      LOGGER.info("Changing the log voters to {}", voters.peers());
+      LOGGER.info("Changing the log voters to {}", voters);
+      // The target may name a removed voter again, which then restarts as a learner.
+      getVoters().getPeers().stream()
+          .filter(peer -> !voters.containsNode(peer.nodeId()))
+          .forEach(peer -> requireNonNull(replicators.remove(peer.nodeId())).stop());
       appendEntry(Entry.NO_PAYLOAD, voters);
       updateReplicators();
     }
@@ -265,12 +269,12 @@ final class Leader {
   /** Replicates to the voters, and to the target voters as learners. */
   private void updateReplicators() {
     Map<Long, Peer> members = new LinkedHashMap<>();
-    getVoters().peers().forEach(peer -> members.put(peer.nodeId(), peer));
+    getVoters().getPeers().forEach(peer -> members.put(peer.nodeId(), peer));
     if (targetVoters != null) {
       // A voter that received its own uncommitted removal would block elections without standing.
       boolean areVotersCommitted =
           store.getOutline().getVotersPosition() <= store.getCommitPosition();
-      targetVoters.peers().stream()
+      targetVoters.getPeers().stream()
           .filter(peer -> areVotersCommitted || replicators.containsKey(peer.nodeId()))
           .forEach(peer -> members.put(peer.nodeId(), peer));
     }

@@ -17,9 +17,9 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 
 /**
- * The replicated log on Raft, with pre-votes, pipelined appends and single-voter changes through
- * learners. A Raft index is a position, and the Raft log is the retained log, so that each payload
- * is written once. The event loop never waits for a sync.
+ * The replicated log on Raft, with pre-votes, pipelined appends, learners and joint consensus. A
+ * Raft index is a position, and the Raft log is the retained log, so that each payload is written
+ * once. The event loop never waits for a sync.
  */
 public final class RaftLog implements ReplicatedLog {
   private record Transfer(CompletableFuture<Void> future, long deadlineTick) {}
@@ -118,7 +118,12 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public List<Peer> getLatestVoters() {
-    return store.getOutline().getVoters().peers();
+    return store.getOutline().getVoters().getOldVoters().getPeers();
+  }
+
+  @Override
+  public boolean hasJointVoters() {
+    return store.getOutline().getVoters().isJoint();
   }
 
   @Override
@@ -167,7 +172,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public List<Peer> getVoters() {
-    return store.getOutline().getVotersAt(store.getCommitPosition()).peers();
+    return store.getOutline().getVotersAt(store.getCommitPosition()).getOldVoters().getPeers();
   }
 
   @Override
@@ -189,7 +194,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Void> transferLeadership() {
-    if (member.getLeaderRole() == null || store.getOutline().getVoters().peers().size() == 1) {
+    if (member.getLeaderRole() == null || store.getOutline().getVoters().getPeers().size() == 1) {
       return CompletableFuture.completedFuture(null);
     }
     if (transfer == null) {
@@ -221,7 +226,7 @@ public final class RaftLog implements ReplicatedLog {
             store.getState(),
             outline.getLastId(),
             store.getCommitPosition(),
-            outline.getVoters().peers());
+            outline.getVoters());
   }
 
   private void handleEnvelope(Message.Envelope envelope) {

@@ -49,7 +49,7 @@ final class RaftMember implements Election.Listener {
 
   void start() {
     guard.requestStatuses();
-    if (store.getOutline().getVoters().peers().size() == 1) {
+    if (store.getOutline().getVoters().getPeers().size() == 1) {
       election.startElection();
     } else {
       election.postpone(Timing.ELECTION_RETRY_TICKS);
@@ -83,7 +83,7 @@ final class RaftMember implements Election.Listener {
   boolean isActive() {
     return follower != null
         || guard.isPolling()
-        || !store.getOutline().getVoters().peers().isEmpty();
+        || !store.getOutline().getVoters().getPeers().isEmpty();
   }
 
   void handleTick() {

@@ -61,6 +61,8 @@ final class RaftTransport {
   }
 
   void sendToOthers(Voters voters, Message message) {
-    voters.withoutNode(self.nodeId()).peers().forEach(peer -> send(peer, message));
+    voters.getPeers().stream()
+        .filter(peer -> peer.nodeId() != self.nodeId())
+        .forEach(peer -> send(peer, message));
   }
 }

@@ -59,9 +59,16 @@ public interface ReplicatedLog extends AutoCloseable {
   long getTerm();
 
   /**
-   * Returns the voters that are in effect, which may come from an uncommitted change. Thread-safe.
+   * Returns the voters that are in effect, which may come from an uncommitted change. Of a joint
+   * configuration, returns the old set: the next leader needs a majority of it. Thread-safe.
    */
   List<Peer> getLatestVoters();
+
+  /**
+   * Returns whether a joint configuration is in effect. The entry that ends it may commit without a
+   * majority of {@link #getLatestVoters}.
+   */
+  boolean hasJointVoters();
 
   /** Returns a position after which this log has no entry that names voters. Thread-safe. */
   long getVoterChangeBound();
@@ -94,7 +101,10 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void truncateBefore(long position);
 
-  /** Returns the committed voters as far as this member knows. */
+  /**
+   * Returns the committed voters as far as this member knows: the old ones until a change is
+   * complete.
+   */
   List<Peer> getVoters();
 
   /**

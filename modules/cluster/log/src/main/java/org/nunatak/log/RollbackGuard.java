@@ -52,7 +52,7 @@ final class RollbackGuard {
   }
 
   boolean isPolling() {
-    return !isCaughtUp && !voters.peers().isEmpty();
+    return !isCaughtUp && !voters.getPeers().isEmpty();
   }
 
   /** Stops polling, once the vote floor covers all that the member ever acknowledged. */
@@ -91,7 +91,7 @@ final class RollbackGuard {
           && tickCount % Timing.WAIT_WARNING_TICKS == Timing.STATUS_GRACE_TICKS) {
         LOGGER.warn(
             "Not voting until the voters {} have answered: the log may be outdated, because {}",
-            voters.peers().stream().filter(peer -> !hasReported(peer.nodeId())).toList(),
+            voters.getPeers().stream().filter(peer -> !hasReported(peer.nodeId())).toList(),
             store.getUnverifiedReason());
       }
       requestStatuses();
@@ -106,8 +106,8 @@ final class RollbackGuard {
     if (!isAdmitted && store.getOutline().getLastId().isBefore(status.commitId())) {
       store.raiseVoteFloor(status.commitId());
     }
-    boolean isNewer = votersLastId.isBefore(status.lastId()) || voters.peers().isEmpty();
-    if (isNewer && !status.voters().peers().isEmpty() && !status.voters().equals(voters)) {
+    boolean isNewer = votersLastId.isBefore(status.lastId()) || voters.getPeers().isEmpty();
+    if (isNewer && !status.voters().getPeers().isEmpty() && !status.voters().equals(voters)) {
       voters = status.voters();
       raftTransport.sendToOthers(voters, createRequest());
     }
@@ -140,14 +140,14 @@ final class RollbackGuard {
     if (!voters.hasMajority(this::hasReported)) {
       return false;
     }
-    boolean hasAllReports = voters.peers().stream().allMatch(peer -> hasReported(peer.nodeId()));
+    boolean hasAllReports = voters.getPeers().stream().allMatch(peer -> hasReported(peer.nodeId()));
     if (store.isVerified()) {
       return hasAllReports || tickCount >= Timing.STATUS_GRACE_TICKS;
     }
     // A removed voter has released its entries. Its floor shows that there are later voters.
     if (reports.values().stream()
         .anyMatch(report ->
-            report.status().voters().peers().isEmpty()
+            report.status().voters().getPeers().isEmpty()
                 && votersLastId.isBefore(report.status().voteFloor()))) {
       return false;
     }
@@ -173,7 +173,7 @@ final class RollbackGuard {
   private EntryId findUndecidedId() {
     long highestTerm = findHighestTerm();
     EntryId lastId = EntryId.NONE;
-    for (Peer voter : voters.peers()) {
+    for (Peer voter : voters.getPeers()) {
       Report report = reports.get(voter.nodeId());
       if (report == null) {
         continue;

@@ -90,7 +90,8 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
         issuer.revokeDelegation();
       }
     } else if (context.getState().getNodes().size() > context.settings().relayThreshold()
-        && entryRate > DELEGATION_ROUND_RATE * context.settings().directRoundSize()) {
+        && entryRate > DELEGATION_ROUND_RATE * context.settings().directRoundSize()
+        && !context.log().hasJointVoters()) {
       chooseDelegate()
           .ifPresent(peer -> {
             LOGGER.info("delegating snapshots to {}", peer);
