@@ -121,8 +121,7 @@ class LargeQueryTest {
     } finally {
       coordinator.setMode(DistributionMode.AUTO);
     }
-    // A busy machine can miss a probe's timeout; any other failure may hide a defect.
-    assertThat(coordinator.getFailedAttemptCount()).isEqualTo(coordinator.getSilenceFailureCount());
+    assertThat(coordinator.getFailedAttemptCount()).isZero();
   }
 
   private static void checkRows(

@@ -123,10 +123,9 @@ class DifferentialTest {
         RandomSparql generator = new RandomSparql(seed, false);
         compareRequests(cluster, generator, generator.generateQuads(150), 100);
       }
-      // Nine nodes in one process can miss a probe's timeout; any other failure may hide a defect.
+
       List<StageCoordinator> coordinators = cluster.getCoordinators();
-      assertThat(coordinators)
-          .allMatch(node -> node.getFailedAttemptCount() == node.getSilenceFailureCount());
+      assertThat(coordinators).allMatch(node -> node.getFailedAttemptCount() == 0);
       assertThat(coordinators).allMatch(node -> node.getFinishedFragmentCount() > 0);
     }
     assertNoDifferences();

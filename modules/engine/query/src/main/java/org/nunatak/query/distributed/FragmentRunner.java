@@ -10,10 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -21,7 +20,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterState;
-import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
@@ -36,7 +34,6 @@ import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +44,7 @@ final class FragmentRunner {
   static final int MAX_SLICE_NODE_COUNT = 64;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FragmentRunner.class);
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int MAX_FAILURE_COUNT = 3;
   private static final long FIRST_POLL_TIMEOUT_MILLIS = 100;
 
   /** In a larger cluster the log leader neither runs nor coordinates tasks. */
@@ -69,7 +66,6 @@ final class FragmentRunner {
   private final NodeDirectory directory;
   private final StageHistory history = new StageHistory();
   private final LongAdder failedAttemptCount = new LongAdder();
-  private final LongAdder silenceFailureCount = new LongAdder();
 
   FragmentRunner(Gateway gateway, ExchangePacer pacer, ScanSamples samples) {
     this.gateway = gateway;
@@ -81,10 +77,6 @@ final class FragmentRunner {
 
   long getFailedAttemptCount() {
     return failedAttemptCount.sum();
-  }
-
-  long getSilenceFailureCount() {
-    return silenceFailureCount.sum();
   }
 
   NodeDirectory getDirectory() {
@@ -115,86 +107,59 @@ final class FragmentRunner {
    */
   Result runFragment(
       StagedPlan plan, SessionContext context, Execution execution, QueryMemory memory) {
-    Deadline deadline = execution.getTerms().getDeadline();
     Set<Peer> excludedNodes = new HashSet<>();
+    AtomicInteger failureCount = new AtomicInteger();
     long startNanos = System.nanoTime();
-    for (int attemptCount = 1; ; attemptCount++) {
-      List<Peer> nodes = listUsableNodes(excludedNodes);
-      List<Peer> workers = selectWorkers(plan, nodes, excludedNodes);
-      // A profile stays with the node that formats it.
-      boolean delegates =
-          isReserved(nodes.getFirst()) && !context.isDelegated() && !context.isProfiled();
-      SessionContext session =
-          context.startAttempt(ThreadLocalRandom.current().nextLong() | 1, delegates);
-      BlockBuffer rows = new BlockBuffer(memory);
-      try (Participants participants =
-          new Participants(
-              gateway.getTransport(),
-              gateway.getPeerMonitor(),
-              System::nanoTime,
-              nodes,
-              session.sessionId(),
-              deadline.getRemaining(),
-              startNanos)) {
-        try {
-          Fragment fragment = plan.fragments().get(context.fragmentIndex());
-          List<StagePlacement> placements =
-              delegates
-                  ? List.of(
-                      StagePlacement.placeOnNode(nodes.indexOf(selectDelegate(plan, workers))))
-                  : placeStages(plan.shape(), fragment, nodes, workers, execution);
-          FragmentAttempt attempt = runAttempt(placements, participants, session, execution, rows);
-          return new Result(
-              rows,
-              delegates
-                  ? Map.of(fragment.stages().getLast().output(), attempt.reportStage(0))
-                  : recordStages(fragment, attempt, nodes, execution.getProfile()));
-        } catch (StoreException failure) {
-          rows.close();
-          deadline.checkActive();
+    return HedgedAttempts.runAttempts(
+        execution.getTerms().getDeadline(),
+        () -> createRun(plan, context, execution, memory, excludedNodes, startNanos),
+        (run, failure) -> {
           recordFailure(failure);
-          silenceFailureCount.add(participants.hasSilentNode() ? 1 : 0);
-          if (!isCausedByNode(failure) || attemptCount == MAX_ATTEMPT_COUNT) {
-            throw failure;
+          if (!isCausedByNode(failure) || failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
+            return false;
           }
-          excludedNodes.addAll(Futures.await(participants.findFailedNodes()));
-        }
-      }
-    }
+          excludedNodes.addAll(run.findFailedNodes());
+          return true;
+        });
   }
 
-  private FragmentAttempt runAttempt(
-      List<StagePlacement> placements,
-      Participants participants,
-      SessionContext session,
+  private AttemptRun createRun(
+      StagedPlan plan,
+      SessionContext context,
       Execution execution,
-      BlockBuffer target) {
-    BlockingQueue<Runnable> replies = new LinkedBlockingQueue<>();
-    int pageWordCount = pacer.getPageWordCount();
-    FragmentAttempt attempt =
-        new FragmentAttempt(
-            placements, participants, session, pageWordCount, replies::add, System::nanoTime);
-    Runnable activityCheck =
-        () -> {
-          execution.getTerms().getDeadline().checkActive();
-          attempt.advanceStages();
-        };
-    for (activityCheck.run(); !attempt.isFinished(); activityCheck.run()) {
-      for (Runnable reply = Waits.pollElement(replies); reply != null; reply = replies.poll()) {
-        reply.run();
-      }
-    }
-    PageFetcher pages =
-        new PageFetcher(
+      QueryMemory memory,
+      Set<Peer> excludedNodes,
+      long startNanos) {
+    List<Peer> nodes = listUsableNodes(excludedNodes);
+    List<Peer> workers = selectWorkers(plan, nodes, excludedNodes);
+    // A profile stays with the node that formats it.
+    boolean delegates =
+        isReserved(nodes.getFirst()) && !context.isDelegated() && !context.isProfiled();
+    SessionContext session =
+        context.startAttempt(ThreadLocalRandom.current().nextLong() | 1, delegates);
+    Fragment fragment = plan.fragments().get(context.fragmentIndex());
+    return new AttemptRun(
+        gateway.getTransport(),
+        new Participants(
             gateway.getTransport(),
-            execution.getMemory(),
-            attempt.getResult(),
-            pageWordCount,
-            activityCheck);
-    for (long[] page = pages.get(); page.length > 0; page = pages.get()) {
-      target.appendBlocks(page, page.length);
-    }
-    return attempt;
+            gateway.getPeerMonitor(),
+            System::nanoTime,
+            nodes,
+            session.sessionId(),
+            execution.getTerms().getDeadline().getRemaining(),
+            startNanos),
+        () ->
+            delegates
+                ? List.of(StagePlacement.placeOnNode(nodes.indexOf(selectDelegate(plan, workers))))
+                : placeStages(plan.shape(), fragment, nodes, workers, execution),
+        session,
+        execution,
+        memory,
+        pacer.getPageWordCount(),
+        attempt ->
+            delegates
+                ? Map.of(fragment.stages().getLast().output(), attempt.reportStage(0))
+                : recordStages(fragment, attempt, nodes, execution.getProfile()));
   }
 
   /** Read copies keep few snapshots, so their refusal of an old one is no fault. */

@@ -62,6 +62,15 @@ final class PageFetcher implements Supplier<long[]> {
   /** Returns the next page of any source, or an empty one after the last. Not thread-safe. */
   @Override
   public long[] get() {
+    long[] page = pollPage();
+    for (; page == null; page = pollPage()) {
+      activityCheck.run();
+    }
+    return page;
+  }
+
+  /** Like {@link #get}, but returns null if no page arrives within a few milliseconds. */
+  long @Nullable [] pollPage() {
     if (failure != null) {
       throw failure;
     }
@@ -71,8 +80,9 @@ final class PageFetcher implements Supplier<long[]> {
       inlineBlocks = Buffers.NO_LONGS;
       return page;
     }
+    Reply reply = Waits.pollElement(replies);
     try {
-      return takePage();
+      return reply == null ? null : takePage(reply);
     } catch (StoreException e) {
       failure = e;
       throw e;
@@ -95,8 +105,7 @@ final class PageFetcher implements Supplier<long[]> {
     }
   }
 
-  private long[] takePage() {
-    Reply reply = Waits.takeElement(replies, activityCheck);
+  private long[] takePage(Reply reply) {
     long[] page = Futures.await(reply.page());
     Cursor cursor = reply.cursor();
     if (page.length == 0) {

@@ -55,7 +55,8 @@ final class Participants implements AutoCloseable {
   private int peakSessionCount;
   private int suspectedNode = NO_NODE;
   private long suspicionNanos;
-  private int silentNode = NO_NODE;
+  private boolean isStalled;
+  private int failedNode = NO_NODE;
 
   Participants(
       Transport transport,
@@ -89,7 +90,7 @@ final class Participants implements AutoCloseable {
 
   CompletableFuture<TaskResult> startTask(int node, TaskRequest task) {
     contactNanosByNode.put(node, nanoClock.getAsLong());
-    // Giving up on a delegate loses the work of all nodes.
+    // A hedge for a delegate repeats the work of all nodes.
     peakSessionCount =
         task.context().isDelegated()
             ? nodes.size()
@@ -125,7 +126,8 @@ final class Participants implements AutoCloseable {
   }
 
   /**
-   * Sends the probes that are due, and throws if one of {@code requiredNodes} is silent.
+   * Sends the probes that are due and updates {@link #isStalled}. Throws if one of {@code
+   * requiredNodes} has stalled the attempt for {@link #PROBE_TIMEOUT}.
    *
    * @param nodeReplacer tries to continue without a silent node, and returns whether it can
    */
@@ -140,8 +142,10 @@ final class Participants implements AutoCloseable {
     if (silent == NO_NODE || silent != suspectedNode) {
       suspectedNode = silent;
       suspicionNanos = now;
-    } else if (now - suspicionNanos >= CONFIRMATION_NANOS && !nodeReplacer.test(silent)) {
-      silentNode = silent;
+    }
+    isStalled = now - suspicionNanos >= CONFIRMATION_NANOS && !nodeReplacer.test(silent);
+    if (isStalled && now - suspicionNanos >= PROBE_TIMEOUT.toNanos()) {
+      failedNode = silent;
       Peer peer = nodes.get(silent);
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
@@ -159,8 +163,8 @@ final class Participants implements AutoCloseable {
   }
 
   /**
-   * A repetition loses the work so far, and among many nodes some are always late. So the limit
-   * grows with the age of the query and with its nodes.
+   * A hedge repeats the work so far, and among many nodes some are always late. So the limit grows
+   * with the age of the query and with its nodes.
    */
   private long getSilenceLimitNanos(long now) {
     long minimumNanos =
@@ -168,15 +172,16 @@ final class Participants implements AutoCloseable {
     return Math.min(PROBE_TIMEOUT.toNanos(), Math.max(minimumNanos, (now - queryStartNanos) / 2));
   }
 
-  boolean hasSilentNode() {
-    return silentNode != NO_NODE;
+  /** Returns whether the last check found a silent node without which the attempt cannot finish. */
+  boolean isStalled() {
+    return isStalled;
   }
 
   /** After a failure, returns the nodes that the next attempt should not use. */
   CompletableFuture<List<Peer>> findFailedNodes() {
     List<Peer> refusing = refusingNodes.stream().mapToObj(nodes::get).toList();
-    if (hasSilentNode()) {
-      return CompletableFuture.completedFuture(List.of(nodes.get(silentNode)));
+    if (failedNode != NO_NODE) {
+      return CompletableFuture.completedFuture(List.of(nodes.get(failedNode)));
     }
     // A task also fails if it cannot pull its rows, which is the fault of their source.
     List<Peer> probed = contactNanosByNode.keySet().stream().map(nodes::get).toList();

@@ -106,11 +106,6 @@ public final class StageCoordinator {
     return runner.getFailedAttemptCount();
   }
 
-  /** Returns how many of the failed attempts ended because a node answered no probe in time. */
-  public long getSilenceFailureCount() {
-    return runner.getSilenceFailureCount();
-  }
-
   /**
    * Records that a run of the plan of {@code planned} far exceeded its estimates, and returns
    * whether the plan now has stages. It keeps them until a run proves small.

@@ -104,19 +104,22 @@ final class StageTasks {
     elapsedNanos.add(nowNanos - startNanos);
   }
 
-  /** Returns whether the stage can still finish. A partition survives one failed task. */
+  /**
+   * Returns whether the stage can finish without {@code task}, and changes nothing otherwise. A
+   * partition survives one failed task.
+   */
   boolean recordFailure(Task task) {
     Partition partition = openPartitions.get(task.partition);
     if (partition == null || task.equals(partition.failedTask)) {
       return true;
     }
-    if (!allowsBackups || partition.hasFailed()) {
+    long failedCount = 1 + openPartitions.values().stream().filter(Partition::hasFailed).count();
+    // With more failures, a new attempt on the remaining nodes divides the work better.
+    if (!allowsBackups || partition.hasFailed() || 2 * failedCount >= getPartitionCount()) {
       return false;
     }
     partition.failedTask = task;
-    // With more failures, a new attempt on the remaining nodes divides the work better.
-    return 2 * openPartitions.values().stream().filter(open -> open.hasFailed()).count()
-        < getPartitionCount();
+    return true;
   }
 
   /** Returns the backups that should start now. */

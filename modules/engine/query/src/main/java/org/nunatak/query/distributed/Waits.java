@@ -11,17 +11,6 @@ final class Waits {
 
   private Waits() {}
 
-  /** Returns the next element of {@code queue}, unless {@code activityCheck} throws first. */
-  static <T> T takeElement(BlockingQueue<T> queue, Runnable activityCheck) {
-    while (true) {
-      activityCheck.run();
-      T element = pollElement(queue);
-      if (element != null) {
-        return element;
-      }
-    }
-  }
-
   /** Returns the next element of {@code queue}, or null after a few milliseconds. */
   static <T> @Nullable T pollElement(BlockingQueue<T> queue) {
     try {

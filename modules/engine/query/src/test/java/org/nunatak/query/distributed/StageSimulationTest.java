@@ -80,6 +80,33 @@ class StageSimulationTest {
     checkRows(simulation.await(startAttempt(placeStages(2, true))), 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+  void attemptSurvivesAPauseOfAllOtherNodes(int scanCount, boolean allowsBackups) {
+    startCluster(4);
+    inlineProbability = 0;
+    simulation.schedule(
+        Duration.ofMillis(50),
+        () -> nodes.stream().skip(1).forEach(node -> node.pause(Duration.ofMillis(1500))));
+
+    checkRows(simulation.await(startAttempt(placeStages(scanCount, allowsBackups))), scanCount);
+  }
+
+  @Test
+  void silentNodeStallsTheAttemptLongBeforeItFails() {
+    startCluster(5);
+    simulation.getNetwork().partition(List.of(nodes.get(5)));
+    Coordinator coordinator = new Coordinator(placeStages(1, false));
+    coordinator.loop.execute(coordinator::runTick);
+
+    simulation.runFor(Duration.ofMillis(250));
+    assertThat(coordinator.participants.isStalled()).isTrue();
+    assertThat(coordinator.rows).isNotDone();
+
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(coordinator.rows.exceptionNow()).hasMessageContaining("does not answer");
+  }
+
   /** {@code -DseedCount} selects a longer run. */
   @Test
   void attemptUnderFaultsReturnsEachRowOnceOrFailsAndLeavesNoSession() {
@@ -236,12 +263,13 @@ class StageSimulationTest {
     final Transport transport = nodes.getFirst().getTransport();
     final EventLoop loop = nodes.getFirst().getEnvironment().createEventLoop("coordinator");
     final CompletableFuture<long[]> rows = new CompletableFuture<>();
+    final Participants participants;
     final FragmentAttempt attempt;
     boolean isPulling;
 
     Coordinator(List<StagePlacement> stages) {
       LongSupplier clock = loop::getNanoTime;
-      Participants participants =
+      participants =
           new Participants(transport, monitors[0], clock, peers, 1, TIMEOUT, clock.getAsLong());
       SessionContext context =
           new SessionContext(
