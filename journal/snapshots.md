@@ -66,3 +66,9 @@ often. Only relays and the delegate, which change in milliseconds, follow the si
 5 of 700 seeds failed `MonotonicSnapshots`. In the two that were traced, the entry that ended a delegation was on a bare majority,
 one of which lost it. That voter answered probes as soon as it knew the current term, and confirmed the old delegate's offer
 together with the two that had never received the entry. A restarted voter now confirms no delegate until its log has reached its vote floor.
+
+## A removed voter and a revoked delegate
+
+A review found a similar race that the single-threaded simulation cannot produce. A removed voter releases its entries, which reset
+the position of its last voter change to 0. A probe runs on a network thread, and could read that 0 after it had found the log at its vote
+floor. It would then confirm any delegate of that term. The position now never decreases within a process. No stale read was observed.

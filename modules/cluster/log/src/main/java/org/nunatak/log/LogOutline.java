@@ -21,7 +21,7 @@ final class LogOutline {
     votersByPosition.clear();
     lastId = base.lastId();
     lastHash = base.lastHash();
-    voterChangeBound = lastId.position();
+    raiseVoterChangeBound(lastId.position());
     advanceBase(base);
   }
 
@@ -47,7 +47,7 @@ final class LogOutline {
     }
     if (entry.voters() != null) {
       votersByPosition.put(position, entry.voters());
-      voterChangeBound = position;
+      raiseVoterChangeBound(position);
     }
     latestVoters = votersByPosition.lastEntry().getValue();
     lastId = new EntryId(entry.term(), position);
@@ -114,5 +114,15 @@ final class LogOutline {
 
   Voters getVotersAt(long position) {
     return requireNonNull(votersByPosition.floorEntry(position)).getValue();
+  }
+
+  /**
+   * The bound never decreases, because a probe on another thread may read it after the entries are
+   * released, and would then confirm a revoked snapshot delegate.
+   */
+  private void raiseVoterChangeBound(long position) {
+    if (position > voterChangeBound) {
+      voterChangeBound = position;
+    }
   }
 }

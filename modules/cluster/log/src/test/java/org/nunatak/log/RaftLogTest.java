@@ -171,6 +171,22 @@ final class RaftLogTest {
     assertThat(removed.log.read(1, 0).getFirst().hash()).isEqualTo(cluster.entries.get(1L).hash());
   }
 
+  /** A probe may read {@code hasRecoveredEntries} before the release, and the bound after it. */
+  @Test
+  void keepsTheVoterChangeBoundOfARemovedVoter() {
+    LogCluster cluster = new LogCluster(6, 5, 5);
+    LogNode removed = cluster.awaitLeader();
+    cluster.commitEntries(10, cluster.nodes);
+    long voterChangeBound = removed.log.getVoterChangeBound();
+    assertThat(voterChangeBound).isPositive();
+
+    cluster.changeVoters(cluster.listOthers(removed).subList(0, 3));
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(removed.log.getVoters()).isEmpty();
+    assertThat(removed.log.getVoterChangeBound()).isGreaterThanOrEqualTo(voterChangeBound);
+  }
+
   @Test
   void replacesAWipedVoterWhichCopiesOnlyRetainedEntries() {
     LogCluster cluster = new LogCluster(7, 3, 3);
