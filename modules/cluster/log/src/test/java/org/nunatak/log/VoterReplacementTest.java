@@ -47,6 +47,7 @@ final class VoterReplacementTest {
     nodes.get(2).machine.crash();
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.requestVoters(List.of(nodes.get(0), nodes.get(1), nodes.get(3)));
+    cluster.simulation.runUntil(() -> nodes.get(3).deliveredPosition > 0, LogCluster.TIMEOUT);
     cluster.simulation.runFor(Duration.ofMillis(elapsedMillis));
     return cluster;
   }
