@@ -59,8 +59,26 @@ checksummed lines; the text index grows by a seventh. Query spills are hash tabl
 | One sum on the heap, compared when the query ends | Not built. Rows have been sent by then |
 | 32 bits beside each word | Chosen. No lock and nearly always the same cache line, for 50% more disk space |
 
-The files are sparse, so a zeroed page looked like an unused one, and a failed writeback produces just that. One flag on the
-heap per 1,024 words records which groups were written. An earlier intact version of a page remains undetected.
+The files are sparse, so a zeroed page looked like an unused one, and a failed writeback produces just that. At first one flag
+on the heap per 1,024 words recorded which groups were written. But if the second writeback of a page fails, the disk returns
+the first, whose checksums are valid. Only memory can tell, so the heap now counts the writes to each page:
+
+| Where the file repeats that version | Verdict |
+|---|---|
+| Inside each word's checksum | Not built. Each write would rewrite the whole page |
+| Once per page | Not built. Misses a page of which only some sectors were written |
+| A separate version per sector | Not built. 128 MiB of heap at the spill limit of 16 GiB |
+| The page's version in each of its sectors | Chosen. 16 MiB of heap at that limit, outside the query's budget; a write takes a lock and touches eight cache lines |
+
+CPU ns per word in a cached file of 8 million words, three alternating runs on a busy machine:
+
+| | Sequential write | Sequential read | Random write | Random read |
+|---|---|---|---|---|
+| Without versions | 21, 18, 15 | 7, 7, 4 | 29, 30, 19 | 104, 109, 79 |
+| With versions | 47, 55, 41 | 7, 9, 6 | 380, 353, 368 | 112, 148, 117 |
+
+Queries that do not spill pay nothing. A writer checks each version before it increments it, so it hides no earlier loss,
+unless the kernel evicts the page between two of its instructions.
 
 A search for one word among 500,000 literals of six random words took 176, 150 and 171 us of CPU time before, and 230, 208
-and 212 us after, in alternating runs on a busy machine. The cost for queries that spill was not timed.
+and 212 us after, in alternating runs on a busy machine.

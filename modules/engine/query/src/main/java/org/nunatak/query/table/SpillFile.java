@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.nunatak.expression.TermMemory;
 import org.nunatak.runtime.StoreException;
 
@@ -22,16 +23,23 @@ import org.nunatak.runtime.StoreException;
  * back at any time, so each word is stored with a checksum, which every read verifies. Threads may
  * write different words concurrently.
  *
- * <p>The file is sparse. The first write to a group of words stores zeros with their checksums, and
- * the heap records that, so that a page which the disk has zeroed differs from an unused one.
+ * <p>After a lost write the disk returns an earlier page with valid checksums. So the heap counts
+ * the writes to each page, and each sector of the page ends with that version.
+ *
+ * <p>The file is sparse. The first write to a page stores zeros with their checksums.
  */
 final class SpillFile implements TermMemory.Block {
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** A group fills three pages. */
-  private static final int GROUP_SHIFT = 10;
+  private static final int SECTOR_BYTES = 512;
+  private static final int WORDS_PER_SECTOR = (SECTOR_BYTES - Integer.BYTES) / ENTRY_BYTES;
+  private static final int SECTORS_PER_PAGE = 8;
+  private static final int WORDS_PER_PAGE = WORDS_PER_SECTOR * SECTORS_PER_PAGE;
+  private static final int PAGE_BYTES = SECTOR_BYTES * SECTORS_PER_PAGE;
+  private static final int UNWRITTEN_VERSION = 0;
+  private static final int LOCK_COUNT = 256;
 
-  private static final VarHandle GROUP_FLAGS = MethodHandles.arrayElementVarHandle(boolean[].class);
+  private static final VarHandle VERSIONS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final VarHandle WORDS_OF_BYTES =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -40,18 +48,19 @@ final class SpillFile implements TermMemory.Block {
 
   private final Arena arena;
   private final MemorySegment memory;
-  private final boolean[] isGroupWritten;
+  private final int[] versionsByPage;
+  private final Object[] pageLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
   private final Consumer<SpillFile> releaser;
 
   private SpillFile(Arena arena, MemorySegment memory, Consumer<SpillFile> releaser) {
     this.arena = arena;
     this.memory = memory;
     this.releaser = releaser;
-    isGroupWritten = new boolean[Math.toIntExact(Math.ceilDiv(getWordCount(), 1 << GROUP_SHIFT))];
+    versionsByPage = new int[Math.toIntExact(memory.byteSize() / PAGE_BYTES)];
   }
 
   static long getFileSize(long wordCount) {
-    return wordCount * ENTRY_BYTES;
+    return Math.ceilDiv(wordCount, WORDS_PER_PAGE) * PAGE_BYTES;
   }
 
   @SuppressWarnings("MustBeClosedChecker") // deleteFile closes the arena.
@@ -87,29 +96,37 @@ final class SpillFile implements TermMemory.Block {
 
   @Override
   public long getWord(long index) {
-    if (!isWritten(index)) {
+    int version = (int) VERSIONS.getAcquire(versionsByPage, (int) (index / WORDS_PER_PAGE));
+    if (version == UNWRITTEN_VERSION) {
       return 0;
     }
-    long value = memory.get(ValueLayout.JAVA_LONG_UNALIGNED, index * ENTRY_BYTES);
-    if (memory.get(ValueLayout.JAVA_INT, index * ENTRY_BYTES + Long.BYTES)
-        != computeChecksum(index, value)) {
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE,
-          "checksum mismatch at offset %d of a spill file; the disk of this node is faulty"
-              .formatted(index * ENTRY_BYTES));
+    long offset = getEntryOffset(index);
+    long value = memory.get(ValueLayout.JAVA_LONG_UNALIGNED, offset);
+    if (memory.get(ValueLayout.JAVA_INT, offset + Long.BYTES) != computeChecksum(index, value)) {
+      throw createMismatchFailure("checksum", offset);
+    }
+    // The file is ahead of the heap while another thread writes to the page.
+    long versionOffset = getVersionOffset(index / WORDS_PER_SECTOR);
+    if (memory.get(ValueLayout.JAVA_INT, versionOffset) - version < 0) {
+      throw createMismatchFailure("version", versionOffset);
     }
     return value;
   }
 
   @Override
   public void setWord(long index, long value) {
-    if (!isWritten(index)) {
-      if (value == 0) {
-        return;
+    int page = (int) (index / WORDS_PER_PAGE);
+    synchronized (pageLocks[page % LOCK_COUNT]) {
+      if (versionsByPage[page] == UNWRITTEN_VERSION) {
+        if (value == 0) {
+          return;
+        }
+        initializePage(page);
       }
-      initializeGroup((int) (index >>> GROUP_SHIFT));
+      // In this order, a page that is written back with the new version has the new word.
+      storeWord(index, value);
+      incrementVersion(page);
     }
-    storeWord(index, value);
   }
 
   @Override
@@ -151,28 +168,44 @@ final class SpillFile implements TermMemory.Block {
     arena.close();
   }
 
-  private long getWordCount() {
-    return memory.byteSize() / ENTRY_BYTES;
-  }
-
-  private boolean isWritten(long index) {
-    return (boolean) GROUP_FLAGS.getAcquire(isGroupWritten, (int) (index >>> GROUP_SHIFT));
-  }
-
-  private synchronized void initializeGroup(int group) {
-    if (!isGroupWritten[group]) {
-      long endIndex = Math.min(getWordCount(), (group + 1L) << GROUP_SHIFT);
-      for (long index = (long) group << GROUP_SHIFT; index < endIndex; index++) {
-        storeWord(index, 0);
-      }
-      GROUP_FLAGS.setRelease(isGroupWritten, group, true);
+  private void initializePage(int page) {
+    for (int word = 0; word < WORDS_PER_PAGE; word++) {
+      storeWord((long) page * WORDS_PER_PAGE + word, 0);
     }
   }
 
   private void storeWord(long index, long value) {
-    memory.set(ValueLayout.JAVA_LONG_UNALIGNED, index * ENTRY_BYTES, value);
-    memory.set(
-        ValueLayout.JAVA_INT, index * ENTRY_BYTES + Long.BYTES, computeChecksum(index, value));
+    long offset = getEntryOffset(index);
+    memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, value);
+    memory.set(ValueLayout.JAVA_INT, offset + Long.BYTES, computeChecksum(index, value));
+  }
+
+  private void incrementVersion(int page) {
+    int version = versionsByPage[page];
+    int nextVersion = version + 1 == UNWRITTEN_VERSION ? version + 2 : version + 1;
+    for (int sector = 0; sector < SECTORS_PER_PAGE; sector++) {
+      long offset = getVersionOffset((long) page * SECTORS_PER_PAGE + sector);
+      if (memory.get(ValueLayout.JAVA_INT, offset) != version) {
+        throw createMismatchFailure("version", offset);
+      }
+      memory.set(ValueLayout.JAVA_INT, offset, nextVersion);
+    }
+    VERSIONS.setRelease(versionsByPage, page, nextVersion);
+  }
+
+  private static long getEntryOffset(long index) {
+    return index / WORDS_PER_SECTOR * SECTOR_BYTES + index % WORDS_PER_SECTOR * ENTRY_BYTES;
+  }
+
+  private static long getVersionOffset(long sector) {
+    return (sector + 1) * SECTOR_BYTES - Integer.BYTES;
+  }
+
+  private static StoreException createMismatchFailure(String fieldName, long offset) {
+    return new StoreException(
+        StoreException.Code.UNAVAILABLE,
+        "%s mismatch at offset %d of a spill file; the disk of this node is faulty"
+            .formatted(fieldName, offset));
   }
 
   /**

@@ -3,6 +3,7 @@ package org.nunatak.query.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpillFileTest {
   private static final int WORD_COUNT = 5000;
@@ -57,7 +60,7 @@ class SpillFileTest {
   @Test
   void everyFlippedBitFailsTheRead() {
     file.setWord(0, 42);
-    for (int bit = 0; bit < SpillFile.getFileSize(1) * Byte.SIZE; bit++) {
+    for (int bit = 0; bit < Long.SIZE + Integer.SIZE; bit++) {
       flipBit(bit);
       assertThatThrownBy(() -> file.getWord(0)).hasMessageContaining("checksum mismatch");
       flipBit(bit);
@@ -70,6 +73,20 @@ class SpillFileTest {
     file.setWord(7, 42);
     file.getMemory().fill((byte) 0);
     assertThatThrownBy(() -> file.getWord(7)).hasMessageContaining("checksum mismatch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {512, 4096})
+  void earlierVersionOfASectorOrPageFailsReadsAndWrites(int byteCount) {
+    file.setWord(7, 42);
+    byte[] earlierBytes = file.getMemory().asSlice(0, byteCount).toArray(ValueLayout.JAVA_BYTE);
+    file.setWord(7, 43);
+    file.setWord(8, 44);
+    file.getMemory().copyFrom(MemorySegment.ofArray(earlierBytes));
+
+    assertThatThrownBy(() -> file.setWord(100, 45)).hasMessageContaining("version mismatch");
+    assertThatThrownBy(() -> file.getWord(7)).hasMessageContaining("version mismatch");
+    assertThatThrownBy(() -> file.getWord(8)).hasMessageContaining("version mismatch");
   }
 
   private void flipBit(int bit) {
