@@ -2,6 +2,7 @@ package org.nunatak.load.client;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import com.google.common.annotations.VisibleForTesting;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.FilterInputStream;
@@ -53,12 +54,21 @@ final class InputSpool implements AutoCloseable {
       throw new IOException(
           "a node failed and the input cannot be sent again, because " + reasonForNoCopy);
     }
+    // The decoder detects every other truncation, but takes an empty file for an empty input.
+    if (file.length() == 0) {
+      throw new IOException("the copy of the input in %s is truncated".formatted(directory));
+    }
     file.seek(0);
     return new ZstdInputStreamNoFinalizer(
         new FilterInputStream(new FileInputStream(file.getFD())) {
           @Override
           public void close() {}
         });
+  }
+
+  @VisibleForTesting
+  synchronized @Nullable RandomAccessFile getFile() {
+    return file;
   }
 
   private void createCopy() throws IOException {
