@@ -20,16 +20,21 @@ public final class DataDirectory implements AutoCloseable {
   private static final FileFormat DECOMMISSIONED_FORMAT = new FileFormat("decommission-marker", 1);
 
   private final Path directory;
+  private final FileDisk disk;
   private final FileChannel lockChannel;
 
-  /** Creates the directory if necessary and locks it. */
+  /** Durably creates the directory if necessary, and locks it. */
   public DataDirectory(Path directory) throws IOException {
     this.directory = directory;
     if (isDecommissioned(directory)) {
       throw new IOException(
           directory + " belongs to a decommissioned node; delete it to join as a new node");
     }
-    Files.createDirectories(directory);
+    try {
+      disk = new FileDisk(directory);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     lockChannel =
         FileChannel.open(
             directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -46,8 +51,7 @@ public final class DataDirectory implements AutoCloseable {
   /** Durably records that the node has left its cluster. */
   public void markDecommissioned() throws IOException {
     try {
-      DECOMMISSIONED_FORMAT.writeFile(
-          new FileDisk(directory), DECOMMISSIONED_FILE_NAME, new byte[0]);
+      DECOMMISSIONED_FORMAT.writeFile(disk, DECOMMISSIONED_FILE_NAME, new byte[0]);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
