@@ -25,6 +25,10 @@ final class Workload {
     loaders = new Loaders(context, writers);
   }
 
+  TermGenerator getTermGenerator() {
+    return vocabulary;
+  }
+
   Readers getReaders() {
     return readers;
   }

@@ -155,6 +155,38 @@ final class ReplicaRepairTest {
     recovery.checkRecovery();
   }
 
+  @Test
+  void copiesLostStagedTermsFromAPeer() {
+    Member victim = startCluster(3, 3).get(1);
+    stageTermsAndLoseThem(victim);
+
+    context.cluster().startMember(victim);
+
+    scrubAndCheck(victim);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 1"})
+  void aNodeWithTheOnlyCopyOfStagedTermsStopsUntilTheyAreBack(
+      int nodeCount, int replicationFactor) {
+    Member member = startCluster(nodeCount, replicationFactor).getFirst();
+    SimulatedDisk intactDisk = stageTermsAndLoseThem(member);
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+
+    for (int startCount = 1; startCount <= 2; startCount++) {
+      context.cluster().startMember(member);
+      simulation.runFor(Duration.ofSeconds(5));
+      assertThat(haltCauses).hasSize(startCount);
+      assertThat(Throwables.getRootCause(haltCauses.getLast()))
+          .hasMessageContaining("terms that a load has staged");
+    }
+
+    member.getMachine().getDisk().restoreFrom(intactDisk);
+    context.cluster().startMember(member);
+    recovery.checkRecovery();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".segment", ".terms"})
   void aNodeKeepsRunningWhileItsNewFilesAreDamagedUnderLoad(String suffix) {
@@ -245,6 +277,25 @@ final class ReplicaRepairTest {
             disk.getFileSizes().keySet().stream().anyMatch(path -> path.endsWith(suffix))));
   }
 
+  /**
+   * Interns a staged batch, stops {@code member}, and resets its write-ahead log to the time before
+   * the batch. Returns a copy of the intact disk.
+   */
+  private SimulatedDisk stageTermsAndLoseThem(Member member) {
+    // A recent checkpoint delays the next one, which would cover the batch.
+    simulation.await(member.getSession().getNode().prepareShutdown());
+    SimulatedDisk disk = member.getMachine().getDisk();
+    Disk olderLog = disk.copy().openDirectory(member.getStorePath()).openDirectory("wal");
+    simulation.await(workload.getTermGenerator().internLargeBatch(member.getSession()));
+    member.getMachine().crash();
+    member.markCorrupt();
+    SimulatedDisk intactDisk = disk.copy();
+    Disk log = disk.openDirectory(member.getStorePath()).openDirectory("wal");
+    log.listNames().forEach(log::delete);
+    olderLog.listNames().forEach(name -> copyFile(olderLog, name, log, name));
+    return intactDisk;
+  }
+
   private void runTransactions(Session session) {
     for (int count = 0; count < 20; count++) {
       simulation.await(workload.getWriters().runPlainTransaction(session));
@@ -302,13 +353,18 @@ final class ReplicaRepairTest {
                 .findFirst()
                 .orElseThrow();
         directory.delete(name);
-        try (DiskFile source = olderDirectory.openFile(olderName);
-            DiskFile target = directory.openFile(name)) {
-          ByteBuffer contents = ByteBuffer.allocate((int) source.getSize());
-          source.read(0, contents);
-          target.write(0, contents.flip());
-        }
+        copyFile(olderDirectory, olderName, directory, name);
       }
+    }
+  }
+
+  private static void copyFile(
+      Disk sourceDirectory, String sourceName, Disk targetDirectory, String targetName) {
+    try (DiskFile source = sourceDirectory.openFile(sourceName);
+        DiskFile target = targetDirectory.openFile(targetName)) {
+      ByteBuffer contents = ByteBuffer.allocate((int) source.getSize());
+      source.read(0, contents);
+      target.write(0, contents.flip());
     }
   }
 
