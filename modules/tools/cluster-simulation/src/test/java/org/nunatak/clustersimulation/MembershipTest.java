@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
 
 /** Empties, replaces and decommissions nodes in simulated time. */
@@ -91,12 +92,22 @@ final class MembershipTest {
     assertThat(founder.getSession()).isNull();
   }
 
-  @Test
-  void twoNodesServeWheneverTheEmptiedThirdFails() {
+  /** The voters change just after the emptied node has begun to copy the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoNodesServeWheneverTheEmptiedThirdFails(boolean isDelayFromLogCopy) {
     for (int delayMillis = 0; delayMillis < 2000; delayMillis += 100) {
       startCluster(3);
       wipeAndStart(members.getLast());
-      simulation.runFor(Duration.ofMillis(delayMillis));
+      if (isDelayFromLogCopy) {
+        SimulatedDisk disk = members.getLast().getMachine().getDisk();
+        simulation.runUntil(
+            () ->
+                disk.getFileSizes().keySet().stream()
+                    .anyMatch(path -> path.contains("/log/segment")),
+            TIMEOUT);
+      }
+      simulation.runFor(Duration.ofMillis(isDelayFromLogCopy ? delayMillis / 5 : delayMillis));
       members.getLast().getMachine().crash();
       simulation.runFor(Duration.ofSeconds(5));
 
