@@ -109,6 +109,7 @@ final class DataServices implements AutoCloseable {
             Math.min(
                 settings.maximumRequestBytes, budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
     SnapshotTimeResolver timeResolver = new SnapshotTimeResolver(gateway.getCommitHistory());
+    routes.setTicketSource(gateway::getSnapshotTicket);
     new SparqlRoutes(
             sparqlService,
             timeResolver,

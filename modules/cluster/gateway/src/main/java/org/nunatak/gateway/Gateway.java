@@ -28,8 +28,17 @@ public interface Gateway {
   /** Opens a snapshot that includes every commit acknowledged, or read, before this call. */
   CompletableFuture<Snapshot> openSnapshot(Duration timeout);
 
-  /** Returns the timestamp that {@link #openSnapshot} would open. The future may be shared. */
-  CompletableFuture<Long> requestTimestamp(Duration timeout);
+  /**
+   * Returns a ticket, without a message. A request that takes one when it arrives can share any
+   * round trip to the voters that starts while it waits.
+   */
+  long getSnapshotTicket();
+
+  /**
+   * Returns a timestamp that includes every commit acknowledged, or read, before {@code ticket} was
+   * taken. The future may be shared.
+   */
+  CompletableFuture<Long> requestTimestamp(long ticket, Duration timeout);
 
   /** Returns the newest snapshot timestamp that this node has heard of, without a message. */
   long getKnownTimestamp();

@@ -107,8 +107,13 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
-  public CompletableFuture<Long> requestTimestamp(Duration timeout) {
-    return snapshots.requestTimestamp(timeout);
+  public long getSnapshotTicket() {
+    return snapshots.getTicket();
+  }
+
+  @Override
+  public CompletableFuture<Long> requestTimestamp(long ticket, Duration timeout) {
+    return snapshots.requestTimestamp(ticket, timeout);
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.evaluation.DatasetClause;
@@ -73,24 +74,39 @@ public final class SparqlService {
    * that confirms its snapshot. The caller must withhold a result of one write until the returned
    * speculation is confirmed. If it is refuted, the caller must discard that write and run the
    * query at the current timestamp.
+   *
+   * @param ticket the gateway's ticket from when the whole request had arrived
    */
   public Speculation executeSpeculatively(
-      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+      ParsedQuery query,
+      RequestOptions options,
+      long ticket,
+      ResultFormat format,
+      ResponseSink sink) {
+    if (options.snapshot().isPresent()) {
+      return Speculation.createConfirmed(executeQuery(query, options, format, sink));
+    }
     Gateway gateway = runner.getGateway();
     long knownTimestamp = gateway.getKnownTimestamp();
-    if (options.snapshot().isPresent() || !predictor.expectsHit()) {
-      long timestamp = executeQuery(query, options, format, sink);
-      if (options.snapshot().isEmpty()) {
-        predictor.recordOutcome(timestamp == knownTimestamp);
-      }
-      return new Speculation(timestamp, CompletableFuture.completedFuture(timestamp));
+    CompletableFuture<Long> answer =
+        gateway.requestTimestamp(ticket, options.deadline().getRemaining());
+    if (answer.isDone()) {
+      return executeAt(Futures.await(answer), query, options, format, sink);
+    }
+    if (!predictor.expectsHit()) {
+      long timestamp =
+          runner.awaitTimestamp(answer, query.shape.selectResolvedParameters(query.parameters));
+      predictor.recordOutcome(timestamp <= knownTimestamp);
+      return executeAt(timestamp, query, options, format, sink);
     }
     Deadline deadline = options.deadline().createChild();
     Speculation speculation =
         new Speculation(
             knownTimestamp,
-            gateway
-                .requestTimestamp(deadline.getRemaining())
+            answer
+                // A shared round trip may have started before this node heard of its known
+                // snapshot.
+                .thenApply(timestamp -> Math.max(timestamp, knownTimestamp))
                 .whenComplete((timestamp, failure) -> {
                   boolean isHit = failure == null && timestamp == knownTimestamp;
                   predictor.recordOutcome(isHit);
@@ -112,10 +128,19 @@ public final class SparqlService {
     return speculation;
   }
 
+  private Speculation executeAt(
+      long timestamp,
+      ParsedQuery query,
+      RequestOptions options,
+      ResultFormat format,
+      ResponseSink sink) {
+    return Speculation.createConfirmed(
+        executeQuery(query, options.withSnapshot(timestamp, options.deadline()), format, sink));
+  }
+
   private long writeResult(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
-    try (Snapshot snapshot =
-        runner.openSnapshot(options, query.shape.selectResolvedParameters(query.parameters))) {
+    try (Snapshot snapshot = runner.openSnapshot(options)) {
       sink.setSnapshot(snapshot.getTimestamp());
       return Nesting.guardStack(() -> {
         query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);

@@ -11,6 +11,10 @@ import org.nunatak.runtime.StoreException;
  * @param currentTimestamp completes on a protocol thread
  */
 public record Speculation(long assumedTimestamp, CompletableFuture<Long> currentTimestamp) {
+  static Speculation createConfirmed(long timestamp) {
+    return new Speculation(timestamp, CompletableFuture.completedFuture(timestamp));
+  }
+
   /** Waits for the voters, and returns whether the assumed snapshot is the current one. */
   boolean awaitConfirmation() {
     return Futures.await(currentTimestamp) == assumedTimestamp;

@@ -184,6 +184,7 @@ public final class HttpDispatcher {
     request.endHandler(_ -> {
       body.markEnded();
       if (!body.isStreamed()) {
+        exchange.setSnapshotTicket(requireNonNull(routes).getSnapshotTicket());
         startHandler(request, route, exchange, reservation);
       }
     });

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
 import org.nunatak.runtime.Deadline;
 
@@ -49,6 +50,7 @@ public final class HttpExchange {
   private @Nullable Continuation continuation;
   private String operation = "other";
   private String description = "";
+  private long snapshotTicket = SnapshotService.NO_TICKET;
 
   HttpExchange(
       HttpServerRequest request,
@@ -335,6 +337,15 @@ public final class HttpExchange {
 
   public long getElapsedNanos() {
     return System.nanoTime() - startNanos;
+  }
+
+  /** Returns the gateway's ticket from when the request began to wait for its thread. */
+  public long getSnapshotTicket() {
+    return snapshotTicket;
+  }
+
+  void setSnapshotTicket(long ticket) {
+    snapshotTicket = ticket;
   }
 
   @Nullable Continuation getContinuation() {

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.nunatak.gateway.snapshot.SnapshotService;
 
 /** The table from method and path to a handler and the role that it requires. */
 public final class Routes {
@@ -27,6 +29,7 @@ public final class Routes {
   public static final String ANY_PARAMETER = "*";
 
   private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
+  private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
 
   /**
    * Adds a route.
@@ -41,6 +44,15 @@ public final class Routes {
             .computeIfAbsent(path, _ -> new TreeMap<>())
             .put(method, new Route(method, path, role, handler, Set.of(parameterNames)));
     checkArgument(previous == null, "duplicate route %s %s", method, path);
+  }
+
+  /** Sets the source of {@link HttpExchange#getSnapshotTicket}, which must not block. */
+  public void setTicketSource(LongSupplier newTicketSource) {
+    ticketSource = newTicketSource;
+  }
+
+  long getSnapshotTicket() {
+    return ticketSource.getAsLong();
   }
 
   Set<String> getPaths() {

@@ -32,11 +32,6 @@ public record SparqlRoutes(
     SharedSettings settings,
     int bodyByteLimit,
     LongConsumer latencyListener) {
-  /**
-   * A request that waits longer for its thread finds all cores busy, where speculation gains
-   * nothing.
-   */
-  private static final long MAX_UNSATURATED_WAIT_NANOS = 500_000;
 
   private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
@@ -149,7 +144,7 @@ public record SparqlRoutes(
   /** Returns a future that completes when the response body is complete and may be sent. */
   private CompletableFuture<?> startQuery(
       HttpExchange exchange, String text, RequestOptions options) throws IOException {
-    boolean isSaturated = exchange.getElapsedNanos() > MAX_UNSATURATED_WAIT_NANOS;
+
     ParsedQuery query = service.parseQuery(text, options);
     String explain = exchange.getParameters().get("explain");
     if (explain != null) {
@@ -161,12 +156,10 @@ public record SparqlRoutes(
       return CompletableFuture.completedFuture(null);
     }
     ResultResponse response = new ResultResponse(exchange, query.getForm());
-    if (isSaturated) {
-      service.executeQuery(query, options, response.getFormat(), response);
-      return CompletableFuture.completedFuture(null);
-    }
+
     Speculation speculation =
-        service.executeSpeculatively(query, options, response.getFormat(), response);
+        service.executeSpeculatively(
+            query, options, exchange.getSnapshotTicket(), response.getFormat(), response);
     exchange.sealResponseBody();
     return speculation
         .currentTimestamp()

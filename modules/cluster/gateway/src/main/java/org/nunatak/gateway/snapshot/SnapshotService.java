@@ -13,6 +13,9 @@ import org.nunatak.runtime.StoreException;
 /** Opens snapshots and pins them. */
 public final class SnapshotService {
 
+  /** Stands for a ticket that is taken at the time of its use. */
+  public static final long NO_TICKET = Long.MAX_VALUE;
+
   private final GatewayContext context;
   private final Duration maximumQueryAge;
   private final Set<PinnedSnapshot> pins = ConcurrentHashMap.newKeySet();
@@ -24,8 +27,13 @@ public final class SnapshotService {
     timestamps = new SnapshotTimestamps(context);
   }
 
+  /** See {@code Gateway#getSnapshotTicket}. */
+  public long getTicket() {
+    return timestamps.getTicket();
+  }
+
   public CompletableFuture<Snapshot> openSnapshot(Duration timeout) {
-    return requestTimestamp(timeout).thenCompose(this::pinSnapshot);
+    return requestTimestamp(NO_TICKET, timeout).thenCompose(this::pinSnapshot);
   }
 
   public CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout) {
@@ -33,7 +41,7 @@ public final class SnapshotService {
     if (timestamp <= context.leaderTracker().getKnownSnapshot()) {
       return pinSnapshot(timestamp);
     }
-    return requestTimestamp(timeout)
+    return requestTimestamp(NO_TICKET, timeout)
         .thenCompose(current -> {
           if (timestamp > current) {
             throw new StoreException(
@@ -54,8 +62,8 @@ public final class SnapshotService {
         .orElse(Long.MAX_VALUE);
   }
 
-  public CompletableFuture<Long> requestTimestamp(Duration timeout) {
-    CompletableFuture<Long> timestamp = timestamps.requestTimestamp();
+  public CompletableFuture<Long> requestTimestamp(long ticket, Duration timeout) {
+    CompletableFuture<Long> timestamp = timestamps.requestTimestamp(ticket);
     if (timeout.compareTo(SnapshotRequest.TIMEOUT) >= 0) {
       return timestamp;
     }

@@ -2,6 +2,7 @@ package org.nunatak.gateway.snapshot;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.Futures;
@@ -12,7 +13,8 @@ import org.nunatak.runtime.Empty;
 
 /**
  * Obtains the timestamps of current snapshots, one request for all waiting readers. A request that
- * is already in flight may predate an acknowledged commit, so it is never shared. Thread-safe.
+ * started before a reader arrived may predate an acknowledged commit, so the two are never paired.
+ * A ticket records the arrival of a reader that has to wait for a core. Thread-safe.
  *
  * <p>While this node stays within its share of the voters' capacity, a reader costs one round trip
  * and does not wait for earlier requests. A busier node batches: in a small cluster by sending one
@@ -31,7 +33,15 @@ final class SnapshotTimestamps {
   /** About as long as the leader takes to replace a failed relay. */
   private static final Duration RELAY_AVOIDANCE_DURATION = Duration.ofMillis(400);
 
+  /** Requests are numbered from 1, in the order of their starts. */
+  private record StartedRequest(long number, CompletableFuture<Long> timestamp) {}
+
   private final GatewayContext context;
+  private final AtomicLong highestAnsweredNumber = new AtomicLong();
+
+  /** Written before the request's first message is sent. */
+  private volatile StartedRequest lastRequest = new StartedRequest(0, new CompletableFuture<>());
+
   private volatile SnapshotRequest.Result lastResult = SnapshotRequest.Result.NONE;
 
   // Guarded by this.
@@ -54,9 +64,24 @@ final class SnapshotTimestamps {
     context.transport().register(RelayMethods.GET_SNAPSHOT, Runnable::run, _ -> addReader(true));
   }
 
-  /** Returns a future, possibly shared, of a timestamp that is requested after this call. */
-  CompletableFuture<Long> requestTimestamp() {
-    return addReader(false);
+  /** Returns the number of requests that have started. */
+  long getTicket() {
+    return lastRequest.number();
+  }
+
+  /**
+   * Returns a future, possibly shared, of a timestamp that was requested after {@code ticket} was
+   * taken, or else after this call.
+   */
+  CompletableFuture<Long> requestTimestamp(long ticket) {
+    if (highestAnsweredNumber.get() > ticket) {
+      // The known snapshot is at least that answer, and further from being collected.
+      return CompletableFuture.completedFuture(context.leaderTracker().getKnownSnapshot());
+    }
+    StartedRequest request = lastRequest;
+    return request.number() > ticket && !request.timestamp().isCompletedExceptionally()
+        ? request.timestamp()
+        : addReader(false);
   }
 
   private CompletableFuture<Long> addReader(boolean isForwarded) {
@@ -79,7 +104,7 @@ final class SnapshotTimestamps {
   }
 
   private void sendNextRequest() {
-    CompletableFuture<Long> timestamp;
+    StartedRequest request;
     Peer relay;
     synchronized (this) {
       if (nextTimestamp == null || isPacing) {
@@ -99,13 +124,16 @@ final class SnapshotTimestamps {
       }
       // Forwarding at most once rules out a cycle of nodes that disagree about the relays.
       relay = isBusy && !isBypassing && !isNextForwarded ? findRemoteRelay() : null;
-      timestamp = nextTimestamp;
+      request = new StartedRequest(lastRequest.number() + 1, nextTimestamp);
+      lastRequest = request;
       nextTimestamp = null;
       isNextForwarded = false;
       lastStartNanos = nowNanos;
       inFlightCount++;
     }
-    Futures.forward(relay == null ? askVoters() : askRelay(relay), timestamp);
+    Futures.forward(
+        relay == null ? askVoters(request.number()) : askRelay(relay, request.number()),
+        request.timestamp());
   }
 
   private Duration getInterval(int relayCount, boolean isBypassing) {
@@ -119,26 +147,26 @@ final class SnapshotTimestamps {
     return relay == null || relay.nodeId() == context.self().nodeId() ? null : relay;
   }
 
-  private CompletableFuture<Long> askVoters() {
+  private CompletableFuture<Long> askVoters(long requestNumber) {
     return SnapshotRequest.start(context, lastResult)
         .whenComplete((result, failure) -> {
           if (failure == null) {
             lastResult = result;
-            context.leaderTracker().observeSnapshot(result.snapshot());
+            recordAnswer(requestNumber, result.snapshot());
           }
           endRequest();
         })
         .thenApply(SnapshotRequest.Result::snapshot);
   }
 
-  private CompletableFuture<Long> askRelay(Peer relay) {
+  private CompletableFuture<Long> askRelay(Peer relay, long requestNumber) {
     return context
         .transport()
         .call(relay, RelayMethods.GET_SNAPSHOT, Empty.INSTANCE, RELAY_TIMEOUT)
         .handle((timestamp, failure) -> {
           CompletableFuture<Long> result;
           if (failure == null) {
-            context.leaderTracker().observeSnapshot(timestamp);
+            recordAnswer(requestNumber, timestamp);
             result = CompletableFuture.completedFuture(timestamp);
           } else {
             avoidRelay();
@@ -148,6 +176,11 @@ final class SnapshotTimestamps {
           return result;
         })
         .thenCompose(result -> result);
+  }
+
+  private void recordAnswer(long requestNumber, long timestamp) {
+    context.leaderTracker().observeSnapshot(timestamp);
+    highestAnsweredNumber.accumulateAndGet(requestNumber, Math::max);
   }
 
   private synchronized void avoidRelay() {

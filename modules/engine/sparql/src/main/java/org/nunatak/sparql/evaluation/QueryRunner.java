@@ -41,11 +41,13 @@ public final class QueryRunner {
     return Futures.await(requestSnapshot(options));
   }
 
-  /** Opens a snapshot, and during its round trip gets the IDs of {@code terms} into the cache. */
-  public Snapshot openSnapshot(RequestOptions options, TermBatch terms) {
-    CompletableFuture<Snapshot> snapshot = requestSnapshot(options);
+  /**
+   * Waits for {@code timestamp}, and during its round trip gets the IDs of {@code terms} into the
+   * cache.
+   */
+  public long awaitTimestamp(CompletableFuture<Long> timestamp, TermBatch terms) {
     CompletableFuture<Void> ids = gateway.getTermResolver().prefetchIds(terms);
-    return Futures.await(ids.isDone() ? snapshot : ids.thenCompose(_ -> snapshot));
+    return Futures.await(ids.isDone() ? timestamp : ids.thenCompose(_ -> timestamp));
   }
 
   public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {
