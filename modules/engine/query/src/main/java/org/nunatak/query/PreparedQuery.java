@@ -2,6 +2,7 @@ package org.nunatak.query;
 
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.LogicalQuery;
@@ -21,10 +22,14 @@ public final class PreparedQuery {
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
-  PreparedQuery(QueryAlgebra algebra, Statistics statistics, long heapByteLimit) {
+  PreparedQuery(
+      QueryAlgebra algebra,
+      Statistics statistics,
+      LongUnaryOperator rowCountAdjuster,
+      long heapByteLimit) {
     this.algebra = algebra;
     this.query = algebra.translateQuery();
-    this.plans = new PlanCache(query, statistics, heapByteLimit);
+    this.plans = new PlanCache(query, statistics, rowCountAdjuster, heapByteLimit);
     this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
   }
 

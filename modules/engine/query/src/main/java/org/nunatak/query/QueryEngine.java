@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,6 @@ import org.nunatak.runtime.ThreadClass;
  * Every node needs one from its start. Failures are thrown as {@link StoreException}.
  */
 public final class QueryEngine implements AutoCloseable {
-  private static final long SPILL_BYTE_LIMIT = 16L << 30;
 
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
@@ -57,19 +57,23 @@ public final class QueryEngine implements AutoCloseable {
   private final ExecutorService bulkReadExecutor;
   private final SpanOperations spanOperations;
   private final Statistics statistics = new Statistics();
+  private final LongUnaryOperator rowCountAdjuster;
   private final StageCoordinator coordinator;
   private final StageServer stageServer;
   private final TextSearch textSearch;
   private volatile BiFunction<Snapshot, Deadline, QueryTerms> termsFactory;
 
-  /** Creates an engine whose queries each hold at most half of {@code pool}. */
   public QueryEngine(Gateway gateway, MemoryPool pool, Path spillDirectory) {
-    this(
-        gateway,
-        new MemoryLimits(pool, pool.getLimitBytes() / 2, SPILL_BYTE_LIMIT, spillDirectory));
+    this(gateway, MemoryLimits.forPool(pool, spillDirectory), LongUnaryOperator.identity());
   }
 
-  public QueryEngine(Gateway gateway, MemoryLimits memoryLimits) {
+  /**
+   * Creates an engine that plans with the row counts that {@code rowCountAdjuster} makes of its
+   * estimates.
+   */
+  public QueryEngine(
+      Gateway gateway, MemoryLimits memoryLimits, LongUnaryOperator rowCountAdjuster) {
+    this.rowCountAdjuster = rowCountAdjuster;
     int coreCount = Runtime.getRuntime().availableProcessors();
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
@@ -121,6 +125,7 @@ public final class QueryEngine implements AutoCloseable {
     return new PreparedQuery(
         new QueryAlgebra(op, resultVariables, parameters),
         statistics,
+        rowCountAdjuster,
         memoryLimits.heapByteLimit());
   }
 
@@ -167,11 +172,6 @@ public final class QueryEngine implements AutoCloseable {
               messageCount,
               memory.getPeakSpillByteCount());
     }
-  }
-
-  @VisibleForTesting
-  public Statistics getStatistics() {
-    return statistics;
   }
 
   @VisibleForTesting

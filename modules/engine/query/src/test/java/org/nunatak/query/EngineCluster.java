@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
@@ -45,7 +46,8 @@ final class EngineCluster implements AutoCloseable {
       engines.add(
           new QueryEngine(
               cluster.getGateway(index),
-              new MemoryLimits(pool, heapByteLimit, spillByteLimit, directory.resolve("spill"))));
+              new MemoryLimits(pool, heapByteLimit, spillByteLimit, directory.resolve("spill")),
+              LongUnaryOperator.identity()));
     }
     gateway = cluster.getGateway(nodeCount - 1);
     cluster.waitUntilSettled();

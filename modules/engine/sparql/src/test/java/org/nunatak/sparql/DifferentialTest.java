@@ -315,7 +315,7 @@ class DifferentialTest {
         }
       }
     } finally {
-      cluster.setRowCountDistortion(null);
+      cluster.setRowCountDistortion(LongUnaryOperator.identity());
     }
     return difference;
   }

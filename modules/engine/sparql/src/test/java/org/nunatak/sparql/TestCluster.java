@@ -31,6 +31,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileDisk;
@@ -49,6 +50,7 @@ final class TestCluster implements AutoCloseable {
   private final List<QueryEngine> engines = new ArrayList<>();
   private final List<BulkWriters> writers = new ArrayList<>();
   private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile LongUnaryOperator rowCountDistortion = LongUnaryOperator.identity();
 
   TestCluster(Path directory, int nodeCount, ClusterSettings settings, Predicate<URI> hostPolicy) {
     this(directory, nodeCount, settings, hostPolicy, 512 << 20);
@@ -65,7 +67,11 @@ final class TestCluster implements AutoCloseable {
       Gateway gateway = cluster.getGateway(index);
       Path scratch = directory.resolve("scratch-" + index);
       FileDisk disk = new FileDisk(scratch);
-      engines.add(new QueryEngine(gateway, new MemoryPool("queries", queryBytes), scratch));
+      engines.add(
+          new QueryEngine(
+              gateway,
+              MemoryLimits.forPool(new MemoryPool("queries", queryBytes), scratch),
+              rowCount -> rowCountDistortion.applyAsLong(rowCount)));
       writers.add(
           new BulkWriters(
               gateway, disk.openDirectory("loads"), new MemoryPool("loads", 128 << 20)));
@@ -108,11 +114,9 @@ final class TestCluster implements AutoCloseable {
     return engines.stream().map(QueryEngine::getCoordinator).toList();
   }
 
-  /**
-   * Makes all nodes plan with row counts from {@code distortion}, or with the real ones if null.
-   */
+  /** Makes all nodes plan with row counts from {@code distortion}. */
   void setRowCountDistortion(LongUnaryOperator distortion) {
-    engines.forEach(engine -> engine.getStatistics().setRowCountDistortion(distortion));
+    rowCountDistortion = distortion;
   }
 
   /** Runs queries until every node has read copies of statements. */

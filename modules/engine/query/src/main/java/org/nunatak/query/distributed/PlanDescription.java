@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,8 @@ record PlanDescription(
   StagedPlan derivePlan(Deadline deadline) {
     LogicalQuery query = parseAlgebra().translateQuery();
     Plan plan =
-        new PlanCache(query, new Statistics(), inputs.heapByteLimit()).replayPlan(inputs, deadline);
+        new PlanCache(query, new Statistics(), LongUnaryOperator.identity(), inputs.heapByteLimit())
+            .replayPlan(inputs, deadline);
     List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
     if (computeFingerprint(query, fragments) != fingerprint) {
       throw new StoreException(

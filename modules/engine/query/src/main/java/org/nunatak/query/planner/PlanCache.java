@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class PlanCache {
 
   private final LogicalQuery query;
   private final Statistics statistics;
+  private final LongUnaryOperator rowCountAdjuster;
   private final long heapByteLimit;
   private final List<Pattern.Quad> quads = new ArrayList<>();
 
@@ -72,7 +74,13 @@ public final class PlanCache {
   private final Map<LongArrayList, Entry> entries = new ConcurrentHashMap<>();
   private volatile @Nullable FixedEstimates fixedEstimates;
 
-  public PlanCache(LogicalQuery query, Statistics statistics, long heapByteLimit) {
+  /** The estimated row count of each pattern passes through {@code rowCountAdjuster}. */
+  public PlanCache(
+      LogicalQuery query,
+      Statistics statistics,
+      LongUnaryOperator rowCountAdjuster,
+      long heapByteLimit) {
+    this.rowCountAdjuster = rowCountAdjuster;
     this.heapByteLimit = heapByteLimit;
     this.query = query;
     this.statistics = statistics;
@@ -182,7 +190,8 @@ public final class PlanCache {
               || !bindings.textCandidates().isEmpty())) {
         estimates[i] = restrictEstimate(bindings, quad, parameterMasks[i], estimates[i]);
       }
-      estimates[i] = statistics.distortEstimate(estimates[i]);
+      estimates[i] =
+          estimates[i].withRowCount(rowCountAdjuster.applyAsLong(estimates[i].rowCount()));
     }
     return estimates;
   }

@@ -7,4 +7,10 @@ package org.nunatak.query.planner;
  *     place of parameters, so that the plan suits other values too, unless they are hubs
  * @param isRestricted whether {@code rowCount} accounts for the pattern's restrictions
  */
-record QuadEstimate(long rowCount, TriplePattern sampledPattern, boolean isRestricted) {}
+record QuadEstimate(long rowCount, TriplePattern sampledPattern, boolean isRestricted) {
+  QuadEstimate withRowCount(long newRowCount) {
+    return newRowCount == rowCount
+        ? this
+        : new QuadEstimate(newRowCount, sampledPattern, isRestricted);
+  }
+}

@@ -3,15 +3,12 @@ package org.nunatak.query.planner;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
-import com.google.common.annotations.VisibleForTesting;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Caches;
@@ -49,24 +46,6 @@ public final class Statistics {
   private final Cache<Column, long[]> samples = createCache(4096);
   private final Cache<JoinKey, Double> selectivities = createCache(32_768);
   private final Cache<Column, Double> distinctCounts = createCache(8192);
-
-  private volatile @Nullable LongUnaryOperator rowCountDistortion;
-
-  /** Passes each pattern's row count through {@code distortion}, so that other plans are chosen. */
-  @VisibleForTesting
-  public void setRowCountDistortion(@Nullable LongUnaryOperator distortion) {
-    rowCountDistortion = distortion;
-  }
-
-  QuadEstimate distortEstimate(QuadEstimate estimate) {
-    LongUnaryOperator distortion = rowCountDistortion;
-    return distortion == null
-        ? estimate
-        : new QuadEstimate(
-            distortion.applyAsLong(estimate.rowCount()),
-            estimate.sampledPattern(),
-            estimate.isRestricted());
-  }
 
   /** Returns a recent estimate of the statements that match {@code pattern}. */
   long getRowCount(StatementSource source, TriplePattern pattern) {
