@@ -112,6 +112,22 @@ final class BoundQuad {
         : path;
   }
 
+  /**
+   * Returns whether the constants of the triple precede its variables in the prefix of {@code
+   * path}.
+   */
+  boolean isContiguous(AccessPath path) {
+    boolean hasVariable = false;
+    for (int column = 0; column < path.prefixLength(); column++) {
+      int position = path.order().getQuadColumn(column);
+      if (hasVariable && position != Quad.GRAPH && isConstant(position)) {
+        return false;
+      }
+      hasVariable |= isBoundVariable(position);
+    }
+    return true;
+  }
+
   /** Returns the slots of the variables in the prefix of {@code path}, in key order. */
   int[] getKeySlots(AccessPath path) {
     int[] slots = new int[path.prefixLength()];

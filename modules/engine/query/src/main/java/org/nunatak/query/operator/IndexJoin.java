@@ -28,6 +28,9 @@ final class IndexJoin {
 
   private static final int SORTED_ROWS_PER_SEEK = 8;
 
+  /** For a merge that also reads the statements between those of its pattern. */
+  private static final int MERGED_KEYS_PER_SEEK = 3;
+
   private final PipelineDriver driver;
   private final BoundQuad quad;
   private final AccessPath path;
@@ -125,11 +128,17 @@ final class IndexJoin {
         && !quad.isUnsatisfiable();
   }
 
-  /** Returns the seeks for the input. Sorted input that merges reads the pattern once at most. */
+  /**
+   * Returns the seeks for the input. Sorted input that merges reads a contiguous pattern once at
+   * most.
+   */
   long estimateSeekCount(Batch input) {
 
     if (Batch.isAllRows(prefixBuilder.getGroups().getSortedRows())) {
-      return reader.canMerge(prefixes) ? 0 : prefixes.count();
+      if (!reader.canMerge(prefixes)) {
+        return prefixes.count();
+      }
+      return quad.isContiguous(path) ? 0 : prefixes.count() / MERGED_KEYS_PER_SEEK;
     }
     return (long) prefixes.count() + input.getRowCount() / SORTED_ROWS_PER_SEEK;
   }

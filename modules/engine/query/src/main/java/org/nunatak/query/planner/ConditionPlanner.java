@@ -1,5 +1,6 @@
 package org.nunatak.query.planner;
 
+import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.nunatak.query.algebra.Condition;
@@ -86,6 +87,8 @@ final class ConditionPlanner {
     }
     return switch (condition.formula().source()) {
       case E_NotEquals _, E_NotOneOf _ -> INEQUALITY_SELECTIVITY;
+      case E_LogicalNot _ when condition.formula().rowCost() >= Costs.TEXT_FORMULA ->
+          INEQUALITY_SELECTIVITY;
 
       default -> DEFAULT_SELECTIVITY;
     };
