@@ -1,5 +1,7 @@
 package org.nunatak.query.table;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * of rows that table is frozen and read without a lock, and further rows go to hash partitions.
  */
 public final class DistinctRows implements AutoCloseable {
-  private static final int FREEZE_INPUT_ROW_COUNT = 16_384;
+  private static final int FREEZE_INPUT_ROW_COUNT = 2048;
 
   /** {@code holdsAllRows} means that the rows of the initial table were moved to the partitions. */
-  private record Partitions(RowTable[] tables, ReentrantLock[] locks, boolean holdsAllRows) {}
+  private record Partitions(
+      RowTable[] tables, ReentrantLock[] locks, PartitionBuffers buffers, boolean holdsAllRows) {}
 
   private final QueryMemory memory;
   private final int width;
@@ -40,19 +43,88 @@ public final class DistinctRows implements AutoCloseable {
     }
   }
 
+  /** Receives {@code rows[0..count)} of {@code columns}, which are new. */
+  @FunctionalInterface
+  public interface NewRowConsumer {
+    void acceptRows(long[][] columns, int[] rows, int count);
+  }
+
+  /**
+   * Adds rows on one thread at a time. It is faster than {@link DistinctRows#addRows}, with which
+   * it cannot share a set, but a row may reach any writer's consumer, as late as its partition's
+   * flush.
+   */
+  public final class BufferedWriter {
+    private final NewRowConsumer consumer;
+    private final Selector selector = new Selector();
+    private final Selector flushSelector = new Selector();
+    private PartitionBuffers.@Nullable Writer writer;
+
+    private BufferedWriter(NewRowConsumer consumer) {
+      this.consumer = consumer;
+    }
+
+    public void addRows(long[][] columns, int count) {
+      Partitions current = addUnlessPartitioned(columns, count, selector);
+      if (current == null) {
+        consumer.acceptRows(columns, selector.selectedRows, selector.selectedCount);
+      } else {
+        int missCount = selectMisses(current, columns, count, selector);
+        getWriter(current).addRows(columns, selector.hashes, selector.selectedRows, missCount);
+      }
+    }
+
+    /** Flushes a partition of a partitioned set, after all writers have added their rows. */
+    public void flushPartition(int partition) {
+      getWriter(requireNonNull(partitions)).flushPartition(partition);
+    }
+
+    private PartitionBuffers.Writer getWriter(Partitions target) {
+      if (writer == null) {
+        writer =
+            target
+                .buffers()
+                .createWriter((partition, columns, count) ->
+                    insertRows(target.tables()[partition], columns, count));
+      }
+      return writer;
+    }
+
+    private void insertRows(RowTable table, long[][] columns, int count) {
+      flushSelector.hashes = RowTable.hashRows(columns, count, flushSelector.hashes);
+      int[] rows = Buffers.ensureLength(flushSelector.indexes, count);
+      flushSelector.indexes = rows;
+      int firstNewIndex = table.getRowCount();
+      table.insertRows(columns, flushSelector.hashes, Batch.ALL_ROWS, 0, count, rows);
+      consumer.acceptRows(columns, rows, RowTable.selectNewRows(rows, count, firstNewIndex, rows));
+    }
+  }
+
+  public BufferedWriter createBufferedWriter(NewRowConsumer consumer) {
+    return new BufferedWriter(consumer);
+  }
+
+  public boolean isPartitioned() {
+    return partitions != null;
+  }
+
   /** Adds the first {@code count} rows of {@code columns} and returns how many were new. */
   public int addRows(long[][] columns, int count, Selector selector) {
-    selector.hashes = RowTable.hashRows(columns, count, selector.hashes);
-    selector.selectedRows = Buffers.ensureLength(selector.selectedRows, count);
-    selector.selectedCount = 0;
-    Partitions current = partitions;
-    if (current == null) {
-      current = addToInitialTable(columns, count, selector);
-    }
+    Partitions current = addUnlessPartitioned(columns, count, selector);
     if (current != null) {
       addToPartitions(current, columns, count, selector);
     }
     return selector.selectedCount;
+  }
+
+  /** Hashes the rows, and adds them and returns null unless the initial table is frozen. */
+  private @Nullable Partitions addUnlessPartitioned(
+      long[][] columns, int count, Selector selector) {
+    selector.hashes = RowTable.hashRows(columns, count, selector.hashes);
+    selector.selectedRows = Buffers.ensureLength(selector.selectedRows, count);
+    selector.selectedCount = 0;
+    Partitions current = partitions;
+    return current != null ? current : addToInitialTable(columns, count, selector);
   }
 
   /** Adds the rows and returns null, or returns the partitions if the table is frozen. */
@@ -66,7 +138,12 @@ public final class DistinctRows implements AutoCloseable {
       if (movesRows) {
         moveInitialRows(tables);
       }
-      partitions = new Partitions(tables, HashPartitioner.createLocks(), movesRows);
+      partitions =
+          new Partitions(
+              tables,
+              HashPartitioner.createLocks(),
+              new PartitionBuffers(memory, width),
+              movesRows);
     }
     if (partitions != null) {
       return partitions;
@@ -93,7 +170,8 @@ public final class DistinctRows implements AutoCloseable {
     }
   }
 
-  private void addToPartitions(Partitions target, long[][] columns, int count, Selector selector) {
+  /** Selects the rows that the initial table lacks, and returns their number. */
+  private int selectMisses(Partitions target, long[][] columns, int count, Selector selector) {
     long[] hashes = selector.hashes;
     int[] selected = selector.selectedRows;
     int missCount = 0;
@@ -103,6 +181,13 @@ public final class DistinctRows implements AutoCloseable {
         selected[missCount++] = row;
       }
     }
+    return missCount;
+  }
+
+  private void addToPartitions(Partitions target, long[][] columns, int count, Selector selector) {
+    long[] hashes = selector.hashes;
+    int[] selected = selector.selectedRows;
+    int missCount = selectMisses(target, columns, count, selector);
     if (selector.partitioner == null) {
       selector.partitioner = new HashPartitioner();
     }
@@ -137,6 +222,7 @@ public final class DistinctRows implements AutoCloseable {
     initialTable.close();
     Partitions current = partitions;
     if (current != null) {
+      current.buffers().close();
       for (RowTable table : current.tables()) {
         table.close();
       }

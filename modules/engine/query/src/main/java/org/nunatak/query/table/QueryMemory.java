@@ -78,6 +78,10 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     }
   }
 
+  public long getHeapByteLimit() {
+    return limits.heapByteLimit();
+  }
+
   public synchronized long getPeakSpillByteCount() {
     return peakSpillByteCount;
   }
@@ -89,6 +93,11 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     }
     heapByteCount += byteCount;
     return true;
+  }
+
+  /** Reserves heap that only saves time, while the query holds under a quarter of its limit. */
+  synchronized boolean tryReserveOptionalBytes(long byteCount) {
+    return heapByteCount + byteCount <= limits.heapByteLimit() / 4 && tryReserveBytes(byteCount);
   }
 
   /** Returns {@code prefix} extended to {@code length}, or null if it must spill. */

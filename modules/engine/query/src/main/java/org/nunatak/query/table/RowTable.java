@@ -32,12 +32,17 @@ public final class RowTable implements AutoCloseable {
     Arrays.fill(hashes, 0, count, 0);
     for (long[] column : columns) {
       for (int row = 0; row < count; row++) {
-        long hash = (hashes[row] ^ column[row]) * MULTIPLIER;
-        hash = (hash ^ (hash >>> 32)) * MULTIPLIER;
-        hashes[row] = hash ^ (hash >>> 32);
+        hashes[row] = mixHash(hashes[row], column[row]);
       }
     }
     return hashes;
+  }
+
+  /** Returns the hash of {@code value} after columns whose hash is {@code previousHash}. */
+  public static long mixHash(long previousHash, long value) {
+    long hash = (previousHash ^ value) * MULTIPLIER;
+    hash = (hash ^ (hash >>> 32)) * MULTIPLIER;
+    return hash ^ (hash >>> 32);
   }
 
   public RowStore getRows() {
@@ -101,6 +106,22 @@ public final class RowTable implements AutoCloseable {
         indexes[row] = insertRow(columns, row, hashes[row]);
       }
     }
+  }
+
+  /**
+   * Stores the rows that {@link #insertRows} has added in {@code newRows}, which may be {@code
+   * indexes}, and returns their number.
+   *
+   * @param firstNewIndex the table's row count before the insertion
+   */
+  public static int selectNewRows(int[] indexes, int count, int firstNewIndex, int[] newRows) {
+    int newCount = 0;
+    for (int row = 0; row < count; row++) {
+      int isNew = indexes[row] == firstNewIndex + newCount ? 1 : 0;
+      newRows[newCount] = row;
+      newCount += isNew;
+    }
+    return newCount;
   }
 
   /** Inserts a row of {@code columns} and returns whether it is new. */

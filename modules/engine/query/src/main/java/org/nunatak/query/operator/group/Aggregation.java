@@ -1,32 +1,36 @@
 package org.nunatak.query.operator.group;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.operator.ResultEmitter;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.DistinctRows;
 import org.nunatak.query.table.HashPartitioner;
+import org.nunatak.query.table.PartitionBuffers;
 import org.nunatak.query.table.RowTable;
 
 /**
  * The shared state of one grouping. The first groups are numbered in one table, and each thread
  * aggregates them privately. Once that table is full, further groups go to hash partitions, which
- * all threads update under locks, so that many groups need no merge at the end.
+ * all threads share, so that many groups need no merge at the end.
  */
 final class Aggregation implements AutoCloseable {
   static final int MAX_COMMON_GROUP_COUNT = 2048;
 
-  record Partitions(RowTable[] tables, GroupStates[] states, ReentrantLock[] locks) {}
+  record Partitions(RowTable[] tables, GroupStates[] states, PartitionBuffers buffers) {}
 
   final Execution execution;
   final int[] keySlots;
@@ -39,6 +43,9 @@ final class Aggregation implements AutoCloseable {
   /** Guarded by this object until {@link #partitions} is set, and read-only after that. */
   final RowTable commonGroups;
 
+  /** Whether all calls are counts, so that a row can be added to one of them alone. */
+  final boolean hasOnlyCounts;
+
   private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
   private volatile @Nullable Partitions partitions;
 
@@ -48,6 +55,7 @@ final class Aggregation implements AutoCloseable {
     this.execution = execution;
     this.keySlots = keySlots;
     this.calls = calls;
+    this.hasOnlyCounts = Iterables.all(calls, call -> call.function() == null);
     this.commonGroups = new RowTable(execution.getMemory(), keySlots.length);
     this.seenArguments = new DistinctRows[calls.size()];
     for (int i = 0; i < seenArguments.length; i++) {
@@ -59,9 +67,18 @@ final class Aggregation implements AutoCloseable {
   }
 
   /** Returns the terminal of one thread. */
-  synchronized Operator createAggregator(Worker worker) {
+  synchronized ThreadAggregator createAggregator(Worker worker) {
     aggregators.add(new ThreadAggregator(this, worker));
     return aggregators.getLast();
+  }
+
+  /**
+   * Returns the columns of an input row: the keys, each call's argument and, if needed, each call's
+   * flag.
+   */
+  int getInputWidth() {
+    boolean hasFlags = !hasOnlyCounts && Iterables.any(calls, Pattern.AggregateCall::isDistinct);
+    return keySlots.length + (hasFlags ? 2 : 1) * calls.size();
   }
 
   @Nullable Partitions findPartitions() {
@@ -79,7 +96,9 @@ final class Aggregation implements AutoCloseable {
       GroupStates[] states = new GroupStates[tables.length];
       Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));
       Arrays.setAll(states, _ -> new GroupStates(execution, calls, true));
-      partitions = new Partitions(tables, states, HashPartitioner.createLocks());
+      partitions =
+          new Partitions(
+              tables, states, new PartitionBuffers(execution.getMemory(), getInputWidth()));
     }
     boolean isFull = partitions != null;
     if (!isFull) {
@@ -94,7 +113,35 @@ final class Aggregation implements AutoCloseable {
     }
   }
 
+  /**
+   * Applies {@code action} to each partition number, with an aggregator that no other thread is
+   * using.
+   */
+  private void flushPartitions(Worker worker, ObjIntConsumer<ThreadAggregator> action) {
+    Queue<ThreadAggregator> idleAggregators = new ConcurrentLinkedQueue<>(aggregators);
+    PipelineRun.runTasks(
+        worker,
+        HashPartitioner.PARTITION_COUNT,
+        (partition, helper) -> {
+          ThreadAggregator aggregator =
+              Objects.requireNonNullElseGet(idleAggregators.poll(), () -> createAggregator(helper));
+          action.accept(aggregator, partition);
+          idleAggregators.add(aggregator);
+        });
+  }
+
   boolean emitGroups(Worker worker, ResultEmitter emitter, IntPredicate needsStoreIds) {
+    for (int index = 0; index < seenArguments.length && hasOnlyCounts; index++) {
+      int call = index;
+      DistinctRows seen = seenArguments[call];
+      if (seen != null && seen.isPartitioned()) {
+        flushPartitions(
+            worker, (aggregator, partition) -> aggregator.flushArguments(call, partition));
+      }
+    }
+    if (partitions != null) {
+      flushPartitions(worker, ThreadAggregator::flushGroups);
+    }
     GroupStates commonStates = aggregators.getFirst().getStates();
     // The partial result of no rows would be unbound, which stands for an error.
     if (phase == GroupPhase.PARTIAL && aggregators.stream().noneMatch(ThreadAggregator::hasRows)) {
@@ -188,7 +235,7 @@ final class Aggregation implements AutoCloseable {
   @Override
   public void close() {
     commonGroups.close();
-    aggregators.forEach(aggregator -> aggregator.getStates().close());
+    aggregators.forEach(ThreadAggregator::close);
     for (DistinctRows rows : seenArguments) {
       if (rows != null) {
         rows.close();

@@ -12,34 +12,43 @@ import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.DistinctRows;
-import org.nunatak.query.table.HashPartitioner;
+import org.nunatak.query.table.PartitionBuffers;
 import org.nunatak.query.table.RowTable;
 
 /** Adds one thread's rows to an {@link Aggregation}. */
-final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisitor {
+final class ThreadAggregator implements Operator {
   /** Up to this many rows take the shared table's lock, which costs less than a private cache. */
-  private static final int UNCACHED_ROW_COUNT = 8192;
+  private static final int UNCACHED_ROW_COUNT = 512;
+
+  private static final long[] ZERO_COLUMN = new long[Batch.MAX_ROW_COUNT];
 
   private final Aggregation shared;
   private final Worker worker;
   private final GroupStates states;
-  private final long[][] keys;
+  private final int keyCount;
+  private final int callCount;
 
-  /** For each call, the argument column, and the rows to skip, which are null if there are none. */
-  private final long[][] arguments;
+  /**
+   * The rows being added; see {@link Aggregation#getInputWidth}. A call skips the rows whose flag
+   * is 0.
+   */
+  private final long[][] input;
 
-  private final boolean[] @Nullable [] skippedRows;
-  private final long[] @Nullable [] increments;
+  /** The buffer of each computed column of {@link #input}. */
+  private final long[] @Nullable [] computedColumns;
 
-  /** The common groups that this thread has seen, with their numbers in the shared table. */
+  private final DistinctRows.@Nullable BufferedWriter[] argumentWriters;
+  private PartitionBuffers.@Nullable Writer groupWriter;
+
+  /** The groups that this thread has seen, with their numbers in the shared table. */
   private @Nullable RowTable cachedGroups;
 
   private final IntArrayList cachedGroupNumbers = new IntArrayList();
   private final DistinctRows.Selector selector = new DistinctRows.Selector();
-  private @Nullable HashPartitioner partitioner;
   private long inputRowCount;
   private long[] hashes = Buffers.NO_LONGS;
   private int[] groups = Buffers.NO_INTS;
+  private int[] cacheIndexes = Buffers.NO_INTS;
   private int[] missedRows = Buffers.NO_INTS;
   private int[] commonRows = Buffers.NO_INTS;
   private int[] selectedGroups = Buffers.NO_INTS;
@@ -49,10 +58,20 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     this.shared = shared;
     this.worker = worker;
     this.states = new GroupStates(shared.execution, shared.calls, false);
-    this.keys = new long[shared.keySlots.length][];
-    this.arguments = new long[shared.calls.size()][];
-    this.increments = new long[shared.calls.size()][];
-    this.skippedRows = new boolean[shared.calls.size()][];
+    this.keyCount = shared.keySlots.length;
+    this.callCount = shared.calls.size();
+    this.input = new long[shared.getInputWidth()][];
+    this.computedColumns = new long[input.length][];
+    this.argumentWriters = new DistinctRows.BufferedWriter[callCount];
+    for (int index = 0; index < callCount && shared.hasOnlyCounts; index++) {
+      int call = index;
+      DistinctRows seen = shared.seenArguments[call];
+      if (seen != null) {
+        argumentWriters[call] =
+            seen.createBufferedWriter(
+                (columns, rows, count) -> countNewArguments(call, columns, rows, count));
+      }
+    }
   }
 
   boolean hasRows() {
@@ -67,22 +86,118 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
   public boolean pushBatch(Batch batch) {
     int rowCount = batch.getRowCount();
     worker.addWork(rowCount);
+    int bufferedCallCount = 0;
+    for (int call = 0; call < callCount; call++) {
+      DistinctRows.BufferedWriter writer = argumentWriters[call];
+      if (writer != null) {
+        writer.addRows(getDistinctColumns(batch, call), rowCount);
+        bufferedCallCount++;
+      }
+    }
+    if (bufferedCallCount == 0 || bufferedCallCount < callCount) {
+      batch.getColumns(shared.keySlots, input);
+      for (int call = 0; call < callCount; call++) {
+        prepareArguments(batch, call);
+      }
+      addInput(rowCount);
+    }
+    return true;
+  }
+
+  /** Counts the buffered arguments of a DISTINCT count in one partition. */
+  void flushArguments(int call, int partition) {
+    requireNonNull(argumentWriters[call]).flushPartition(partition);
+  }
+
+  /** Adds the buffered rows of one partition to its groups. */
+  void flushGroups(int partition) {
+    getGroupWriter().flushPartition(partition);
+  }
+
+  private long[][] getDistinctColumns(Batch batch, int call) {
+    int[] slots = Ints.concat(shared.keySlots, shared.calls.get(call).argumentSlots());
+    return batch.getColumns(slots, new long[slots.length][]);
+  }
+
+  private void prepareArguments(Batch batch, int call) {
+    Pattern.AggregateCall aggregate = shared.calls.get(call);
+    int rowCount = batch.getRowCount();
+    int column = keyCount + call;
+    input[column] =
+        aggregate.countsRows() ? Batch.ROW_NUMBERS : batch.getColumn(aggregate.argumentSlots()[0]);
+    if (argumentWriters[call] != null) {
+      input[column] = ZERO_COLUMN;
+    } else if (aggregate.function() == null && shared.phase != GroupPhase.MERGE) {
+      convertToIncrements(
+          column, aggregate.isDistinct() ? null : batch.findColumn(Batch.WEIGHT_SLOT), rowCount);
+    }
+    if (column + callCount < input.length) {
+      input[column + callCount] = computeFlags(batch, call);
+    }
+  }
+
+  /** Returns a column that is 0 in the rows whose argument a DISTINCT call has seen before. */
+  private long[] computeFlags(Batch batch, int call) {
+    DistinctRows seen = shared.seenArguments[call];
+    if (seen == null) {
+      return Batch.ROW_NUMBERS;
+    }
+    long[] flags = new long[batch.getRowCount()];
+    int newCount = seen.addRows(getDistinctColumns(batch, call), flags.length, selector);
+    for (int i = 0; i < newCount; i++) {
+      flags[selector.getSelectedRows()[i]] = 1;
+    }
+    return flags;
+  }
+
+  /** Adds {@code rows[0..count)} of the keys and arguments {@code columns} to one count alone. */
+  private void countNewArguments(int call, long[][] columns, int[] rows, int count) {
+    if (count == 0) {
+      return;
+    }
+    Arrays.fill(input, ZERO_COLUMN);
+    for (int key = 0; key < keyCount; key++) {
+      Buffers.gatherValues(columns[key], rows, count, reserveColumn(key, count), 0);
+    }
+    if (shared.calls.get(call).countsRows()) {
+      input[keyCount + call] = Batch.ROW_NUMBERS;
+    } else {
+      Buffers.gatherValues(
+          columns[keyCount], rows, count, reserveColumn(keyCount + call, count), 0);
+    }
+    convertToIncrements(keyCount + call, null, count);
+    addInput(count);
+  }
+
+  /** Replaces each argument of a count by its row's weight if it is bound, and by 0 otherwise. */
+  private void convertToIncrements(int column, long @Nullable [] weights, int rowCount) {
+    long[] ids = input[column];
+    long[] increments = reserveColumn(column, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      increments[row] = -ids[row] >>> 63;
+    }
+    for (int row = 0; weights != null && row < rowCount; row++) {
+      increments[row] *= Math.max(1, weights[row]);
+    }
+  }
+
+  private long[] reserveColumn(int column, int rowCount) {
+    input[column] = Buffers.ensureLength(computedColumns[column], rowCount);
+    computedColumns[column] = input[column];
+    return input[column];
+  }
+
+  private void addInput(int rowCount) {
     inputRowCount += rowCount;
-    for (int call = 0; call < arguments.length; call++) {
-      prepareArguments(batch, call);
-    }
-    if (keys.length == 0) {
+    if (keyCount == 0) {
       groups = Batch.FIRST_ROW;
-      addRows(states, 1, Batch.ALL_ROWS, 0, rowCount);
-      return true;
+      addRows(states, 1, input, Batch.ALL_ROWS, rowCount);
+      return;
     }
-    hashes = RowTable.hashRows(batch.getColumns(shared.keySlots, keys), rowCount, hashes);
-    groups = Buffers.ensureLength(groups, rowCount);
-    findCommonGroups(rowCount);
-    Aggregation.Partitions partitions = shared.findPartitions();
-    if (partitions == null) {
-      addRows(states, getGroupLimit(Batch.ALL_ROWS, rowCount), Batch.ALL_ROWS, 0, rowCount);
-      return true;
+    findCommonGroups(hashKeys(input, rowCount), rowCount);
+    if (shared.findPartitions() == null) {
+      addRows(states, getGroupLimit(Batch.ALL_ROWS, rowCount), input, Batch.ALL_ROWS, rowCount);
+      return;
     }
     commonRows = Buffers.ensureLength(commonRows, rowCount);
     missedRows = Buffers.ensureLength(missedRows, rowCount);
@@ -95,18 +210,38 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
         commonRows[commonCount++] = row;
       }
     }
-    addRows(states, getGroupLimit(commonRows, commonCount), commonRows, 0, commonCount);
-    partitioner = partitioner == null ? new HashPartitioner() : partitioner;
-    partitioner.visitPartitions(hashes, missedRows, missCount, partitions.locks(), this);
-    return true;
+    addRows(states, getGroupLimit(commonRows, commonCount), input, commonRows, commonCount);
+    // The writer has partitioned the rows before a flush overwrites their hashes.
+    getGroupWriter().addRows(input, hashes, missedRows, missCount);
   }
 
-  @Override
-  public void visitRows(int partition, int[] rows, int start, int end) {
-    Aggregation.Partitions partitions = requireNonNull(shared.findPartitions());
-    RowTable table = partitions.tables()[partition];
-    table.insertRows(keys, hashes, rows, start, end, groups);
-    addRows(partitions.states()[partition], table.getRowCount(), rows, start, end);
+  /** Computes {@link #hashes}, makes room in {@link #groups}, and returns the key columns. */
+  private long[][] hashKeys(long[][] columns, int rowCount) {
+    long[][] keys = Arrays.copyOf(columns, keyCount);
+    hashes = RowTable.hashRows(keys, rowCount, hashes);
+    groups = Buffers.ensureLength(groups, rowCount);
+    return keys;
+  }
+
+  private PartitionBuffers.Writer getGroupWriter() {
+    if (groupWriter == null) {
+      Aggregation.Partitions partitions = requireNonNull(shared.findPartitions());
+      groupWriter =
+          partitions
+              .buffers()
+              .createWriter((partition, columns, count) -> {
+                RowTable table = partitions.tables()[partition];
+                long[][] keys = hashKeys(columns, count);
+                table.insertRows(keys, hashes, Batch.ALL_ROWS, 0, count, groups);
+                addRows(
+                    partitions.states()[partition],
+                    table.getRowCount(),
+                    columns,
+                    Batch.ALL_ROWS,
+                    count);
+              });
+    }
+    return groupWriter;
   }
 
   private int getGroupLimit(int[] rows, int count) {
@@ -117,8 +252,7 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     return maxGroup + 1;
   }
 
-  private void findCommonGroups(int rowCount) {
-
+  private void findCommonGroups(long[][] keys, int rowCount) {
     if (shared.findPartitions() != null) {
       for (int row = 0; row < rowCount; row++) {
         groups[row] = shared.commonGroups.findRow(keys, row, hashes[row]);
@@ -126,94 +260,72 @@ final class ThreadAggregator implements Operator, HashPartitioner.PartitionVisit
     } else if (inputRowCount <= UNCACHED_ROW_COUNT) {
       shared.assignCommonGroups(keys, hashes, Batch.ALL_ROWS, rowCount, groups);
     } else {
-      findCachedGroups(rowCount);
+      findCachedGroups(keys, rowCount);
     }
   }
 
-  private void findCachedGroups(int rowCount) {
+  /** Takes the shared table's lock for only one row of each group that is new to this thread. */
+  private void findCachedGroups(long[][] keys, int rowCount) {
     if (cachedGroups == null) {
-      cachedGroups = new RowTable(shared.execution.getMemory(), keys.length);
+      cachedGroups = new RowTable(shared.execution.getMemory(), keyCount);
     }
+    cacheIndexes = Buffers.ensureLength(cacheIndexes, rowCount);
     missedRows = Buffers.ensureLength(missedRows, rowCount);
-    int missCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int index = cachedGroups.findRow(keys, row, hashes[row]);
-      if (index == RowTable.ABSENT) {
-        missedRows[missCount++] = row;
-      } else {
-        groups[row] = cachedGroupNumbers.getInt(index);
-      }
+    // Parts keep the table, which reserves room for all rows of a call, within the first cache
+    // level.
+    for (int start = 0; start < rowCount; start += UNCACHED_ROW_COUNT) {
+      cachedGroups.insertRows(
+          keys,
+          hashes,
+          Batch.ALL_ROWS,
+          start,
+          Math.min(rowCount, start + UNCACHED_ROW_COUNT),
+          cacheIndexes);
     }
-    if (missCount == 0) {
-      return;
+    int missCount =
+        RowTable.selectNewRows(cacheIndexes, rowCount, cachedGroupNumbers.size(), missedRows);
+    if (missCount > 0) {
+      shared.assignCommonGroups(keys, hashes, missedRows, missCount, groups);
     }
-    shared.assignCommonGroups(keys, hashes, missedRows, missCount, groups);
     for (int i = 0; i < missCount; i++) {
-      int row = missedRows[i];
-      cachedGroups.reserveRows(1);
-      if (groups[row] != RowTable.ABSENT && cachedGroups.addRow(keys, row, hashes[row])) {
-        cachedGroupNumbers.add(groups[row]);
-      }
+      cachedGroupNumbers.add(groups[missedRows[i]]);
     }
-  }
-
-  private void prepareArguments(Batch batch, int call) {
-    Pattern.AggregateCall aggregate = shared.calls.get(call);
-    arguments[call] =
-        aggregate.countsRows() ? Batch.ROW_NUMBERS : batch.getColumn(aggregate.argumentSlots()[0]);
-    if (aggregate.function() == null && shared.phase != GroupPhase.MERGE) {
-      long[] weights = aggregate.isDistinct() ? null : batch.findColumn(Batch.WEIGHT_SLOT);
-      arguments[call] = computeIncrements(call, weights, batch.getRowCount());
-    }
-    DistinctRows seen = shared.seenArguments[call];
-    if (seen != null) {
-      int[] slots = Ints.concat(shared.keySlots, aggregate.argumentSlots());
-      int newCount =
-          seen.addRows(
-              batch.getColumns(slots, new long[slots.length][]), batch.getRowCount(), selector);
-      boolean[] isSkipped = new boolean[batch.getRowCount()];
-      Arrays.fill(isSkipped, true);
-      for (int i = 0; i < newCount; i++) {
-        isSkipped[selector.getSelectedRows()[i]] = false;
-      }
-      skippedRows[call] = isSkipped;
+    for (int row = 0; row < rowCount; row++) {
+      groups[row] = cachedGroupNumbers.getInt(cacheIndexes[row]);
     }
   }
 
   /**
-   * Adds {@code rows[start..end)}, whose groups are below {@code groupLimit}, to {@code target}.
+   * Adds {@code rows[0..count)} of {@code columns}, whose groups are below {@code groupLimit}, to
+   * {@code target}.
    */
-  private void addRows(GroupStates target, int groupLimit, int[] rows, int start, int end) {
-    for (int call = 0; call < arguments.length; call++) {
-      boolean[] isSkipped = skippedRows[call];
-      if (isSkipped == null && Batch.isAllRows(rows)) {
-        target.addValues(call, groups, arguments[call], end, groupLimit);
+  private void addRows(
+      GroupStates target, int groupLimit, long[][] columns, int[] rows, int count) {
+    for (int call = 0; call < callCount; call++) {
+      long[] arguments = columns[keyCount + call];
+      boolean hasFlags = !shared.hasOnlyCounts && shared.calls.get(call).isDistinct();
+      if (!hasFlags && Batch.isAllRows(rows)) {
+        target.addValues(call, groups, arguments, count, groupLimit);
         continue;
       }
-      selectedGroups = Buffers.ensureLength(selectedGroups, end - start);
-      selectedValues = Buffers.ensureLength(selectedValues, end - start);
-      int count = 0;
-      for (int i = start; i < end; i++) {
+      long[] flags = hasFlags ? columns[keyCount + callCount + call] : Batch.ROW_NUMBERS;
+      selectedGroups = Buffers.ensureLength(selectedGroups, count);
+      selectedValues = Buffers.ensureLength(selectedValues, count);
+      int selectedCount = 0;
+      for (int i = 0; i < count; i++) {
         int row = rows[i];
-        selectedGroups[count] = groups[row];
-        selectedValues[count] = arguments[call][row];
-        count += isSkipped == null || !isSkipped[row] ? 1 : 0;
+        selectedGroups[selectedCount] = groups[row];
+        selectedValues[selectedCount] = arguments[row];
+        selectedCount += flags[row] != 0 ? 1 : 0;
       }
-      target.addValues(call, selectedGroups, selectedValues, count, groupLimit);
+      target.addValues(call, selectedGroups, selectedValues, selectedCount, groupLimit);
     }
   }
 
-  /** Returns what each row adds to a count: its weight if its argument is bound. */
-  private long[] computeIncrements(int call, long @Nullable [] weights, int rowCount) {
-    long[] ids = arguments[call];
-    long[] result = Buffers.ensureLength(increments[call], rowCount);
-    increments[call] = result;
-    for (int row = 0; row < rowCount; row++) {
-      result[row] = -ids[row] >>> 63;
+  void close() {
+    states.close();
+    if (cachedGroups != null) {
+      cachedGroups.close();
     }
-    for (int row = 0; weights != null && row < rowCount; row++) {
-      result[row] *= Math.max(1, weights[row]);
-    }
-    return result;
   }
 }
