@@ -24,6 +24,7 @@ public final class Execution {
   private final @Nullable Profile profile;
   private final SharedValues sharedValues = new SharedValues();
 
+  private final TaskPool taskPool;
   private PlanPart planPart = PlanPart.WHOLE_PLAN;
   private final AtomicReference<@Nullable Runnable> overrunAction = new AtomicReference<>();
   private long overrunRowCount = Long.MAX_VALUE;
@@ -46,6 +47,7 @@ public final class Execution {
     this.memory = memory;
     this.serviceCaller = serviceCaller;
     this.profile = profile;
+    this.taskPool = new TaskPool(query::getThreadShare, query::hasIdleCores, query::tryStartHelper);
     memory.setDeadline(query.getDeadline());
     bindings.terms().setMemory(memory);
   }
@@ -113,6 +115,10 @@ public final class Execution {
 
   boolean isParallel() {
     return isParallel && !isSingleThreaded;
+  }
+
+  TaskPool getTaskPool() {
+    return taskPool;
   }
 
   RunningQuery getQuery() {

@@ -1,10 +1,8 @@
 package org.nunatak.query.execution;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.Batch;
 
 /**
@@ -23,17 +21,15 @@ public final class PipelineRun {
   private final Function<Worker, Operator> terminalFactory;
   private final int firstBatchRowCount;
   private final SharedValues sharedValues = new SharedValues();
-  private volatile @Nullable TaskQueue tasks;
+  private final TaskScope scope;
   private volatile boolean isStopped;
   private volatile boolean isOrdered;
 
   private PipelineRun(
-      Pipeline pipeline,
-      Execution execution,
-      Function<Worker, Operator> terminalFactory,
-      long rowLimit) {
+      Pipeline pipeline, Worker caller, Function<Worker, Operator> terminalFactory, long rowLimit) {
     this.pipeline = pipeline;
-    this.execution = execution;
+    this.execution = caller.getExecution();
+    this.scope = new TaskScope(caller.getScope(), this::createHelperRunner);
     this.terminalFactory = terminalFactory;
     this.firstBatchRowCount =
         Math.clamp(rowLimit, MIN_FIRST_BATCH_ROW_COUNT, DEFAULT_FIRST_BATCH_ROW_COUNT);
@@ -42,7 +38,7 @@ public final class PipelineRun {
   /**
    * Returns when all threads have finished with the pipeline or a terminal has returned false.
    *
-   * @param terminalFactory is called once on each thread that takes part
+   * @param terminalFactory is called once for each thread that takes part at the same time
    * @param rowLimit the number of rows after which a terminal is expected to return false
    */
   public static void runPipeline(
@@ -51,8 +47,7 @@ public final class PipelineRun {
       Worker worker,
       long rowLimit,
       Function<Worker, Operator> terminalFactory) {
-    new PipelineRun(pipeline, worker.getExecution(), terminalFactory, rowLimit)
-        .runSeed(seed, worker);
+    new PipelineRun(pipeline, worker, terminalFactory, rowLimit).runSeed(seed, worker);
   }
 
   /** Processes the indexes from {@code start} to {@code end}. */
@@ -82,8 +77,7 @@ public final class PipelineRun {
 
   /** Runs {@code task} for each index below {@code count}, on several threads. */
   public static void runTasks(Worker worker, int count, IndexedTask task) {
-    PipelineRun run =
-        new PipelineRun(new Pipeline(List.of()), worker.getExecution(), _ -> _ -> true, 0);
+    PipelineRun run = new PipelineRun(new Pipeline(List.of()), worker, _ -> _ -> true, 0);
     PipelineDriver callerDriver = new PipelineDriver(worker, 0, run);
     for (int next = 0; next < count && !run.isStopped; next++) {
       int index = next;
@@ -109,14 +103,13 @@ public final class PipelineRun {
   }
 
   private void finishTasks(PipelineDriver driver) {
-    TaskQueue queue = tasks;
-    if (queue != null) {
-      queue.drainTasks(task -> runTask(task, driver));
-    }
+    execution.getTaskPool().awaitScope(scope, task -> runTask(task, driver));
     execution.throwIfFailed();
   }
 
   private void runTask(Predicate<PipelineDriver> task, PipelineDriver driver) {
+    Worker worker = driver.getWorker();
+    worker.setScope(scope);
     try {
       if (!isStopped && !task.test(driver)) {
         isStopped = true;
@@ -124,11 +117,12 @@ public final class PipelineRun {
     } catch (RuntimeException | Error e) {
       execution.recordFailure(e);
       isStopped = true;
+    } finally {
+      worker.setScope(scope.getParent());
     }
   }
 
-  /** Returns the task runner of a new helper thread. */
-  private Consumer<Predicate<PipelineDriver>> createHelperRunner() {
+  private TaskScope.Runner createHelperRunner() {
     Worker worker = new Worker(execution);
     PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, this);
     runTask(_ -> driver.createChain(pipeline, terminalFactory.apply(worker)) != null, driver);
@@ -158,17 +152,10 @@ public final class PipelineRun {
   }
 
   int getPendingTaskCount() {
-    TaskQueue queue = tasks;
-    return queue == null ? 0 : queue.getPendingTaskCount();
+    return scope.pendingTaskCount.get();
   }
 
-  /** Queues a task. The first call comes from the calling thread of the run. */
   void submitTask(Predicate<PipelineDriver> task) {
-    TaskQueue queue = tasks;
-    if (queue == null) {
-      queue = new TaskQueue(execution.getQuery(), this::createHelperRunner);
-      tasks = queue;
-    }
-    queue.submitTask(task);
+    execution.getTaskPool().submitTask(scope, task);
   }
 }

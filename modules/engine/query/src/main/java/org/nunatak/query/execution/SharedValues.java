@@ -17,6 +17,13 @@ public final class SharedValues {
     return type.cast(getSupplier(owner, factory).get());
   }
 
+  /** Like {@link #getValue}, but the other callers help with the tasks of {@code factory}. */
+  @SuppressWarnings("unchecked") // Only this method creates the results, all for Object.
+  public <T> T computeValue(Object owner, Class<T> type, Worker worker, Supplier<T> factory) {
+    SharedResult<Object> result = getValue(owner, SharedResult.class, SharedResult::new);
+    return type.cast(result.getValue(worker, factory::get));
+  }
+
   /** Returns whether the value of {@code owner} exists or is being created. */
   public synchronized boolean hasValue(Object owner) {
     return suppliers != null && suppliers.containsKey(owner);

@@ -1,10 +1,13 @@
 package org.nunatak.query.execution;
 
+import org.jspecify.annotations.Nullable;
+
 /** One thread's part in a query. It counts the thread's work and ends its time slices. */
 public final class Worker {
   private static final int SLICE_ROW_COUNT = 16_384;
 
   private final Execution execution;
+  private @Nullable TaskScope scope;
   private long sliceRowCount;
   private long sliceStartNanos = System.nanoTime();
 
@@ -14,6 +17,15 @@ public final class Worker {
 
   public Execution getExecution() {
     return execution;
+  }
+
+  /** Returns the innermost scope that the worker is in. */
+  @Nullable TaskScope getScope() {
+    return scope;
+  }
+
+  void setScope(@Nullable TaskScope newScope) {
+    scope = newScope;
   }
 
   /** Records work equal to scanning {@code rowCount} rows. May yield, or throw at the deadline. */

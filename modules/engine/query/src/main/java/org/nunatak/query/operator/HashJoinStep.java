@@ -21,11 +21,13 @@ import org.nunatak.query.execution.SerialOperator;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.SlotSet;
 
 /** Joins rows with the output of an independent pipeline, which runs once per query. */
 public final class HashJoinStep extends Step {
   private static final int MAX_PREALLOCATED_ROW_COUNT = 1 << 24;
+  private static final int UNCERTAIN_ESTIMATE_DIVISOR = 32;
 
   /** What the table of a plain scan holds, with each variable replaced by its first position. */
   private record ScanTable(
@@ -141,7 +143,8 @@ public final class HashJoinStep extends Step {
     return driver
         .getExecution()
         .getSharedValues()
-        .getValue(getTableOwner(driver), JoinTable.class, () -> buildTable(driver));
+        .computeValue(
+            getTableOwner(driver), JoinTable.class, driver.getWorker(), () -> buildTable(driver));
   }
 
   /** Returns whether this or another step has begun to build the table. */
@@ -173,9 +176,10 @@ public final class HashJoinStep extends Step {
     Execution execution = driver.getExecution();
     return execution
         .getSharedValues()
-        .getValue(
+        .computeValue(
             this,
             IntervalTable.class,
+            driver.getWorker(),
             () -> {
               IntervalTable table =
                   new IntervalTable(
@@ -207,19 +211,29 @@ public final class HashJoinStep extends Step {
     return 0;
   }
 
-  /** Only the estimate of a plain scan is reliable enough to allocate for. */
-  private int getExpectedRowCount() {
+  /** Only the estimate of a plain scan is reliable enough to allocate much for. */
+  private int getExpectedRowCount(QueryMemory memory) {
     List<Step> steps = pipeline.steps();
-    return steps.size() == 1 && steps.getFirst() instanceof LookupStep scan
-        ? (int) Math.min(MAX_PREALLOCATED_ROW_COUNT, scan.getEstimatedRowCount() * 1.05)
-        : 0;
+    long rowLimit =
+        steps.size() == 1 && steps.getFirst() instanceof LookupStep
+            ? MAX_PREALLOCATED_ROW_COUNT
+            : Math.min(
+                    MAX_PREALLOCATED_ROW_COUNT,
+                    memory.getHeapByteLimit() / Long.BYTES / (tableSlots.length + 1))
+                / UNCERTAIN_ESTIMATE_DIVISOR;
+    return steps.isEmpty()
+        ? 0
+        : (int) Math.min((double) rowLimit, steps.getLast().getEstimatedRowCount() * 1.05);
   }
 
   private JoinTable buildTable(PipelineDriver driver) {
     Execution execution = driver.getExecution();
     JoinTable table =
         new JoinTable(
-            execution.getMemory(), tableSlots, sharedSlots.toArray().length, getExpectedRowCount());
+            execution.getMemory(),
+            tableSlots,
+            sharedSlots.toArray().length,
+            getExpectedRowCount(execution.getMemory()));
     SerialOperator terminal = table::addRows;
     PipelineRun.runPipeline(
         pipeline, execution.createUnitBatch(), driver.getWorker(), Long.MAX_VALUE, _ -> terminal);

@@ -27,35 +27,38 @@ final class JoinIndex implements AutoCloseable {
   private final @Nullable LongStore starts;
 
   private final RowStore rows;
+  private final int omittedColumnCount;
 
-  /** Indexes {@code source}. Unless {@code needsRows}, the ranks answer every probe. */
+  /**
+   * Indexes {@code source}, without its first {@code omittedColumnCount} columns, which the
+   * positions imply.
+   */
   JoinIndex(
       QueryMemory memory,
       RowStore source,
       int width,
       KeyPositions positions,
-      boolean needsRows,
+      int omittedColumnCount,
       Worker worker) {
     int rowCount = source.getRowCount();
     long lastWord = Math.ceilDiv(positions.getPositionCount(), Long.SIZE);
     this.keyPositions = positions;
     this.words = LongStore.createUninitialized(memory, 2 * (lastWord + 1));
-    this.rows = new RowStore(memory, width);
+    this.omittedColumnCount = omittedColumnCount;
+    int storedWidth = width - omittedColumnCount;
+    this.rows = new RowStore(memory, storedWidth);
     words.clearValues(2 * lastWord, 2 * (lastWord + 1));
     try (PositionPartitions partitions =
-        new PositionPartitions(memory, source, width, positions, worker)) {
+        new PositionPartitions(memory, source, width, storedWidth, positions, worker)) {
       int[] rankCounts = new int[partitions.getCount()];
       partitions.visitPartitions(
           worker, partition -> rankCounts[partition] = markPositions(partitions, partition));
       boolean isUnique = Arrays.stream(rankCounts).sum() == rowCount;
       this.starts = isUnique ? null : LongStore.createUninitialized(memory, rowCount + 1L);
-      rows.addEmptyRows(needsRows ? rowCount : 0);
-      if (needsRows || !isUnique) {
+      rows.addEmptyRows(rowCount);
+      if (storedWidth > 0 || !isUnique) {
         partitions.visitPartitions(
-            worker,
-            partition ->
-                assignRows(
-                    partitions, partition, rankCounts[partition], needsRows ? source : null));
+            worker, partition -> assignRows(partitions, partition, rankCounts[partition]));
       }
     }
   }
@@ -64,8 +67,13 @@ final class JoinIndex implements AutoCloseable {
     return keyPositions;
   }
 
-  RowStore getRows() {
-    return rows;
+  long getValue(int row, int column) {
+    return rows.getValue(row, column - omittedColumnCount);
+  }
+
+  /** Copies one column of {@code rowIndexes[0..count)} to {@code target}. */
+  void gatherColumn(int column, int[] rowIndexes, int count, long[] target) {
+    rows.gatherColumn(column - omittedColumnCount, rowIndexes, count, target);
   }
 
   /** Returns whether the rank of a key is the index of its only row. */
@@ -107,7 +115,7 @@ final class JoinIndex implements AutoCloseable {
     int end = partitions.getStart(partition + 1);
     words.clearValues(2 * firstWord, 2 * endWord);
     for (int entry = start; entry < end; entry++) {
-      long position = partitions.getPosition(partition, entry);
+      long position = partitions.getPosition(entry);
       long offset = (position >>> 6) << 1;
       words.setValue(offset, words.getValue(offset) | 1L << position);
     }
@@ -119,9 +127,8 @@ final class JoinIndex implements AutoCloseable {
     return rank - start;
   }
 
-  /** Orders the rows of a partition by rank, with a counting sort, and copies them from source. */
-  private void assignRows(
-      PositionPartitions partitions, int partition, int rankCount, @Nullable RowStore source) {
+  /** Orders the rows of a partition by rank, with a counting sort. */
+  private void assignRows(PositionPartitions partitions, int partition, int rankCount) {
     int start = partitions.getStart(partition);
     int end = partitions.getStart(partition + 1);
     LongStore ends = starts;
@@ -129,7 +136,7 @@ final class JoinIndex implements AutoCloseable {
       // Each rank gets the end of its rows, which moves to their start as they are stored.
       ends.clearValues(start, (long) start + rankCount);
       for (int entry = start; entry < end; entry++) {
-        int rank = getRank(partitions.getPosition(partition, entry));
+        int rank = getRank(partitions.getPosition(entry));
         ends.setValue(rank, ends.getValue(rank) + 1);
       }
       long rowIndex = start;
@@ -148,18 +155,16 @@ final class JoinIndex implements AutoCloseable {
       int count = Math.min(BLOCK_ROW_COUNT, blockEnd - start);
       for (int i = 0; i < count; i++) {
         int entry = blockEnd - 1 - i;
-        int target = getRank(partitions.getPosition(partition, entry));
+        int target = getRank(partitions.getPosition(entry));
         if (ends != null) {
           int rank = target;
           target = (int) ends.getValue(rank) - 1;
           ends.setValue(rank, target);
         }
-        sourceRows[i] = partitions.getRow(entry);
+        sourceRows[i] = entry;
         targetRows[i] = target;
       }
-      if (source != null) {
-        rows.copyRows(source, sourceRows, targetRows, count);
-      }
+      rows.copyRows(partitions.getRows(), sourceRows, targetRows, count);
     }
   }
 

@@ -8,7 +8,6 @@ import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
-import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.SlotSet;
 
 /** Joins batches with a {@link JoinTable}, on one thread. */
@@ -78,7 +77,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
         overlapSlots == null && index.getKeyPositions().isExact(table.getSharedCount());
     if (isExact && (index.isUnique() || stopsAtFirstMatch)) {
       int[] rows = foundCount == rowCount ? Batch.ALL_ROWS : foundRows;
-      gatherMatches(index.getRows(), ranks, foundCount, boundMask);
+      gatherMatches(index, ranks, foundCount, boundMask);
       return writer.pushRows(batch, rows, matches, Batch.ALL_ROWS, foundCount);
     }
     return expandRanks(index, batch, foundCount, isExact);
@@ -143,7 +142,6 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     int[] starts = ranks;
     inputRows = Buffers.ensureLength(inputRows, capacity);
     tableRows = Buffers.ensureLength(tableRows, capacity);
-    RowStore rows = source.getRows();
     boolean checksEachPair = !isExact && (stopsAtFirstMatch || overlapSlots != null);
     boolean checksLater = !isExact && !checksEachPair;
     int pairCount = 0;
@@ -151,14 +149,14 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
       int row = foundRows[i];
       int tableRow = starts[i];
       for (int end = ends[i]; tableRow < end; tableRow++) {
-        if (checksEachPair && !matchesRow(rows, row, tableRow)) {
+        if (checksEachPair && !matchesRow(source, row, tableRow)) {
           continue;
         }
         inputRows[pairCount] = row;
         tableRows[pairCount++] = tableRow;
         if (pairCount == capacity) {
           if (!writePairs(
-              rows, batch, checksLater ? removeMismatches(rows, pairCount) : pairCount)) {
+              source, batch, checksLater ? removeMismatches(source, pairCount) : pairCount)) {
             return false;
           }
           pairCount = 0;
@@ -171,15 +169,15 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
         driver.getWorker().addWork(tableRow - starts[i]);
       }
     }
-    return writePairs(rows, batch, checksLater ? removeMismatches(rows, pairCount) : pairCount);
+    return writePairs(source, batch, checksLater ? removeMismatches(source, pairCount) : pairCount);
   }
 
   /** Compares a column at a time and without branches, so that the cache misses overlap. */
-  private int removeMismatches(RowStore rows, int pairCount) {
+  private int removeMismatches(JoinIndex source, int pairCount) {
     int count = pairCount;
     for (int column = 0; column < table.getSharedCount(); column++) {
       tableValues = Buffers.ensureLength(tableValues, count);
-      rows.gatherColumn(column, tableRows, count, tableValues);
+      source.gatherColumn(column, tableRows, count, tableValues);
       long[] inputValues = inputColumns[column];
       int keptCount = 0;
       for (int i = 0; i < count; i++) {
@@ -194,11 +192,11 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     return count;
   }
 
-  private boolean matchesRow(RowStore rows, int row, int tableRow) {
+  private boolean matchesRow(JoinIndex source, int row, int tableRow) {
     boolean overlaps = overlapSlots == null;
     for (int column = 0; column < table.getSharedCount(); column++) {
       long value = inputColumns[column][row];
-      long tableValue = rows.getValue(tableRow, column);
+      long tableValue = source.getValue(tableRow, column);
       if (!Batch.areCompatible(value, tableValue)) {
         return false;
       }
@@ -209,19 +207,19 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     return overlaps;
   }
 
-  private boolean writePairs(RowStore rows, Batch batch, int pairCount) {
-    gatherMatches(rows, tableRows, pairCount, indexBoundMask);
+  private boolean writePairs(JoinIndex source, Batch batch, int pairCount) {
+    gatherMatches(source, tableRows, pairCount, indexBoundMask);
     return writer.appendRows(batch, inputRows, matches, Batch.ALL_ROWS, pairCount);
   }
 
   /** Reads the table's columns apart from those in {@code boundMask}, which the input has. */
-  private void gatherMatches(RowStore rows, int[] rowIndexes, int count, int boundMask) {
+  private void gatherMatches(JoinIndex source, int[] rowIndexes, int count, int boundMask) {
 
     for (int column = 0; column < slots.length; column++) {
       long[] values = null;
       if (column >= keySlots.length || (boundMask >> column & 1) == 0) {
         values = Buffers.ensureLength(matches.findColumn(slots[column]), count);
-        rows.gatherColumn(column, rowIndexes, count, values);
+        source.gatherColumn(column, rowIndexes, count, values);
       }
       matches.setColumn(slots[column], values);
     }

@@ -1,10 +1,13 @@
 package org.nunatak.query.operator;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.execution.SharedResult;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
@@ -28,7 +31,8 @@ final class JoinTable implements AutoCloseable {
   /** Held shared to write rows, and exclusively to move them. */
   private final StampedLock resizeLock = new StampedLock();
 
-  private final Map<Integer, JoinIndex> indexesByKeyMask = new HashMap<>();
+  private final Map<Integer, SharedResult<JoinIndex>> indexesByKeyMask = new ConcurrentHashMap<>(2);
+  private final Queue<JoinIndex> builtIndexes = new ConcurrentLinkedQueue<>();
 
   /** For each possible key column, the bits that are set in some row, and those set in all. */
   private final long[] bitsInAnyRow;
@@ -114,21 +118,27 @@ final class JoinTable implements AutoCloseable {
   }
 
   /** Returns the index for probes that bind the shared columns in {@code boundMask}. */
-  synchronized JoinIndex getIndex(int boundMask, boolean isOverlapTested, Worker worker) {
-    return indexesByKeyMask.computeIfAbsent(
-        boundMask & ~partialColumnMask,
-        keyMask -> {
-          KeyPositions positions =
-              new KeyPositions(keyMask, bitsInAnyRow, bitsInAllRows, rows.getRowCount());
-          boolean needsRows = isOverlapTested || !positions.isExact(slots.length);
-          return new JoinIndex(memory, rows, slots.length, positions, needsRows, worker);
-        });
+  JoinIndex getIndex(int boundMask, boolean isOverlapTested, Worker worker) {
+    int keyMask = boundMask & ~partialColumnMask;
+    return indexesByKeyMask
+        .computeIfAbsent(keyMask, _ -> new SharedResult<>())
+        .getValue(worker, () -> buildIndex(keyMask, isOverlapTested, worker));
+  }
+
+  private JoinIndex buildIndex(int keyMask, boolean isOverlapTested, Worker worker) {
+    KeyPositions positions =
+        new KeyPositions(keyMask, bitsInAnyRow, bitsInAllRows, rows.getRowCount());
+    int omittedColumnCount = !isOverlapTested && positions.isExact(sharedCount) ? sharedCount : 0;
+    JoinIndex index =
+        new JoinIndex(memory, rows, slots.length, positions, omittedColumnCount, worker);
+    builtIndexes.add(index);
+    return index;
   }
 
   /** Releases the memory of a table that ends before its query. */
   @Override
   public synchronized void close() {
-    indexesByKeyMask.values().forEach(JoinIndex::close);
+    builtIndexes.forEach(JoinIndex::close);
     rows.close();
   }
 }

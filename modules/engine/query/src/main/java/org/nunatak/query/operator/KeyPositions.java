@@ -17,6 +17,7 @@ final class KeyPositions {
   private static final int EXACT_EXTRA_BITS = 6;
 
   private static final int HASHED_EXTRA_BITS = 4;
+  private static final int RUN_BITS = 6;
 
   private final int[] keyColumns;
   private final long[] varyingBits;
@@ -53,8 +54,22 @@ final class KeyPositions {
     }
   }
 
+  /** Keeps each run of 64 IDs adjacent, so that sorted keys of several kinds share cache lines. */
+  private long[] hashRuns(long[] ids, int count, long[] buffer) {
+    long[] positions = Buffers.ensureLength(buffer, count);
+    long mask = getPositionCount() - 1;
+    for (int row = 0; row < count; row++) {
+      positions[row] =
+          ((RowTable.mixHash(0, ids[row] >>> RUN_BITS) >>> -positionBits) + ids[row]) & mask;
+    }
+    return positions;
+  }
+
   /** Computes the position of each row into {@code buffer}, or a longer array, and returns it. */
   long[] computePositions(long[][] columns, int count, long[] buffer) {
+    if (!isExact && keyColumns.length == 1) {
+      return hashRuns(columns[keyColumns[0]], count, buffer);
+    }
     if (!isExact) {
       long[][] keys = Arrays.stream(keyColumns).mapToObj(i -> columns[i]).toArray(long[][]::new);
       long[] positions = RowTable.hashRows(keys, count, buffer);

@@ -9,11 +9,11 @@ import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowStore;
 
-/** The key positions of the rows of a join table, ordered by ranges of positions. */
+/** The rows of a join table and their key positions, ordered by ranges of positions. */
 final class PositionPartitions implements AutoCloseable {
   private static final int PARTITION_ROW_BITS = 13;
   private static final int MAX_PARTITION_BITS = 9;
-  private static final int ROW_BITS = Integer.SIZE - 1;
+
   private static final int BLOCK_ROW_COUNT = 1024;
   private static final int MIN_CHUNK_ROW_COUNT = 8192;
   private static final int MAX_CHUNK_COUNT = 256;
@@ -23,16 +23,25 @@ final class PositionPartitions implements AutoCloseable {
 
   private final int[] starts;
 
-  /** For each row, the offset of its position in its partition, and its index. */
+  /** The position of each entry. */
   private final LongStore entries;
+
+  /** The columns of each entry that the index stores. */
+  private final RowStore rows;
 
   @FunctionalInterface
   private interface PositionVisitor {
     void visitPositions(int[] nextEntries, int firstRow, long[] positions, int count);
   }
 
+  /** Partitions the positions and the last {@code storedWidth} columns of {@code source}. */
   PositionPartitions(
-      QueryMemory memory, RowStore source, int width, KeyPositions keyPositions, Worker worker) {
+      QueryMemory memory,
+      RowStore source,
+      int width,
+      int storedWidth,
+      KeyPositions keyPositions,
+      Worker worker) {
     int rowCount = source.getRowCount();
     int positionBits = Long.numberOfTrailingZeros(keyPositions.getPositionCount());
     int rowCountBits = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
@@ -43,6 +52,8 @@ final class PositionPartitions implements AutoCloseable {
     offsetBits = positionBits - partitionBits;
     starts = new int[(1 << partitionBits) + 1];
     entries = LongStore.createUninitialized(memory, rowCount);
+    rows = new RowStore(memory, storedWidth);
+    rows.addEmptyRows(rowCount);
     int[][] nextEntries =
         new int[Math.clamp(rowCount / MIN_CHUNK_ROW_COUNT, 1, MAX_CHUNK_COUNT)][getCount()];
     Consumer<PositionVisitor> scanner =
@@ -70,7 +81,8 @@ final class PositionPartitions implements AutoCloseable {
       assignEntries(nextEntries);
     }
     starts[getCount()] = rowCount;
-    scanner.accept(this::storePositions);
+    scanner.accept((counters, firstRow, positions, count) ->
+        storeEntries(source, counters, firstRow, positions, count));
   }
 
   int getCount() {
@@ -86,12 +98,12 @@ final class PositionPartitions implements AutoCloseable {
     return (long) partition << offsetBits;
   }
 
-  long getPosition(int partition, int entry) {
-    return getFirstPosition(partition) | entries.getValue(entry) >>> ROW_BITS;
+  long getPosition(int entry) {
+    return entries.getValue(entry);
   }
 
-  int getRow(int entry) {
-    return (int) entries.getValue(entry) & Integer.MAX_VALUE;
+  RowStore getRows() {
+    return rows;
   }
 
   /** Applies {@code action} to each partition, on several threads. */
@@ -127,16 +139,21 @@ final class PositionPartitions implements AutoCloseable {
     }
   }
 
-  private void storePositions(int[] nextEntries, int firstRow, long[] positions, int count) {
+  private void storeEntries(
+      RowStore source, int[] nextEntries, int firstRow, long[] positions, int count) {
+    int[] sourceRows = new int[count];
+    int[] targetEntries = new int[count];
     for (int i = 0; i < count; i++) {
-      long offset = positions[i] & ((1L << offsetBits) - 1);
-      entries.setValue(
-          nextEntries[(int) (positions[i] >>> offsetBits)]++, offset << ROW_BITS | (firstRow + i));
+      sourceRows[i] = firstRow + i;
+      targetEntries[i] = nextEntries[(int) (positions[i] >>> offsetBits)]++;
+      entries.setValue(targetEntries[i], positions[i]);
     }
+    rows.copyRows(source, sourceRows, targetEntries, count);
   }
 
   @Override
   public void close() {
     entries.close();
+    rows.close();
   }
 }

@@ -67,6 +67,9 @@ public final class QueryScheduler implements AutoCloseable {
   /** The cores per active long query. */
   private volatile double coreShare;
 
+  private volatile int sharingNodeCount = 1;
+  private volatile boolean hasIdleCores;
+
   private volatile boolean isServingShortQueries;
 
   /** The additional threads per active long query that reads remote data. */
@@ -145,9 +148,22 @@ public final class QueryScheduler implements AutoCloseable {
     return isServingShortQueries;
   }
 
-  int getThreadShare(boolean isRemote) {
+  /**
+   * A short query gets only the cores that other short ones leave, since it would wait for its
+   * helpers.
+   */
+  int getThreadShare(boolean isLong, boolean isRemote) {
     rebalanceIfDue(System.nanoTime());
-    return Math.max(1, (int) Math.round(coreShare + (isRemote ? remoteThreadShare : 0)));
+    int otherShortQueryCount = queries.size() - longQueries.size() - 1;
+    double share =
+        isLong
+            ? coreShare
+            : Math.clamp(coreCount - sharingNodeCount * otherShortQueryCount, 0, coreShare);
+    return Math.max(1, (int) Math.round(share + (isRemote ? remoteThreadShare : 0)));
+  }
+
+  boolean hasIdleCores() {
+    return hasIdleCores;
   }
 
   /**
@@ -216,7 +232,7 @@ public final class QueryScheduler implements AutoCloseable {
         shortQueries.getRatePerSecond(now) / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
     isServingShortQueries = shortQueryLoad >= 1;
     int nodeCount = colocatedNodeCount.getAsInt();
-    int sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
+    sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
     double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
     // Between nodes on one machine there is no network latency to hide.
     remoteThreadShare =
@@ -225,6 +241,7 @@ public final class QueryScheduler implements AutoCloseable {
             / ((double) Math.max(1, nodeCount) * Math.max(1, activeCount));
     double coreFraction = 1 - (1 - guaranteedFraction) * Math.min(1, shortQueryLoad);
     coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
+    hasIdleCores = shortQueryLoad < 1 && activeCount <= 1;
   }
 
   @Override

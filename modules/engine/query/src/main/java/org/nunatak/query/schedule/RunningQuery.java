@@ -40,7 +40,12 @@ public final class RunningQuery implements AutoCloseable {
 
   /** Returns the number of threads that the query may use now. */
   public int getThreadShare() {
-    return scheduler.getThreadShare(isRemote);
+    return scheduler.getThreadShare(isLong(), isRemote);
+  }
+
+  /** Returns whether the query's threads may spin while they wait for each other. */
+  public boolean hasIdleCores() {
+    return !isRemote && scheduler.hasIdleCores();
   }
 
   /** Records that the query reads from other nodes. */

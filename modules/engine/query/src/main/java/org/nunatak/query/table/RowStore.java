@@ -106,14 +106,13 @@ public final class RowStore implements AutoCloseable {
     rowCount += count;
   }
 
-  /**
-   * Copies {@code count} rows a column at a time, so that the cache misses of the first overlap.
-   */
+  /** Copies the last columns of {@code count} rows of {@code source}, which may be wider. */
   public void copyRows(RowStore source, int[] sourceRows, int[] targetRows, int count) {
     for (int column = 0; column < width; column++) {
+      int sourceColumn = source.width - width + column;
       for (int i = 0; i < count; i++) {
         values.setValue(
-            (long) targetRows[i] * width + column, source.getValue(sourceRows[i], column));
+            (long) targetRows[i] * width + column, source.getValue(sourceRows[i], sourceColumn));
       }
     }
   }
