@@ -96,7 +96,7 @@ class LargeQueryTest {
         "SELECT * { ?a :knows ?b ; :name ?n . ?b :name ?m FILTER (?n < ?m) }",
         "SELECT DISTINCT ?x { ?s :age ?x FILTER (?x > 3) }",
         "SELECT ?a (COUNT(DISTINCT ?c) AS ?n) (COUNT(*) AS ?m) { ?a :name ?x OPTIONAL { ?a :knows/:livesIn ?c } } GROUP BY ?a",
-        "SELECT ?a (COUNT(DISTINCT ?x) AS ?n) (SUM(DISTINCT ?x) AS ?m) (SUM(?x) AS ?k) { ?a :knows ?b ; :age ?x } GROUP BY ?a",
+        "SELECT ?a (COUNT(DISTINCT ?x) AS ?n) (SUM(DISTINCT ?x) + 0 AS ?m) (SUM(?x) + 0 AS ?k) { ?a :knows ?b ; :age ?x } GROUP BY ?a",
         "SELECT ?d (COUNT(*) AS ?n) (COUNT(?e) AS ?m)"
             + " { ?a :livesIn ?c . ?c :partOf ?d OPTIONAL { ?e :partOf ?c } } GROUP BY ?d",
         "SELECT * { ?a :type :Mayor ; ?p ?x . ?b :livesIn ?y FILTER (?x = ?y) }",

@@ -28,7 +28,10 @@ import org.nunatak.query.table.RowTable;
  * all threads share, so that many groups need no merge at the end.
  */
 final class Aggregation implements AutoCloseable {
-  static final int MAX_COMMON_GROUP_COUNT = 2048;
+  private static final int MAX_COMMON_GROUP_COUNT = 2048;
+
+  /** Every thread has the states of a common group, and those cannot spill. */
+  private static final int QUERY_BYTES_PER_COMMON_GROUP = 16 << 10;
 
   record Partitions(RowTable[] tables, GroupStates[] states, PartitionBuffers buffers) {}
 
@@ -46,6 +49,7 @@ final class Aggregation implements AutoCloseable {
   /** Whether all calls are counts, so that a row can be added to one of them alone. */
   final boolean hasOnlyCounts;
 
+  private final int commonGroupLimit;
   private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
   private volatile @Nullable Partitions partitions;
 
@@ -55,6 +59,11 @@ final class Aggregation implements AutoCloseable {
     this.execution = execution;
     this.keySlots = keySlots;
     this.calls = calls;
+    this.commonGroupLimit =
+        Math.clamp(
+            execution.getMemory().getHeapByteLimit() / QUERY_BYTES_PER_COMMON_GROUP,
+            1,
+            MAX_COMMON_GROUP_COUNT);
     this.hasOnlyCounts = Iterables.all(calls, call -> call.function() == null);
     this.commonGroups = new RowTable(execution.getMemory(), keySlots.length);
     this.seenArguments = new DistinctRows[calls.size()];
@@ -91,26 +100,27 @@ final class Aggregation implements AutoCloseable {
    */
   synchronized void assignCommonGroups(
       long[][] keys, long[] hashes, int[] rows, int count, int[] groups) {
-    if (partitions == null && commonGroups.getRowCount() >= MAX_COMMON_GROUP_COUNT) {
-      RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
-      GroupStates[] states = new GroupStates[tables.length];
-      Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));
-      Arrays.setAll(states, _ -> new GroupStates(execution, calls, true));
-      partitions =
-          new Partitions(
-              tables, states, new PartitionBuffers(execution.getMemory(), getInputWidth()));
-    }
-    boolean isFull = partitions != null;
-    if (!isFull) {
-      commonGroups.reserveRows(count);
-    }
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      groups[row] =
-          isFull
-              ? commonGroups.findRow(keys, row, hashes[row])
-              : commonGroups.insertRow(keys, row, hashes[row]);
+      if (partitions != null) {
+        groups[row] = commonGroups.findRow(keys, row, hashes[row]);
+        continue;
+      }
+      commonGroups.reserveRows(1);
+      groups[row] = commonGroups.insertRow(keys, row, hashes[row]);
+      if (commonGroups.getRowCount() == commonGroupLimit) {
+        partitions = createPartitions();
+      }
     }
+  }
+
+  private Partitions createPartitions() {
+    RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
+    GroupStates[] states = new GroupStates[tables.length];
+    Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));
+    Arrays.setAll(states, _ -> new GroupStates(execution, calls, true));
+    return new Partitions(
+        tables, states, new PartitionBuffers(execution.getMemory(), getInputWidth()));
   }
 
   /**
