@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -385,6 +387,32 @@ class LsmStoreTest {
       List<Key> samples = view.sampleKeys(ORDER, interval, 9);
       for (int i = 0; i < 9; i++) {
         assertThat(samples.get(i).first()).isBetween(1075L + 100L * i, 1125L + 100L * i);
+      }
+    }
+  }
+
+  @Test
+  void aFilterHintSelectsRowsAcrossZonesAndRuns() {
+    // Value 1 is in two distant parts of the load, and commits change it there and in between.
+    NavigableSet<Key> expectedKeys = new TreeSet<>();
+    IntStream.range(0, 60_000)
+        .forEach(i -> expectedKeys.add(new Key(i, i / 10_000 % 4 * 3 + i % 3, 0, 0)));
+    loadKeys(1, List.copyOf(expectedKeys));
+    Random random = new Random(1);
+    for (int timestamp = 2; timestamp < 30; timestamp++) {
+      List<Key> keys = random.ints(200, 0, 61_000).mapToObj(i -> new Key(i, i % 3, 0, 0)).toList();
+      boolean isRetraction = timestamp % 2 == 0;
+      keys.forEach(isRetraction ? expectedKeys::remove : expectedKeys::add);
+      store.addVersions(
+          StoreReads.createBatch(ORDER, StoreReads.flattenKeys(keys), timestamp, isRetraction));
+      if (timestamp % 8 == 0) {
+        simulation.await(store.checkpoint(new byte[0], DONE));
+      }
+      try (StoreView view = store.openView()) {
+        StatementCursor cursor = view.openCursor(ORDER, timestamp);
+        cursor.setFilterHint(1);
+        assertThat(StoreReads.readKeys(cursor, KeyInterval.ALL, 1 << (timestamp % 11)))
+            .isEqualTo(expectedKeys.stream().filter(key -> key.second() == 1).toList());
       }
     }
   }

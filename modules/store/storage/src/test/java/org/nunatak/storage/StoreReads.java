@@ -51,7 +51,7 @@ public final class StoreReads {
     return batch;
   }
 
-  static byte[] encodeLoadSegment(Collection<Key> keys, boolean isRetraction) {
+  public static byte[] encodeLoadSegment(Collection<Key> keys, boolean isRetraction) {
     SegmentEncoder encoder = new SegmentEncoder();
     for (Key key : new TreeSet<>(keys)) {
       encoder.add(key.first(), key.second(), key.third(), key.fourth(), isRetraction);

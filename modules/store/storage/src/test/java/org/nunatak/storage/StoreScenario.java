@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -230,15 +229,12 @@ final class StoreScenario {
     }
   }
 
-  /** A hint may omit any of the other rows, but must not add, reorder or repeat one. */
   private static void verifyFilterHint(
       StatementCursor cursor, KeyInterval interval, List<Key> visibleKeys) {
     long value = visibleKeys.isEmpty() ? 1 : visibleKeys.get(visibleKeys.size() / 2).second();
     cursor.setFilterHint(value);
     List<Key> keys = StoreReads.readKeys(cursor, interval, 1 + visibleKeys.size() % 200);
-    assertThat(keys.stream().filter(key -> key.second() == value).toList())
-        .isEqualTo(visibleKeys.stream().filter(key -> key.second() == value).toList());
-    assertThat(new HashSet<>(visibleKeys).containsAll(keys)).isTrue();
+    assertThat(keys).isEqualTo(visibleKeys.stream().filter(key -> key.second() == value).toList());
   }
 
   private void verifyView(OpenView openView) {

@@ -62,11 +62,8 @@ public final class SegmentDirectory {
    * The caller owns one reference.
    */
   public SegmentFile writeSegment(String label, byte[] data) {
-    String name =
-        SegmentNames.createName(
-            lastFileNumber.incrementAndGet(),
-            new Segment(MemorySegment.ofArray(data), label),
-            label);
+    Segment copy = new Segment(MemorySegment.ofArray(data), label);
+    String name = SegmentNames.createName(lastFileNumber.incrementAndGet(), copy, label);
     try (DiskFile file = getDisk().openFile(name + TEMPORARY_SUFFIX)) {
       for (int offset = 0; offset < data.length; offset += SYNC_BYTES) {
         file.write(
@@ -75,7 +72,10 @@ public final class SegmentDirectory {
       }
     }
     getDisk().rename(name + TEMPORARY_SUFFIX, name);
-    return openSegment(name);
+    SegmentFile file = openSegment(name);
+    // Otherwise the first scan for a predicate would read every zone in order to skip it.
+    file.getSegment().getZoneMap().computeFilters(copy);
+    return file;
   }
 
   /** Returns an unused name, whose file the next start deletes. */

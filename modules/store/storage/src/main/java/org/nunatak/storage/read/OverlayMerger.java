@@ -1,5 +1,6 @@
 package org.nunatak.storage.read;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.segment.Block;
@@ -23,8 +24,13 @@ final class OverlayMerger {
 
   private final int baseCapacity;
 
-  /** The number within its block of the first decoded base row. */
+  /** If the base selects a value, the number within its block of each decoded row. */
+  private long[] selectedBlockRows = Rows.NONE;
+
+  /** The part of the block that the decoded rows are from. */
   private int firstBlockRow;
+
+  private int blockRowLimit;
 
   private int nextIndex;
   private int decodedCount;
@@ -53,18 +59,17 @@ final class OverlayMerger {
       return base.readUnbuffered(columns, offset, limit);
     }
     if (nextIndex == decodedCount) {
+      if (!base.skipZones()) {
+        return 0;
+      }
       Block block = base.loadBlock();
-      int rowCount = base.getBlockRowCount();
       RowSource first = overlay.getFirst();
       firstBlockRow = base.getBlockRow();
-      if (block.isRowBelow(firstBlockRow + rowCount - 1, first.rows, first.offset)) {
-        return base.readUnbuffered(columns, offset, Math.min(rowCount, limit));
+      blockRowLimit = firstBlockRow + base.getBlockRowCount();
+      if (block.isRowBelow(blockRowLimit - 1, first.rows, first.offset)) {
+        return base.readBlock(columns, offset, limit);
       }
-      for (int column = 0; column < Rows.KEY_WIDTH; column++) {
-        block.decodeColumn(column, firstBlockRow, rowCount, keys[column], 0);
-      }
-      nextIndex = 0;
-      decodedCount = rowCount;
+      decodeKeys(base, block);
     }
     int rowCount = selectRows(base, Math.min(limit, selection.length));
     for (int column = 0; column < columns.length; column++) {
@@ -77,6 +82,30 @@ final class OverlayMerger {
       }
     }
     return rowCount;
+  }
+
+  private void decodeKeys(SegmentSource base, Block block) {
+    nextIndex = 0;
+    if (base.hasSelection()) {
+      selectedBlockRows = LongArrays.ensureCapacity(selectedBlockRows, baseCapacity);
+      decodedCount = base.selectBlockRows(selectedBlockRows);
+      for (int column = 0; column < Rows.KEY_WIDTH; column++) {
+        block.gatherColumn(column, selectedBlockRows, decodedCount, keys[column], 0);
+      }
+    } else {
+      decodedCount = blockRowLimit - firstBlockRow;
+      for (int column = 0; column < Rows.KEY_WIDTH; column++) {
+        block.decodeColumn(column, firstBlockRow, decodedCount, keys[column], 0);
+      }
+    }
+  }
+
+  /** Returns the number within its block of the decoded row at {@code index}, or the limit. */
+  private int getBlockRow(SegmentSource base, int index) {
+    if (index == decodedCount) {
+      return blockRowLimit;
+    }
+    return base.hasSelection() ? (int) selectedBlockRows[index] : firstBlockRow + index;
   }
 
   /** Fills {@link #selection} and returns its length. */
@@ -113,7 +142,7 @@ final class OverlayMerger {
               | (secondValues[index] ^ second)
               | (fourthValues[index] ^ fourth))
           == 0) {
-        version = Math.max(version, base.readVersion(firstBlockRow + index++));
+        version = Math.max(version, base.readVersion(getBlockRow(base, index++)));
       }
       firstValues[overlayIndex] = first;
       secondValues[overlayIndex] = second;
@@ -125,7 +154,7 @@ final class OverlayMerger {
       overlayIndex += visibleCount;
       overlay.skipKey();
     }
-    base.skipRows(index - nextIndex);
+    base.skipRows(getBlockRow(base, index) - base.getBlockRow());
     nextIndex = index;
     return rowCount;
   }

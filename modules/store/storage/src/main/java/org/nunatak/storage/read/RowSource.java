@@ -11,6 +11,8 @@ abstract class RowSource {
   /** Short reads are the most frequent, so the buffer starts small and doubles with each fill. */
   private static final int INITIAL_FILL_ROW_COUNT = 8;
 
+  static final long NO_SELECTION = -1;
+
   final VersionFilter filter;
 
   /** The buffer, whose unread rows are at the offsets from {@link #offset} to {@link #limit}. */
@@ -18,6 +20,9 @@ abstract class RowSource {
 
   int offset;
   int limit;
+
+  /** The value that rows must have in their second column, or {@link #NO_SELECTION}. */
+  long selectedValue = NO_SELECTION;
 
   private int fillRowCount;
   private long @Nullable [] lastKey;
@@ -45,6 +50,10 @@ abstract class RowSource {
   /** Returns whether there is a row at {@link #offset}, filling the buffer if necessary. */
   final boolean ensureRow() {
     return offset < limit || fillBuffer();
+  }
+
+  final boolean hasSelection() {
+    return selectedValue != NO_SELECTION;
   }
 
   final long getVersion() {
@@ -78,6 +87,7 @@ abstract class RowSource {
     for (int rowOffset = 0; rowOffset < rowCount * Rows.WIDTH; rowOffset += Rows.WIDTH) {
       long version = rows[rowOffset + Rows.VERSION_COLUMN];
       if (filter.includesTimestamp(Rows.getTimestamp(version))
+          && (!hasSelection() || rows[rowOffset + 1] == selectedValue)
           && (!filter.isNewestOnly() || advanceKey(rowOffset))) {
         Rows.copyKey(rows, rowOffset, rows, limit);
         rows[limit + Rows.VERSION_COLUMN] = version;

@@ -12,7 +12,6 @@ import org.nunatak.storage.segment.Block;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.SegmentFormat;
 import org.nunatak.storage.segment.SegmentSearch;
-import org.nunatak.storage.segment.ZoneMap;
 import org.nunatak.storage.state.Slice;
 
 /** The versions in a key range of some consecutive rows of a segment. */
@@ -122,7 +121,7 @@ final class SegmentSource extends RowSource {
 
   @Override
   boolean fillBuffer() {
-    while (nextRow < endRow) {
+    while (skipZones()) {
       loadBlock();
       if (!isUnfiltered && block.getMaxTimestamp() + loadTimestamp <= filter.afterTimestamp()) {
         nextRow += getBlockRowCount();
@@ -137,7 +136,7 @@ final class SegmentSource extends RowSource {
           rows[i] += loadTimestamp << 1;
         }
       }
-      if (isUnfiltered) {
+      if (isUnfiltered && !hasSelection()) {
         limit = decodedLimit;
         return true;
       }
@@ -150,6 +149,9 @@ final class SegmentSource extends RowSource {
 
   @Override
   int readUnbuffered(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    if (hasSelection()) {
+      return readSelected(columns, columnOffset, maxRowCount);
+    }
     if (columns.length == 0 && isClean()) {
       int rowCount = Math.min(endRow - nextRow, maxRowCount);
       nextRow += rowCount;
@@ -177,33 +179,49 @@ final class SegmentSource extends RowSource {
     return readCount;
   }
 
-  /**
-   * Reads as {@link #readUnbuffered} does, but only the rows that have {@code value} in the second
-   * column.
-   */
-  int readSelected(long value, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+  /** Moves past the zones without the selected value, and returns whether rows remain. */
+  boolean skipZones() {
+    if (hasSelection()) {
+      nextRow = segment.getZoneMap().skipZones(selectedValue, nextRow, endRow);
+    }
+    return nextRow < endRow;
+  }
+
+  /** Reads as {@link #readUnbuffered} does, but only from the loaded block, which is visible. */
+  int readBlock(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    if (!hasSelection()) {
+      return readUnbuffered(columns, columnOffset, Math.min(getBlockRowCount(), maxRowCount));
+    }
     if (values.length < BLOCK_ROW_COUNT) {
       values = new long[BLOCK_ROW_COUNT];
     }
-    ZoneMap zones = segment.getZoneMap();
+    int matchCount = selectBlockRows(values);
+    int rowCount = Math.min(matchCount, maxRowCount);
+    for (int column = 0; column < columns.length && rowCount > 0; column++) {
+      long[] target = columns[column];
+      if (target != null) {
+        block.gatherColumn(column, values, rowCount, target, columnOffset);
+      }
+    }
+    nextRow += rowCount < matchCount ? (int) values[rowCount] - getBlockRow() : getBlockRowCount();
+    return rowCount;
+  }
+
+  /**
+   * Stores the unread rows of the loaded block that have the selected value; returns their count.
+   */
+  int selectBlockRows(long[] blockRows) {
+    return block.selectRows(1, selectedValue, getBlockRow(), getBlockRowCount(), blockRows);
+  }
+
+  private int readSelected(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
     int readCount = 0;
-    while (readCount < maxRowCount
-        && (nextRow = zones.skipZones(value, nextRow, endRow)) < endRow) {
+    while (readCount < maxRowCount && skipZones()) {
       loadBlock();
       if (!isClean() && !isBlockVisible()) {
         break;
       }
-      int matchCount = block.selectRows(1, value, getBlockRow(), getBlockRowCount(), values);
-      int rowCount = Math.min(matchCount, maxRowCount - readCount);
-      for (int column = 0; column < columns.length && rowCount > 0; column++) {
-        long[] target = columns[column];
-        if (target != null) {
-          block.gatherColumn(column, values, rowCount, target, columnOffset + readCount);
-        }
-      }
-      nextRow +=
-          rowCount < matchCount ? (int) values[rowCount] - getBlockRow() : getBlockRowCount();
-      readCount += rowCount;
+      readCount += readBlock(columns, columnOffset + readCount, maxRowCount - readCount);
     }
     return readCount;
   }

@@ -28,8 +28,7 @@ final class SnapshotCursor implements StatementCursor {
   private int prefixLimit;
   private int prefetchedPrefixLimit;
 
-  /** The value of the filter hint, or -1. */
-  private long hintValue = -1;
+  private long hintValue = RowSource.NO_SELECTION;
 
   private @Nullable OverlayMerger merger;
 
@@ -75,10 +74,7 @@ final class SnapshotCursor implements StatementCursor {
         rowCount += readBuffered(first, second, columns, offset + rowCount, limit - rowCount);
       }
       if (first.offset == first.limit && second == null) {
-        rowCount +=
-            hintValue >= 0 && first instanceof SegmentSource segment
-                ? segment.readSelected(hintValue, columns, offset + rowCount, limit - rowCount)
-                : first.readUnbuffered(columns, offset + rowCount, limit - rowCount);
+        rowCount += first.readUnbuffered(columns, offset + rowCount, limit - rowCount);
       }
       if (rowCount < limit || second != null) {
         heap.updateFirst();
@@ -164,6 +160,10 @@ final class SnapshotCursor implements StatementCursor {
   /** A single source keeps its buffer empty, so that it can be read without one. */
   private void orderSources() {
     base = null;
+    if (hintValue != RowSource.NO_SELECTION) {
+      // A source that kept its other rows would return some that another source retracts.
+      heap.selectValue(hintValue);
+    }
     if (heap.getSize() > 1) {
       base = heap.removeBase(MIN_BASE_ROW_COUNT);
       if (base != null && (merger == null || !merger.tryReset(base.countCleanRows()))) {

@@ -26,6 +26,13 @@ final class SourceHeap {
     sources[size++] = source;
   }
 
+  /** Makes all sources omit the rows without {@code value} in their second column. */
+  void selectValue(long value) {
+    for (int i = 0; i < size; i++) {
+      sources[i].selectedValue = value;
+    }
+  }
+
   /**
    * Removes and returns the source with the most clean rows, if it has at least {@code
    * minRowCount}. Precedes {@link #buildHeap}.

@@ -16,10 +16,7 @@ public interface StatementCursor {
    */
   int read(long[] @Nullable [] columns, int offset, int limit);
 
-  /**
-   * Lets all later reads omit rows whose second key column is not {@code value}, where that saves
-   * decoding them. The caller still has to test the rows that it gets.
-   */
+  /** Makes all later seeks omit the rows whose second key column is not {@code value}. */
   void setFilterHint(long value);
 
   /** Consumes and counts the remaining rows. Decodes only blocks that hold invisible versions. */

@@ -3,22 +3,31 @@ package org.nunatak.storage.segment;
 import static org.nunatak.storage.segment.SegmentFormat.BLOCK_ROW_COUNT;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * For each zone of 4,096 rows of a segment, a one-word Bloom filter of the second key column. In
- * the SPO order it tells which zones lack a predicate. A word is computed on first use.
- * Thread-safe.
+ * For each zone of 8,192 rows of a segment, a split-block Bloom filter of the second key column. In
+ * the SPO order it tells which zones lack a predicate. A filter is computed when the file is
+ * written, or on first use after a restart. Thread-safe.
  */
 public final class ZoneMap {
-  private static final int ZONE_SHIFT = 12;
+  private static final int ZONE_SHIFT = 13;
+
+  /** With two bits per word, a zone of 10 predicates admits another in 1 of 30,000 cases. */
+  private static final int WORDS_PER_ZONE = 4;
+
+  /** A filter of more values would exclude little, so it admits all. */
+  private static final int MAX_VALUE_COUNT = 128;
 
   private final Segment segment;
   private final AtomicLongArray words;
 
   ZoneMap(Segment segment) {
     this.segment = segment;
-    this.words = new AtomicLongArray((segment.getRowCount() >>> ZONE_SHIFT) + 1);
+    this.words =
+        new AtomicLongArray(WORDS_PER_ZONE * Math.ceilDiv(segment.getRowCount(), 1 << ZONE_SHIFT));
   }
 
   /**
@@ -33,34 +42,60 @@ public final class ZoneMap {
     return (int) Math.min(next, endRow);
   }
 
-  private boolean mayContain(int zone, long value) {
-    if (words.get(zone) == 0) {
-      words.set(zone, computeWord(zone));
+  /** Computes all filters from {@code copy}, which has the segment's bytes in memory. */
+  public void computeFilters(Segment copy) {
+    for (int zone = 0; zone < words.length() / WORDS_PER_ZONE; zone++) {
+      computeFilter(copy, zone);
     }
-    long bits = getBits(zone, value);
-    return (words.get(zone) & bits) == bits;
   }
 
-  private long computeWord(int zone) {
-    Block block = new Block();
-    long[] values = new long[BLOCK_ROW_COUNT];
-    long endRow = Math.min(segment.getRowCount(), (zone + 1L) << ZONE_SHIFT);
-    long word = 0;
-    for (long row = (long) zone << ZONE_SHIFT; row < endRow; row += BLOCK_ROW_COUNT) {
-      int count = (int) Math.min(BLOCK_ROW_COUNT, endRow - row);
-      block.decodeColumn(1, block.loadRow(segment, (int) row), count, values, 0);
-      for (int i = 0; i < count; i++) {
-        word |= getBits(zone, values[i]);
+  private boolean mayContain(int zone, long value) {
+    // The last word is written last, and no word of a computed filter is 0.
+    if (words.get(WORDS_PER_ZONE * (zone + 1) - 1) == 0) {
+      computeFilter(segment, zone);
+    }
+    long hash = computeHash(zone, value);
+    for (int index = 0; index < WORDS_PER_ZONE; index++) {
+      if ((getBits(hash, index) & ~words.get(WORDS_PER_ZONE * zone + index)) != 0) {
+        return false;
       }
     }
-    return word;
+    return true;
+  }
+
+  private void computeFilter(Segment source, int zone) {
+    Block block = new Block();
+    long[] values = new long[BLOCK_ROW_COUNT];
+    LongSet distinctValues = new LongOpenHashSet(MAX_VALUE_COUNT + BLOCK_ROW_COUNT);
+    long endRow = Math.min(source.getRowCount(), (zone + 1L) << ZONE_SHIFT);
+    for (long row = (long) zone << ZONE_SHIFT;
+        row < endRow && distinctValues.size() <= MAX_VALUE_COUNT;
+        row += BLOCK_ROW_COUNT) {
+      int count = (int) Math.min(BLOCK_ROW_COUNT, endRow - row);
+      block.decodeColumn(1, block.loadRow(source, (int) row), count, values, 0);
+      for (int i = 0; i < count; i++) {
+        distinctValues.add(values[i]);
+      }
+    }
+    long[] hashes = distinctValues.longStream().map(value -> computeHash(zone, value)).toArray();
+    for (int index = 0; index < WORDS_PER_ZONE; index++) {
+      long word = hashes.length > MAX_VALUE_COUNT ? -1 : 0;
+      for (long hash : hashes) {
+        word |= getBits(hash, index);
+      }
+      words.set(WORDS_PER_ZONE * zone + index, word);
+    }
   }
 
   /**
    * The zone is part of the hash, so that a false positive does not recur in every zone of a kind.
    */
-  private static long getBits(int zone, long value) {
-    long hash = HashCommon.murmurHash3(value + ((long) zone << 32));
-    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
+  private static long computeHash(int zone, long value) {
+    return HashCommon.murmurHash3(value + ((long) zone << 32));
+  }
+
+  private static long getBits(long hash, int wordIndex) {
+    long part = hash >>> (12 * wordIndex);
+    return (1L << part) | (1L << (part >>> 6));
   }
 }
