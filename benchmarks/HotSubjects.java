@@ -1,8 +1,9 @@
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -12,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Sends open-loop commits that replace literals of 8 subjects, and prints their latencies. Each of
- * the 150 clients has its own predicate, so no commit may abort. The first half is a warm-up.
+ * the 150 clients has its own predicate, so no commit may abort. It prints each window of 10 s.
  *
  * <p>Usage: {@code java HotSubjects.java COMMITS_PER_SECOND SECONDS UPDATE_URL...}
  */
@@ -20,8 +21,7 @@ public final class HotSubjects {
   private static final int SUBJECT_COUNT = 8;
   private static final int CLIENT_COUNT = 150;
   private static final int LITERAL_COUNT = 4;
-  private static final HttpClient HTTP_CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final int WINDOW_SECONDS = 10;
 
   private HotSubjects() {}
 
@@ -46,21 +46,27 @@ public final class HotSubjects {
         });
       }
     }
-    long[] measured = Arrays.copyOfRange(latencyNanos, latencyNanos.length / 2, latencyNanos.length);
-    Arrays.sort(measured);
-    System.out.printf(
-        "hot commits: p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d failed%n",
-        measured[measured.length / 2] / 1e6,
-        measured[measured.length * 99 / 100] / 1e6,
-        measured[measured.length - 1] / 1e6,
-        failureCount.get());
+    for (int start = 0; start < latencyNanos.length; start += rate * WINDOW_SECONDS) {
+      int end = Math.min(latencyNanos.length, start + rate * WINDOW_SECONDS);
+      long[] window = Arrays.stream(latencyNanos, start, end).sorted().toArray();
+      System.out.printf(
+          "hot commits from second %d: p50 %.1f ms, p99 %.1f ms, max %.1f ms%n",
+          start / rate,
+          window[window.length / 2] / 1e6,
+          window[window.length * 99 / 100] / 1e6,
+          window[window.length - 1] / 1e6);
+    }
+    System.out.println(failureCount + " failed");
   }
 
+  /** Uses a plain socket, because the JDK's HTTP client would take cores from the nodes. */
   private static final class Client {
     private final URI updateUrl;
     private final String subjectAndPredicate;
     private String literals = "'none'";
     private int revision;
+    private Socket socket;
+    private BufferedReader reader;
 
     Client(int number, URI updateUrl) {
       this.updateUrl = updateUrl;
@@ -80,15 +86,42 @@ public final class HotSubjects {
                   .formatted(subjectAndPredicate, literals)
               : "DELETE DATA { %s }; INSERT DATA { %s %s }"
                   .formatted(oldTriples, subjectAndPredicate, literals);
-      HttpRequest request =
-          HttpRequest.newBuilder(updateUrl)
-              .headers("Content-Type", "application/sparql-update", "Idempotency-Key", key)
-              .POST(HttpRequest.BodyPublishers.ofString(update))
-              .build();
       try {
-        return HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 204;
-      } catch (IOException | InterruptedException _) {
+        sendUpdate(update, key);
+        return true;
+      } catch (IOException failure) {
+        System.err.println(updateUrl + ": " + failure);
         return false;
+      }
+    }
+
+    private void sendUpdate(String update, String key) throws IOException {
+      if (socket == null || socket.isClosed()) {
+        socket = new Socket(updateUrl.getHost(), updateUrl.getPort());
+        reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+      }
+      String request =
+          String.join(
+              "\r\n",
+              "POST " + updateUrl.getRawPath() + " HTTP/1.1",
+              "Host: " + updateUrl.getAuthority(),
+              "Content-Type: application/sparql-update",
+              "Idempotency-Key: " + key,
+              "Content-Length: " + update.length(),
+              "",
+              update);
+      try {
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        String line = reader.readLine();
+        if (line == null || !line.startsWith("HTTP/1.1 204")) {
+          throw new IOException("expected status 204, but the status line is " + line);
+        }
+        while (line != null && !line.isEmpty()) {
+          line = reader.readLine();
+        }
+      } catch (IOException failure) {
+        socket.close();
+        throw failure;
       }
     }
   }

@@ -72,6 +72,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [HTTP server](http-server.md)
 - [Admission of HTTP requests](http-admission.md)
 - [JVM options of a node](jvm-options.md)
+- [One owner of overload control](overload-control.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Thread hand-offs on the commit and snapshot paths](thread-hand-offs.md)
 - [Warm-up](warm-up.md)

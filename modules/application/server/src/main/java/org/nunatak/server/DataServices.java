@@ -57,9 +57,9 @@ final class DataServices implements AutoCloseable {
             budget.getPool(MemoryBudget.Share.LOADS));
     closer.register(bulkWriters::close);
     bulkWriters.getDocumentEncoder().setNodeContexts(settings.readJsonLdContexts());
-    bulkWriters.getThrottle().configure(settings.guaranteedLoadRate, settings.queryLatencyTarget);
+    bulkWriters.getThrottle().setGuaranteedRate(settings.guaranteedLoadRate);
+    gateway.getOverloadController().setLatencyTarget(settings.queryLatencyTarget);
     node.setScrubInterval(settings.scrubInterval);
-    node.setPressureSignal(bulkWriters.getThrottle()::isUnderPressure);
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);
     GraphScanner graphScanner = new GraphScanner(gateway);
     closer.register(graphScanner::close);
@@ -116,7 +116,7 @@ final class DataServices implements AutoCloseable {
             runningRequests,
             settings,
             bodyByteLimit,
-            bulkWriters.getThrottle()::recordQueryLatency)
+            gateway.getOverloadController())
         .addTo(routes);
     statementCounter = new StatementCounter(sparqlService);
 

@@ -5,13 +5,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The time limit and cancellation flag of one request. Thread-safe. */
+/** The time limit, cancellation flag and scheduling class of one request. Thread-safe. */
 public final class Deadline {
   private final LongSupplier nanoClock;
   private final long startNanos;
   private final long timeoutNanos;
   private final @Nullable Deadline parent;
   private volatile boolean isCancelled;
+  private volatile boolean isLongRequest;
 
   /** Starts a deadline on the system's clock. Code that the simulation runs must pass its own. */
   public Deadline(Duration timeout) {
@@ -47,6 +48,18 @@ public final class Deadline {
 
   public boolean isCancelled() {
     return isCancelled || (parent != null && parent.isCancelled());
+  }
+
+  /** Records that the request does so much work that its latency indicates no overload. */
+  public void markLongRequest() {
+    isLongRequest = true;
+    if (parent != null) {
+      parent.markLongRequest();
+    }
+  }
+
+  public boolean isLongRequest() {
+    return isLongRequest;
   }
 
   public boolean hasPassed() {

@@ -34,6 +34,8 @@ public interface Environment {
     return 0;
   }
 
+  OverloadController getOverloadController();
+
   default CommitTimer getCommitTimer() {
     return CommitTimer.NONE;
   }

@@ -33,6 +33,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private final Disk disk;
   private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
+  private final OverloadController overloadController =
+      new OverloadController(System::nanoTime, Runtime.getRuntime().availableProcessors());
   private final Consumer<Throwable> haltHandler;
   private final List<ThreadEventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isStopped = new AtomicBoolean();
@@ -84,6 +86,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public double readStolenCpuFraction() {
     return stolenCpuMeter.readFraction();
+  }
+
+  @Override
+  public OverloadController getOverloadController() {
+    return overloadController;
   }
 
   @Override

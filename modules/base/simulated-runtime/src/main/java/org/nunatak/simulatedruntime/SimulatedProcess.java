@@ -11,6 +11,7 @@ import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.OverloadController;
 
 /** One run of a node's program. Its pending tasks vanish when it stops. */
 final class SimulatedProcess implements Environment {
@@ -20,6 +21,7 @@ final class SimulatedProcess implements Environment {
   private final Simulation simulation;
   private final SimulatedNode node;
   private final SplittableRandom random;
+  private final OverloadController overloadController;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetNanos;
   private long resumeTimeNanos;
@@ -31,6 +33,7 @@ final class SimulatedProcess implements Environment {
     random = new SplittableRandom(simulation.getRandom().nextLong());
     // As with System.nanoTime, the origin is arbitrary and differs between processes.
     clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
+    overloadController = new OverloadController(simulation::getNanoTime, /* coreCount= */ 1);
   }
 
   @Override
@@ -51,6 +54,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public Executor getBackgroundExecutor() {
     return task -> runAfter(drawDelayNanos(BACKGROUND_LATENCY), task);
+  }
+
+  @Override
+  public OverloadController getOverloadController() {
+    return overloadController;
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.term.TermDictionary;
 
 /**
@@ -84,6 +85,8 @@ public interface Gateway {
 
   /** Returns the fraction of this machine's recent CPU demand that its host denied. Blocking. */
   double readStolenCpuFraction();
+
+  OverloadController getOverloadController();
 
   /** Returns the random, non-zero ID that the cluster received when it was founded. */
   long getClusterId();

@@ -32,6 +32,7 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.term.TermDictionary;
 
 /** The {@link Gateway} of a node. */
@@ -94,6 +95,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public LeaderTracker getLeaderTracker() {
     return context.leaderTracker();
+  }
+
+  @Override
+  public OverloadController getOverloadController() {
+    return context.environment().getOverloadController();
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.nunatak.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.nunatak.gateway.Gateway;
@@ -195,11 +194,6 @@ final class ClusterNode implements Node {
   @Override
   public DamageStatistics getDamageStatistics() {
     return replica.getDamageStatistics();
-  }
-
-  @Override
-  public void setPressureSignal(BooleanSupplier signal) {
-    replica.setPressureSignal(signal);
   }
 
   @Override

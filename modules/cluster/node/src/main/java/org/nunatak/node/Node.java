@@ -2,7 +2,6 @@ package org.nunatak.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
@@ -19,9 +18,6 @@ public interface Node extends AutoCloseable {
   void setScrubInterval(Duration interval);
 
   DamageStatistics getDamageStatistics();
-
-  /** Slows background work while {@code signal} holds. */
-  void setPressureSignal(BooleanSupplier signal);
 
   /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
   boolean isReady();

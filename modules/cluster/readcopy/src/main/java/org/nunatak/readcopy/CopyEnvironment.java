@@ -8,6 +8,7 @@ import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.OverloadController;
 
 /**
  * The environment of one {@link CopySession}. Where the node's own would halt, it ends only the
@@ -76,6 +77,11 @@ final class CopyEnvironment implements Environment, EventLoop {
                 halt(failure);
               }
             });
+  }
+
+  @Override
+  public OverloadController getOverloadController() {
+    return node.getOverloadController();
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.storage.LsmStore;
 
 /**
@@ -74,12 +75,13 @@ final class CopySession implements AutoCloseable {
     statements =
         new StatementCopies(
             context, LsmStore.open(environment, directory.openDirectory("statements"), shareBytes));
-    statements.getStore().setPressureSignal(context.replica()::isUnderPressure);
+    OverloadController overloadController = environment.getOverloadController();
     TransferPacer pacer =
         new TransferPacer(
             context.loop()::getNanoTime,
             FILL_RATE_FACTOR * copyBytesPerSecond,
-            () -> context.isLeader(context.self().nodeId()) && context.replica().isUnderPressure());
+            () ->
+                context.isLeader(context.self().nodeId()) && overloadController.isUnderPressure());
     versionFetcher = new VersionFetcher(context, sources, statements, pacer);
     termFileFetcher =
         new TermFileFetcher(
@@ -89,7 +91,7 @@ final class CopySession implements AutoCloseable {
             new TransferPacer(
                 context.loop()::getNanoTime,
                 copyBytesPerSecond,
-                context.replica()::isUnderPressure));
+                overloadController::isUnderPressure));
     loadPrefetcher =
         new LoadPrefetcher(
             context,
@@ -98,7 +100,7 @@ final class CopySession implements AutoCloseable {
             new TransferPacer(
                 context.loop()::getNanoTime,
                 PREFETCH_RATE_FACTOR * copyBytesPerSecond,
-                context.replica()::isUnderPressure));
+                overloadController::isUnderPressure));
     statements.setDropListener(versionFetcher::cancelFetches);
   }
 

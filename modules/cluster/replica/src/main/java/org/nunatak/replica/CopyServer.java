@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.Futures;
@@ -28,10 +27,13 @@ final class CopyServer {
   /** Shared by all receivers, each of which is told how long to wait before its next request. */
   private final CopyThrottle throttle;
 
-  CopyServer(ReplicaContext context, CopyLimits limits, BooleanSupplier isUnderPressure) {
+  CopyServer(ReplicaContext context, CopyLimits limits) {
     this.context = context;
     throttle =
-        new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond(), isUnderPressure);
+        new CopyThrottle(
+            context.loop()::getNanoTime,
+            limits.bytesPerSecond(),
+            context.environment().getOverloadController()::isUnderPressure);
   }
 
   void registerHandlers() {

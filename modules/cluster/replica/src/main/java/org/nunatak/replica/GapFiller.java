@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Gap;
@@ -30,13 +29,16 @@ final class GapFiller {
   /** After a failure no copy starts until the next tick. */
   private boolean hasRecentFailure;
 
-  GapFiller(ReplicaContext context, CopyLimits limits, BooleanSupplier isUnderPressure) {
+  GapFiller(ReplicaContext context, CopyLimits limits) {
     this.context = context;
     shared =
         new RangeCopy.Shared(
             context,
             limits,
-            new CopyThrottle(context.loop()::getNanoTime, limits.bytesPerSecond(), isUnderPressure),
+            new CopyThrottle(
+                context.loop()::getNanoTime,
+                limits.bytesPerSecond(),
+                context.environment().getOverloadController()::isUnderPressure),
             this::advanceCopies);
   }
 

@@ -3,7 +3,6 @@ package org.nunatak.replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
@@ -48,7 +47,6 @@ public final class Replica {
   private final long bootId;
   private final LongSupplier logSyncedPosition;
   private @Nullable ProgressReport lastReport;
-  private volatile BooleanSupplier pressureSignal = () -> false;
   private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
 
   /**
@@ -72,7 +70,7 @@ public final class Replica {
     context =
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     CopyLimits copyLimits = CopyLimits.fromSettings(settings);
-    filler = new GapFiller(context, copyLimits, this::isUnderPressure);
+    filler = new GapFiller(context, copyLimits);
     repairer = new DamageRepairer(context, filler);
     scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));
     follower = new LogFollower(context, this::repeatProgress);
@@ -87,7 +85,7 @@ public final class Replica {
             follower);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::handleProgress);
-    new CopyServer(context, copyLimits, this::isUnderPressure).registerHandlers();
+    new CopyServer(context, copyLimits).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
     loop.execute(this::tick);
@@ -120,12 +118,6 @@ public final class Replica {
 
   public StoreMaintenance getStoreMaintenance() {
     return context.storage().store;
-  }
-
-  /** Slows compaction and the copies of moves while {@code signal} holds. */
-  public void setPressureSignal(BooleanSupplier signal) {
-    pressureSignal = signal;
-    context.storage().store.setPressureSignal(signal);
   }
 
   /** Verifies all files once per {@code interval} from now on. */
@@ -204,11 +196,6 @@ public final class Replica {
     // Placement cannot improve a cluster whose nodes all store everything, so it is not sampled.
     boolean isSampled = state.cluster().getNodes().size() > state.cluster().getReplicationFactor();
     return new ViewRead(timestamp, served, opened.view(), getLexicon(), isSampled ? sampler : null);
-  }
-
-  /** Returns whether background work should yield to requests. */
-  public boolean isUnderPressure() {
-    return pressureSignal.getAsBoolean();
   }
 
   private void tick() {

@@ -78,8 +78,7 @@ final class Leadership {
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes);
     this.context = context;
     snapshots =
-        new SnapshotCoordinator(
-            transport, context, slowNodes::isSlow, this::scheduleAcknowledgements);
+        new SnapshotCoordinator(transport, context, slowNodes, this::scheduleAcknowledgements);
     acknowledgements =
         new AcknowledgementTracker(
             context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
@@ -124,6 +123,7 @@ final class Leadership {
               tick();
             });
     context.nodes().refresh();
+    slowNodes.setStolenFractions(context.nodes().getStolenFractions());
     acknowledgements.expirePending();
     if (phase == Phase.INCOMPLETE) {
       if (context.loop().getNanoTime() - incompleteSinceNanos

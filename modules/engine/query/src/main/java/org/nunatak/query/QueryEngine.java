@@ -80,7 +80,10 @@ public final class QueryEngine implements AutoCloseable {
     this.arrayPool = new ArrayPool(memoryLimits.pool().getLimitBytes() / 4);
     this.scheduler =
         new QueryScheduler(
-            coreCount, memoryLimits.pool().getLimitBytes(), this::countColocatedNodes);
+            coreCount,
+            memoryLimits.pool().getLimitBytes(),
+            this::countColocatedNodes,
+            gateway.getOverloadController());
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
             Math.max(1, coreCount / 2), ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
@@ -88,7 +91,8 @@ public final class QueryEngine implements AutoCloseable {
     this.termsFactory =
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
-    ExchangePacer pacer = new ExchangePacer(scheduler::isServingShortQueries, System::nanoTime);
+    ExchangePacer pacer =
+        new ExchangePacer(gateway.getOverloadController()::isBusy, System::nanoTime);
     this.textSearch = new TextSearch(gateway, memoryLimits.spillDirectory());
     this.coordinator = new StageCoordinator(gateway, pacer);
     this.stageServer =

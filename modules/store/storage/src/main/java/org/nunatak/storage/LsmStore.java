@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +124,9 @@ public final class LsmStore implements StatementStore {
       files.releaseFiles();
     }
     EventLoop eventLoop = environment.createEventLoop("compaction");
-    compactor = new Compactor(states, directory, eventLoop, segmentRowCount);
+    compactor =
+        new Compactor(
+            states, directory, eventLoop, environment.getOverloadController(), segmentRowCount);
     checkpointer = new Checkpointer(states, loads, directory, eventLoop, segmentRowCount);
     compactor.requestCompactionAfter(WATERMARK_DELAY);
   }
@@ -387,11 +388,6 @@ public final class LsmStore implements StatementStore {
         countMemtableBytes(true),
         weightedDepth / Math.max(1, rowCount),
         compactor.getCompactedRowCount());
-  }
-
-  @Override
-  public void setPressureSignal(BooleanSupplier isUnderPressure) {
-    compactor.setPressureSignal(isUnderPressure);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.nunatak.storage;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** Observes and paces the background work of a store. Thread-safe. */
@@ -20,9 +19,6 @@ public interface StoreMaintenance {
       long compactedRowCount) {}
 
   Statistics getStatistics();
-
-  /** Slows compaction down to its guaranteed share while {@code isUnderPressure} holds. */
-  void setPressureSignal(BooleanSupplier isUnderPressure);
 
   /** Sets the number of background threads, at least 1, that may merge the segments of a load. */
   void setLoadThreadLimit(IntSupplier threadLimit);

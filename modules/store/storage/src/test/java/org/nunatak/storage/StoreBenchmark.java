@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -59,10 +61,19 @@ public final class StoreBenchmark {
       benchmark.loadGraph();
       benchmark.measureReads("after the load");
       benchmark.applyCommits(Integer.parseInt(arguments[1]));
+      // An idle store would otherwise compact at full speed beside the measurements.
+      recordSlowRequests(
+          environment.getOverloadController(), environment.createEventLoop("requests"));
       benchmark.measureReads("after commits");
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
+  }
+
+  private static void recordSlowRequests(OverloadController controller, EventLoop loop) {
+    controller.recordRequest(Long.MAX_VALUE);
+    loop.schedule(
+        OverloadController.INTERVAL.dividedBy(4), () -> recordSlowRequests(controller, loop));
   }
 
   private void loadGraph() {
@@ -131,8 +142,7 @@ public final class StoreBenchmark {
       previousNanos = backgroundNanos;
       backgroundNanos = getBackgroundCpuNanos();
     }
-    // An idle store would otherwise compact at full speed beside the measurements.
-    store.setPressureSignal(() -> true);
+
     System.out.println(store.getStatistics());
     double rowCount = (double) commitCount * COMMIT_TRIPLE_COUNT * ORDERS.size();
     System.out.printf(

@@ -5,11 +5,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.Futures;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.MediaTypes;
@@ -31,7 +32,7 @@ public record SparqlRoutes(
     RunningRequests runningRequests,
     SharedSettings settings,
     int bodyByteLimit,
-    LongConsumer latencyListener) {
+    OverloadController overloadController) {
 
   private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
@@ -136,7 +137,7 @@ public record SparqlRoutes(
         _ -> {
           try (registration) {
             result.join();
-            latencyListener.accept(exchange.getElapsedNanos());
+            recordLatency(exchange, registration.getDeadline());
           }
         });
   }
@@ -201,10 +202,16 @@ public record SparqlRoutes(
         _ -> {
           try (registration) {
             exchange.setSnapshot(Futures.await(commit));
-            latencyListener.accept(exchange.getElapsedNanos());
+            recordLatency(exchange, registration.getDeadline());
             exchange.setStatus(204);
           }
         });
+  }
+
+  private void recordLatency(HttpExchange exchange, Deadline deadline) {
+    if (!deadline.isLongRequest()) {
+      overloadController.recordRequest(exchange.getElapsedNanos());
+    }
   }
 
   private RequestOptions createOptions(

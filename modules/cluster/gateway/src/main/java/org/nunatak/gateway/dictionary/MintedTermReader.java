@@ -81,6 +81,12 @@ final class MintedTermReader {
             (read, _, ids) -> readCacheableTerms(read.getLexicon(), ids));
   }
 
+  /** Returns whether this node has every shard, as a replica or as a copy. */
+  boolean isLexiconLocal() {
+    return context.replica().getServedSpans().containsAll(Keyspace.LEXICON)
+        || context.getCopies().getLocalShards().containsAll(Keyspace.LEXICON);
+  }
+
   RowTerms createRowTerms() {
     return new RowTerms(this, storedRowTerms, receivedTerms);
   }

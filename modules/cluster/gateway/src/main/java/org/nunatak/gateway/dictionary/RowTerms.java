@@ -77,6 +77,11 @@ public final class RowTerms {
     storedRowTerms.addTerms(foundIds.toLongArray(), terms.buildView());
   }
 
+  /** Returns whether this node has every lexicon shard, as a replica or as a copy. */
+  public boolean isLexiconLocal() {
+    return reader.isLexiconLocal();
+  }
+
   /** Returns how many terms this node's short queries have read from other nodes' lexicons. */
   public long getMissCount() {
     return reader.getMissCount();

@@ -67,8 +67,7 @@ public final class HeartbeatSender {
 
   public void sendHeartbeats(long snapshot) {
     List<Long> suspectedIds = context.nodes().getSuspectedNodeIds();
-    updateGroups(
-        Sets.union(Set.copyOf(suspectedIds), context.nodes().getContention().getContendedIds()));
+    updateGroups(Set.copyOf(suspectedIds));
     long nowNanos = context.loop().getNanoTime();
     relayedReportNanosByNode
         .values()
@@ -112,8 +111,7 @@ public final class HeartbeatSender {
 
   private void updateGroups(Set<Long> suspectedIds) {
     ClusterState state = context.getState();
-    Set<Long> excludedIds =
-        Sets.union(suspectedIds, Set.copyOf(slowNodes.updateSlowNodes(state, relays)));
+    Set<Long> excludedIds = Sets.union(suspectedIds, slowNodes.updateSlowNodes(state, relays));
     List<NodeInfo> newRelays =
         RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
     long nowNanos = context.loop().getNanoTime();

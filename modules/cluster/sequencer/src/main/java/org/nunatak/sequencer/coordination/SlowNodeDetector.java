@@ -1,9 +1,13 @@
 package org.nunatak.sequencer.coordination;
 
+import com.google.common.collect.Sets;
+import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
@@ -11,12 +15,20 @@ import org.nunatak.protocol.PeerHealth;
 /**
  * Finds the slow machines that clients of other nodes depend on: relays, the snapshot delegate and
  * the leader itself. Majorities and hedged reads already mask any other (journal/peer-health.md).
+ *
+ * <p>A node is slow if its round trips are, and contended if its host withholds much more CPU time
+ * than most. Contention shows before a node has a role, so it only ranks the candidates for one.
  */
 public final class SlowNodeDetector {
   /** Bounds the rate of handovers if the work of leading is what makes a node slow. */
   private static final long HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A node is contended from this excess over the median until the excess is below half of it. */
+  private static final double EXCESS_STOLEN_FRACTION = 0.05;
+
   private final PeerHealth health;
+  private Map<Long, Double> stolenFractionsByNode = Map.of();
+  private Set<Long> contendedIds = Set.of();
   private List<Long> slowNodeIds = List.of();
   private long lastHandoverNanos;
 
@@ -25,15 +37,35 @@ public final class SlowNodeDetector {
     lastHandoverNanos = nowNanos;
   }
 
-  /** Returns the nodes that must not be relays. They are watched until they are fast again. */
-  List<Long> updateSlowNodes(ClusterState state, List<NodeInfo> relays) {
+  /** Returns the nodes that must not be relays. Slow ones are watched until they are fast again. */
+  Set<Long> updateSlowNodes(ClusterState state, List<NodeInfo> relays) {
     Set<Long> watchedIds = new LinkedHashSet<>(slowNodeIds);
     watchedIds.removeIf(nodeId -> state.findNode(nodeId) == null);
     watchedIds.addAll(state.getLogVoters());
     relays.forEach(relay -> watchedIds.add(relay.getNodeId()));
     health.setWatchedNodes(watchedIds);
     slowNodeIds = health.findSlowNodes(watchedIds);
-    return slowNodeIds;
+    return Sets.union(Set.copyOf(slowNodeIds), contendedIds);
+  }
+
+  public void setStolenFractions(Map<Long, Double> fractionsByNode) {
+    stolenFractionsByNode = Map.copyOf(fractionsByNode);
+    double median =
+        fractionsByNode.isEmpty() ? 0 : Quantiles.median().compute(fractionsByNode.values());
+    contendedIds =
+        fractionsByNode.keySet().stream()
+            .filter(nodeId ->
+                getStolenFraction(nodeId) - median
+                    > EXCESS_STOLEN_FRACTION / (isContended(nodeId) ? 2 : 1))
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
+  double getStolenFraction(long nodeId) {
+    return stolenFractionsByNode.getOrDefault(nodeId, 0.0);
+  }
+
+  boolean isContended(long nodeId) {
+    return contendedIds.contains(nodeId);
   }
 
   /** Returns whether the leader is slow and may hand over now, and if so counts that handover. */
@@ -46,7 +78,7 @@ public final class SlowNodeDetector {
     return true;
   }
 
-  public boolean isSlow(long nodeId) {
+  boolean isSlow(long nodeId) {
     return slowNodeIds.contains(nodeId);
   }
 

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
@@ -32,7 +31,7 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   private final Transport transport;
   private final LeaderContext context;
   private final Runnable progressListener;
-  private final LongPredicate isSlow;
+  private final SlowNodeDetector slowNodes;
   private final long term;
   private final SnapshotIssuer issuer;
   private @Nullable Peer lastDelegate;
@@ -40,8 +39,11 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   private long lastCheckPosition;
 
   public SnapshotCoordinator(
-      Transport transport, LeaderContext context, LongPredicate isSlow, Runnable progressListener) {
-    this.isSlow = isSlow;
+      Transport transport,
+      LeaderContext context,
+      SlowNodeDetector slowNodes,
+      Runnable progressListener) {
+    this.slowNodes = slowNodes;
     this.transport = transport;
     this.context = context;
     this.progressListener = progressListener;
@@ -84,9 +86,11 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
     lastCheckPosition = getCommittedPosition();
     Peer delegate = issuer.getDelegate();
     if (delegate != null) {
-      if (isSlow.test(delegate.nodeId())
-          || (isContended(delegate)
-              && chooseDelegate().filter(peer -> !isContended(peer)).isPresent())) {
+      if (slowNodes.isSlow(delegate.nodeId())
+          || (slowNodes.isContended(delegate.nodeId())
+              && chooseDelegate()
+                  .filter(peer -> !slowNodes.isContended(peer.nodeId()))
+                  .isPresent())) {
         issuer.revokeDelegation();
       }
     } else if (context.getState().getNodes().size() > context.settings().relayThreshold()
@@ -101,21 +105,16 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
     }
   }
 
-  private boolean isContended(Peer peer) {
-    return context.nodes().getContention().getContendedIds().contains(peer.nodeId());
-  }
-
   private Optional<Peer> chooseDelegate() {
     NodeTracker nodes = context.nodes();
     List<Long> suspectedIds = nodes.getSuspectedNodeIds();
     return context.log().getLatestVoters().stream()
         .filter(
             peer -> peer.nodeId() != nodes.getLeaderId() && !suspectedIds.contains(peer.nodeId()))
-        .filter(peer -> !isSlow.test(peer.nodeId()))
+        .filter(peer -> !slowNodes.isSlow(peer.nodeId()))
         .min(
             Comparator.comparing((Peer peer) -> peer.equals(lastDelegate))
-                .thenComparingDouble(
-                    peer -> nodes.getContention().getStolenFraction(peer.nodeId())));
+                .thenComparingDouble(peer -> slowNodes.getStolenFraction(peer.nodeId())));
   }
 
   @Override

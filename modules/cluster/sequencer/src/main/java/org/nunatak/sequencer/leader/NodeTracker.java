@@ -37,7 +37,6 @@ public final class NodeTracker implements ClusterObservation {
   private Set<Long> silentNodeIds = Set.of();
 
   private boolean isMajorityReachable = true;
-  private final HostContention contention = new HostContention();
 
   public NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
     this.loop = loop;
@@ -65,8 +64,6 @@ public final class NodeTracker implements ClusterObservation {
   public void refresh() {
     Set<Long> silent = Set.copyOf(findSilentNodes(REACHABILITY_TIMEOUT));
     silentNodeIds = silent;
-    contention.setStolenFractions(
-        Maps.transformValues(statisticsByNode, NodeStatistics::stolenCpuFraction));
     isMajorityReachable = isMajority(nodeId -> !silent.contains(nodeId));
     for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
@@ -92,8 +89,8 @@ public final class NodeTracker implements ClusterObservation {
     return isMajorityReachable;
   }
 
-  public HostContention getContention() {
-    return contention;
+  public Map<Long, Double> getStolenFractions() {
+    return Maps.transformValues(statisticsByNode, NodeStatistics::stolenCpuFraction);
   }
 
   public boolean hasSilentNodes() {

@@ -41,7 +41,7 @@ public final class BulkWriters implements AutoCloseable {
   private final ExecutorService mergeExecutor;
   private final Semaphore sortPermits;
   private final ThreadLocal<QuadSorter> sorters = ThreadLocal.withInitial(QuadSorter::new);
-  private final LoadThrottle throttle = new LoadThrottle();
+  private final LoadThrottle throttle;
   private final AtomicLong nextFileNumber = new AtomicLong();
 
   /** The open writers. */
@@ -56,7 +56,8 @@ public final class BulkWriters implements AutoCloseable {
     directory = scratchDirectory;
     directory.listNames().forEach(directory::delete);
     memoryByteLimit = memoryPool.getLimitBytes();
-    documentEncoder = new DocumentEncoder(gateway, throttle, memoryByteLimit / 3);
+    throttle = new LoadThrottle(System::nanoTime, gateway.getOverloadController());
+    documentEncoder = new DocumentEncoder(gateway, memoryByteLimit / 3);
     int coreCount = Runtime.getRuntime().availableProcessors();
     sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
     long bytesPerQuad =
@@ -114,7 +115,7 @@ public final class BulkWriters implements AutoCloseable {
   /** Returns the threads with which this node's replicas may merge staged segments now. */
   public int getMergeThreadLimit() {
     // One background thread stays free for flushes and compactions.
-    return throttle.isServingClients()
+    return gateway.getOverloadController().isServingClients()
         ? SERVING_MERGE_THREAD_COUNT
         : SystemEnvironment.BACKGROUND_THREAD_COUNT - 1;
   }

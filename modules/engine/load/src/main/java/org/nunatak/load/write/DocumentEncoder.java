@@ -57,7 +57,7 @@ public final class DocumentEncoder {
   private final Semaphore piecePermits;
   private volatile List<JsonLdContext> nodeContexts = List.of();
 
-  DocumentEncoder(Gateway gateway, LoadThrottle throttle, long memoryByteLimit) {
+  DocumentEncoder(Gateway gateway, long memoryByteLimit) {
     dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
@@ -66,7 +66,7 @@ public final class DocumentEncoder {
                     .getRetrier()
                     .retryBlocking(RetryPolicy.BULK, () -> dictionary.internTerms(terms)),
             () -> gateway.getClusterState().getNodes().size(),
-            throttle::isServingClients);
+            gateway.getOverloadController()::isServingClients);
     // Workers wait for input and for the lexicon about half of the time.
     workerCount =
         Math.clamp(

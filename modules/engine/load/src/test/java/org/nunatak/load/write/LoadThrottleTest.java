@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.OverloadController;
 
 class LoadThrottleTest {
   private static final int BATCH_QUAD_COUNT = 5000;
   private static final long BATCH_NANOS = 1_000_000;
 
   private long nowNanos;
-  private final LoadThrottle throttle = new LoadThrottle(() -> nowNanos);
+  private final OverloadController controller = new OverloadController(() -> nowNanos, 1);
+  private final LoadThrottle throttle = new LoadThrottle(() -> nowNanos, controller);
 
   /**
    * Returns the quads that an unthrottled rate of 5 million per second is reduced to in a second.
@@ -23,7 +25,7 @@ class LoadThrottleTest {
         quadCount += BATCH_QUAD_COUNT) {
       nowNanos += Math.max(BATCH_NANOS, throttle.reserve(BATCH_QUAD_COUNT).toNanos());
       for (int query = 0; query < 20; query++) {
-        throttle.recordQueryLatency(queryLatency.toNanos());
+        controller.recordRequest(queryLatency.toNanos());
       }
     }
     return quadCount;
@@ -31,12 +33,12 @@ class LoadThrottleTest {
 
   @Test
   void fallsToTheGuaranteedRateAndRecovers() {
-    assertThat(throttle.isServingClients()).isFalse();
-    throttle.configure(200_000, Duration.ofMillis(20));
+    assertThat(controller.isServingClients()).isFalse();
+    throttle.setGuaranteedRate(200_000);
     assertThat(loadForOneSecond(Duration.ofMillis(5))).isEqualTo(5_000_000);
     IntStream.range(0, 3).forEach(_ -> loadForOneSecond(Duration.ofMillis(30)));
-    assertThat(throttle.isUnderPressure()).isTrue();
-    assertThat(throttle.isServingClients()).isTrue();
+    assertThat(controller.isUnderPressure()).isTrue();
+    assertThat(controller.isServingClients()).isTrue();
     assertThat(loadForOneSecond(Duration.ofMillis(30))).isBetween(195_000L, 210_000L);
     throttle.setGuaranteedShare(0.25);
     loadForOneSecond(Duration.ofMillis(30));

@@ -130,7 +130,7 @@ final class RowTermLoader implements AutoCloseable {
     ReadCopies.Statistics statistics = copies.getStatistics();
     return !terms.isFull()
         && !(statistics.isFilling() && statistics.statementBytes() > 0)
-        && !copies.getLocalShards().containsAll(Keyspace.LEXICON);
+        && !terms.isLexiconLocal();
   }
 
   /**

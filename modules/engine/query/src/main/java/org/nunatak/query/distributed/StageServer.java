@@ -94,7 +94,7 @@ public final class StageServer implements AutoCloseable {
     return isBusyVoterOrRelay()
         || (services.gateway().getClusterState().getNodes().size()
                 > FragmentRunner.MAX_NODE_COUNT_WITH_LEADER
-            && services.scheduler().isServingShortQueries()
+            && services.gateway().getOverloadController().isBusy()
             && services.gateway().readStolenCpuFraction() > MAX_STOLEN_CPU_FRACTION);
   }
 
@@ -106,7 +106,7 @@ public final class StageServer implements AutoCloseable {
     Peer relay = tracker.getRelay();
     return state.getNodes().size() >= MIN_NODE_COUNT_FOR_RESERVATION
         && (state.getLogVoters().contains(nodeId) || (relay != null && relay.nodeId() == nodeId))
-        && (services.scheduler().isServingShortQueries() || tracker.relaysCommits());
+        && (services.gateway().getOverloadController().isBusy() || tracker.relaysCommits());
   }
 
   private StagedPlan getPlan(byte[] description, Deadline deadline) {

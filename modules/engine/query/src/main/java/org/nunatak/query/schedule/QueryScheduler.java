@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
 
@@ -36,9 +37,6 @@ public final class QueryScheduler implements AutoCloseable {
 
   /** A long query that has been blocked for this time, as by its client, uses no core. */
   private static final long INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** With this rate of short queries per core, long queries keep only their guaranteed share. */
-  private static final double BUSY_SHORT_QUERIES_PER_CORE_SECOND = 10;
 
   /** The share of the machine that long queries keep, over all nodes on it. */
   private static final double GUARANTEED_CORE_FRACTION = 0.5;
@@ -61,7 +59,7 @@ public final class QueryScheduler implements AutoCloseable {
   private final ExecutorService backgroundRunners;
   private final Set<RunningQuery> queries = ConcurrentHashMap.newKeySet();
   private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
-  private final RateWindow shortQueries = new RateWindow();
+  private final OverloadController overloadController;
   private volatile long lastRebalanceNanos = System.nanoTime();
 
   /** The cores per active long query. */
@@ -69,8 +67,6 @@ public final class QueryScheduler implements AutoCloseable {
 
   private volatile int sharingNodeCount = 1;
   private volatile boolean hasIdleCores;
-
-  private volatile boolean isServingShortQueries;
 
   /** The additional threads per active long query that reads remote data. */
   private volatile double remoteThreadShare = REMOTE_THREAD_COUNT;
@@ -81,7 +77,12 @@ public final class QueryScheduler implements AutoCloseable {
    * @param memoryBytes the heap that the buffers of all helper threads may take
    * @param colocatedNodeCount gives the number of nodes on this machine, including this one
    */
-  public QueryScheduler(int coreCount, long memoryBytes, IntSupplier colocatedNodeCount) {
+  public QueryScheduler(
+      int coreCount,
+      long memoryBytes,
+      IntSupplier colocatedNodeCount,
+      OverloadController overloadController) {
+    this.overloadController = overloadController;
     this.colocatedNodeCount = colocatedNodeCount;
     this.coreCount = coreCount;
     this.coreShare = coreCount;
@@ -135,17 +136,7 @@ public final class QueryScheduler implements AutoCloseable {
     if (query.isLong()) {
       longQueries.remove(query);
       rebalanceCores(System.nanoTime());
-    } else {
-      shortQueries.recordEvent();
     }
-  }
-
-  /**
-   * Returns whether so many short queries arrive that long ones keep only their guaranteed share.
-   */
-  public boolean isServingShortQueries() {
-    rebalanceIfDue(System.nanoTime());
-    return isServingShortQueries;
   }
 
   /**
@@ -228,9 +219,7 @@ public final class QueryScheduler implements AutoCloseable {
     lastRebalanceNanos = now;
     long activeCount =
         longQueries.stream().filter(q -> now - q.getLastActiveNanos() < INACTIVITY_NANOS).count();
-    double shortQueryLoad =
-        shortQueries.getRatePerSecond(now) / (BUSY_SHORT_QUERIES_PER_CORE_SECOND * coreCount);
-    isServingShortQueries = shortQueryLoad >= 1;
+    double shortQueryLoad = overloadController.getRequestLoad();
     int nodeCount = colocatedNodeCount.getAsInt();
     sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
     double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
@@ -239,7 +228,7 @@ public final class QueryScheduler implements AutoCloseable {
         REMOTE_THREAD_COUNT
             * Math.max(MIN_REMOTE_THREAD_FRACTION, 1 - shortQueryLoad)
             / ((double) Math.max(1, nodeCount) * Math.max(1, activeCount));
-    double coreFraction = 1 - (1 - guaranteedFraction) * Math.min(1, shortQueryLoad);
+    double coreFraction = 1 - (1 - guaranteedFraction) * shortQueryLoad;
     coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
     hasIdleCores = shortQueryLoad < 1 && activeCount <= 1;
   }

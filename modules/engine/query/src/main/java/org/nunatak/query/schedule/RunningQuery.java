@@ -56,6 +56,7 @@ public final class RunningQuery implements AutoCloseable {
   /** Counts the query as long from now on, however few rows this node processes for it. */
   public void markLong() {
     if (!isLong.get() && isLong.compareAndSet(false, true)) {
+      deadline.markLongRequest();
       scheduler.admitLongQuery(this);
     }
   }

@@ -42,11 +42,17 @@ public final class TextSearch implements AutoCloseable {
   /** A node's share of the matches varies, so it may return this many more. */
   private static final int MATCH_LIMIT_MARGIN = 64;
 
+  /**
+   * An index that yields waits this multiple of each segment's time, so it takes a quarter core.
+   */
+  private static final int PAUSE_FACTOR = 3;
+
   record Request(TextQuery query, int matchLimit) {}
 
   /** {@code bounds} is null if there are too many matches. */
   record Matches(long @Nullable [] bounds) {}
 
+  private final Gateway gateway;
   private final TextIndex index;
   private final ScheduledExecutorService updateExecutor =
       Executors.newSingleThreadScheduledExecutor(
@@ -64,6 +70,7 @@ public final class TextSearch implements AutoCloseable {
 
   /** Keeps the index in temporary files in {@code directory}. */
   public TextSearch(Gateway gateway, Path directory) {
+    this.gateway = gateway;
     index = new TextIndex(gateway.getLocalLexicon(), directory);
     operation =
         gateway
@@ -157,12 +164,19 @@ public final class TextSearch implements AutoCloseable {
 
   private void updateIndex() {
     try {
-      boolean hasAdded = System.nanoTime() - nextUpdateNanos >= 0;
-      while (hasAdded && isEnabled && !updateExecutor.isShutdown()) {
+      boolean hasAdded = true;
+      while (hasAdded
+          && System.nanoTime() - nextUpdateNanos >= 0
+          && isEnabled
+          && !updateExecutor.isShutdown()) {
         if (isDamaged.getAndSet(false)) {
           index.discardSegments();
         }
+        long startNanos = System.nanoTime();
         hasAdded = index.addSegment();
+        if (shouldYield()) {
+          nextUpdateNanos = startNanos + (1 + PAUSE_FACTOR) * (System.nanoTime() - startNanos);
+        }
       }
     } catch (IOException | RuntimeException failure) {
       nextUpdateNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
@@ -171,6 +185,12 @@ public final class TextSearch implements AutoCloseable {
             "cannot extend the text index, so newer terms are scanned: {}", failure.toString());
       }
     }
+  }
+
+  /** A load needs the cores, and no query can match its new terms before it is published. */
+  private boolean shouldYield() {
+    return gateway.getOverloadController().isUnderPressure()
+        || !gateway.getClusterState().getLoads().isEmpty();
   }
 
   @Override

@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.OverloadController;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
@@ -33,6 +33,7 @@ public final class Compactor {
   private final StateManager states;
   private final SegmentDirectory directory;
   private final EventLoop eventLoop;
+  private final OverloadController overloadController;
   private final int segmentRowCount;
 
   private boolean isRunning;
@@ -43,21 +44,22 @@ public final class Compactor {
   private long lastDurationNanos;
   private long lastMaxTimestamp;
   private long lastWriteNanos;
-  private volatile BooleanSupplier isUnderPressure = () -> false;
+
   private final AtomicLong compactedRowCount = new AtomicLong();
 
   public Compactor(
-      StateManager states, SegmentDirectory directory, EventLoop eventLoop, int segmentRowCount) {
+      StateManager states,
+      SegmentDirectory directory,
+      EventLoop eventLoop,
+      OverloadController overloadController,
+      int segmentRowCount) {
     this.states = states;
     this.directory = directory;
     this.eventLoop = eventLoop;
+    this.overloadController = overloadController;
     this.segmentRowCount = segmentRowCount;
     lastEndNanos = eventLoop.getNanoTime();
     lastWriteNanos = lastEndNanos;
-  }
-
-  public void setPressureSignal(BooleanSupplier signal) {
-    isUnderPressure = signal;
   }
 
   public long getCompactedRowCount() {
@@ -167,7 +169,7 @@ public final class Compactor {
 
   private int getPauseFactor(CompactionJob job) {
     int factor = (isStoreIdle() || job.isRequired()) ? 0 : OPTIONAL_PAUSE_FACTOR;
-    return !job.isOverdue() && isUnderPressure.getAsBoolean()
+    return !job.isOverdue() && overloadController.isUnderPressure()
         ? (factor + 1) * (PRESSURE_PAUSE_FACTOR + 1) - 1
         : factor;
   }
