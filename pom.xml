@@ -312,6 +312,8 @@
         <configuration>
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One test class at a time per ten cores, since many start a whole cluster. -->
+          <forkCount>0.1C</forkCount>
         </configuration>
       </plugin>
     </plugins>

@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +27,7 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.storage.key.Key;
 
+@Execution(ExecutionMode.CONCURRENT)
 class BalancerTest {
   private static final ImmutableList<Keyspace> ORDERS =
       ImmutableList.of(Keyspace.SPO, Keyspace.POS, Keyspace.OSP);
