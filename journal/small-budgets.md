@@ -71,6 +71,22 @@ On 48 machines with complete copies, reading ahead then took 10 to 37% of a core
 a commit's new term, allowed a second of it. It is now limited to 64 terms per miss, and stops while copies fill or if the
 lexicon is local. The figures above precede that change.
 
+## Where the remaining calls come from
+
+Repeated at 2940379 with the 16 nodes in one process, a fixed layout of 38 SPO runs, and 1,000 to 2,200 queries/s; one run each.
+
+| Cache; copies, MiB | Seconds of traffic | Rows | Terms | Constants |
+|---|---|---|---|---|
+| 22; 7 | 30, 70, 100 | 4.9, 4.9, 4.8 | 2.39, 0.93, 0.77 | 0.50, 0.42, 0.40 |
+| The same, with ten times the weight on the terms of SPO chunks | 70 | 4.7 | 0.74 | 0.45 |
+| 29; 0 | 70 | 6.0 | 0.36 | 0.44 |
+| 200; 0 | 70 | 6.0 | 0.32 | 0.46 |
+
+The guess was that full caches stop reading ahead. Only 3 to 7 of the 16 were full, and seven times the cache changed nothing. So most
+calls for terms are warm-up: reading ahead is proportional to the misses, and slows as they fall. The rest are terms of copied rows. Without any
+of them a query would still make five calls. Rows take 7 to 12 in the shapes that look up papers or activities, whose subjects span a third
+of the nodes each. We changed nothing.
+
 ## What is left
 
 | Idea | Evidence |

@@ -83,6 +83,37 @@ now take no task while they serve short queries.
 - **A node that had refused its task still counted as required**, so its silence failed an attempt that backups had
   already repaired. The simulation found it.
 
+## The first and the last slice
+
+On 48 machines one client was no faster than on 12, and about seven times slower in the working day, in which the nodes were half idle.
+We had blamed the page cache. The times of each shape said more: `busiest-journals` took 139 or 999 ms, `most-cited-papers` 182 or
+1,180, and `enrollment-by-country`, which reads 1% of the graph, 2,100 ms alone and 9,000 in the working day.
+
+A scan by subject is cut at samples of its subjects, so its first and last slices cover all the rest of SPO. Zone filters were meant
+to skip that, and failed in three ways. Each made one task's work proportional to the whole graph, at any number of nodes.
+
+| Cause | Change |
+|---|---|
+| A filter was computed on first use, by reading its zone. Each node that got such a slice, or its backup, read all of SPO once, and again after compaction | Filters are computed when a segment is written, from the bytes in memory. Storing them would need a new format, and help only after a restart |
+| Zones were skipped only where a partition had one run and no row in a memtable | Each run selects the predicate before the merge |
+| A filter of 64 bits admits about 5% of the zones of 10 other predicates, which is more than a whole slice of 48 | 256 bits per 8,192 rows admit 0.003%, by calculation |
+
+To get the plans of 500 million triples from 20 million, we ran 48 nodes in one process with the planner's fixed costs divided by 25.
+There, 2,000 commits took the stage of `enrollment-by-country` from 44 to 232 ms, with a mean task of 25 ms (one run each).
+
+The three changes were measured together only: `COPY_SECONDS=25 benchmarks/analytic-scaling.sh 60000000 16 DIR --warmup 8 --duration 10`,
+and then the same client beside 200 commits/s, on an idle 32-core machine. Geometric means in ms, of alternating runs:
+
+| | 660fe0d | b9755cb |
+|---|---|---|
+| Alone | 580; 312; 354 | 237; 276; 326 |
+| Beside commits | 641; 574; 1,295 | 242; 228; 580 |
+| `enrollment-by-country` beside commits | 1,012; 1,245; 1,581 | 79; 127; 557 |
+
+Each shape ran once or twice, on code that was still being compiled. In the third pair the host withheld CPU time, and the runs beside
+commits completed only 7 and 12 of the 13 shapes. None of this was repeated on 48 machines. Faster analytic queries also send more
+exchanges there, within the limits below, and what that costs short queries is not known.
+
 ## Protecting short queries
 
 The leader of more than 8 nodes, and the voters and relays of a busy cluster of 24 or more, get no task and hand their own
