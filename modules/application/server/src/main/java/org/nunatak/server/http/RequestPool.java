@@ -32,9 +32,6 @@ public final class RequestPool {
   /** How long after a refusal the pool counts as exhausted. */
   private static final Duration EXHAUSTION_DURATION = Duration.ofSeconds(10);
 
-  /** A burst waits this long for memory; beyond the waiter limit, refusals are immediate. */
-  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(1);
-
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
   private static final int POOL_BYTES_PER_WAITER = 1 << 20;
 
@@ -74,17 +71,13 @@ public final class RequestPool {
     return tryAdd(byteCount, tier) || recordRefusal();
   }
 
-  /** Like {@link #tryReserve}, but may wait for up to a second. */
-  boolean awaitReservation(long byteCount, Tier tier) {
-    if (tryAdd(byteCount, tier)) {
-      return true;
-    }
+  /** Repeats a failed {@link #tryAdd} until {@code endNanos}, unless too many requests wait. */
+  boolean awaitReservation(long byteCount, Tier tier, long endNanos) {
     if (!waiterPermits.tryAcquire()) {
       return recordRefusal();
     }
     try {
       // Waiters poll, so that a release, which every request makes, has nobody to notify.
-      long endNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
       while (System.nanoTime() - endNanos < 0) {
         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
         if (tryAdd(byteCount, tier)) {
@@ -101,7 +94,8 @@ public final class RequestPool {
     usedBytes.addAndGet(-byteCount);
   }
 
-  private boolean tryAdd(long byteCount, Tier tier) {
+  /** Like {@link #tryReserve}, but a failure does not count as a refusal. */
+  boolean tryAdd(long byteCount, Tier tier) {
     long usedLimit = limitBytes * tier.limitPercent / 100 - byteCount;
     for (long used = usedBytes.get(); used <= usedLimit; used = usedBytes.get()) {
       if (usedBytes.compareAndSet(used, used + byteCount)) {

@@ -1,5 +1,6 @@
 package org.nunatak.server.http;
 
+import java.time.Duration;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.server.http.RequestPool.Tier;
 
@@ -8,8 +9,12 @@ final class Reservation {
   static final String REFUSAL_MESSAGE =
       "other requests hold the node's memory for requests; see the memory setting";
 
+  /** Bounds all waits of one request together, since a body may grow in many steps. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(1);
+
   private final RequestPool pool;
   private long reservedBytes;
+  private long remainingWaitNanos = WAIT_TIMEOUT.toNanos();
 
   Reservation(RequestPool pool) {
     this.pool = pool;
@@ -35,10 +40,18 @@ final class Reservation {
     if (addedBytes <= 0) {
       return;
     }
-    if (!pool.awaitReservation(addedBytes, Tier.forSize(reservedBytes + addedBytes))) {
+    Tier tier = Tier.forSize(reservedBytes + addedBytes);
+    if (!pool.tryAdd(addedBytes, tier) && !waitForMemory(addedBytes, tier)) {
       throw new StoreException(StoreException.Code.UNAVAILABLE, REFUSAL_MESSAGE);
     }
     reservedBytes += addedBytes;
+  }
+
+  private boolean waitForMemory(long byteCount, Tier tier) {
+    long endNanos = System.nanoTime() + remainingWaitNanos;
+    boolean isReserved = pool.awaitReservation(byteCount, tier, endNanos);
+    remainingWaitNanos = endNanos - System.nanoTime();
+    return isReserved;
   }
 
   /** Releases all but {@code byteCount}. */
