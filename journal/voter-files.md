@@ -73,6 +73,21 @@ could cover B's quorums they are a majority, serve without B, and replace the si
 - A node that is not among the voters needs only a majority of verified ones. Otherwise, after an upgrade,
   no node could replace a dead voter.
 
+## A founder with half a log
+
+Seed 7075 at b9983cb lost commits with one bad disk. The founder had lost its log and was copying it, when a power loss
+ended the copy within the first entries. Those name the founder as the only voter. So at the next start "all voters" had
+answered, and it elected itself in a higher term. Any other prefix is safe: the next change of voters reached a second
+member of it, whose answer names the later voters.
+
+| Option | Verdict |
+|---|---|
+| The vote floor from the others' commit positions | Existed, and is why 7,000 seeds passed. But voters that have just restarted report position 0 |
+| Make the longest reported log the floor | Not built. Its last entries may be unsynced, and could then never be reached |
+| Before a follower stores entries in which it is the only voter, it raises its floor past them | Chosen. The leader's log must continue, because it names the leader |
+
+A sole voter below its floor stays unverified and waits to be called. `VoterFilesTest` cuts the power after each disk operation of the copy.
+
 ## Failed fsync
 
 Recovery writes the records again that no later frame proves synced, checks them once more in case a page

@@ -41,12 +41,15 @@ final class Follower {
       if (!lacksVoters) {
         store.checkReplaceable(previousId);
       }
+      forbidSoleLeadership(append.base().voters(), append);
       store.resetEntries(append.base());
     } else if (!isAttached) {
       raftTransport.send(
           leader, new Message.Rejection(append.epoch(), suggestNextPosition(previousId)));
       return;
     }
+    forbidSoleLeadership(
+        outline.getVotersAt(Math.max(previousId.position(), outline.getBasePosition())), append);
     append.entries().forEach(this::addEntry);
     receivedPosition = Math.max(receivedPosition, previousId.position() + append.entries().size());
     advanceCommitPosition(append.commitPosition());
@@ -67,6 +70,27 @@ final class Follower {
   void handleSync() {
     if (getDurablePosition() > acknowledgedPosition) {
       sendAcknowledgement();
+    }
+  }
+
+  /**
+   * Raises the vote floor past each part of {@code append} in which this member is the only voter.
+   * The leader's log has later voters, but a copy that a crash ends there would not show that.
+   */
+  private void forbidSoleLeadership(Voters previousVoters, Message.Append append) {
+    long selfNodeId = raftTransport.getSelf().nodeId();
+    boolean isSoleVoter = previousVoters.containsOnlyNode(selfNodeId);
+    EntryId lastSoleId = isSoleVoter ? append.previousId() : null;
+    for (Entry entry : append.entries()) {
+      if (entry.voters() != null) {
+        isSoleVoter = entry.voters().containsOnlyNode(selfNodeId);
+      }
+      if (isSoleVoter) {
+        lastSoleId = new EntryId(entry.term(), entry.position());
+      }
+    }
+    if (lastSoleId != null) {
+      store.raiseVoteFloor(new EntryId(lastSoleId.term(), lastSoleId.position() + 1));
     }
   }
 

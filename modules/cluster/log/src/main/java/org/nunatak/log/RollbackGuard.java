@@ -140,6 +140,11 @@ final class RollbackGuard {
     if (!voters.hasMajority(this::hasReported)) {
       return false;
     }
+    // A partial copy of the log may end before the other voters joined. They will call this member.
+    if (voters.containsOnlyNode(selfNodeId)
+        && votersLastId.isBefore(store.getState().voteFloor())) {
+      return false;
+    }
     boolean hasAllReports = voters.getPeers().stream().allMatch(peer -> hasReported(peer.nodeId()));
     if (store.isVerified()) {
       return hasAllReports || tickCount >= Timing.STATUS_GRACE_TICKS;

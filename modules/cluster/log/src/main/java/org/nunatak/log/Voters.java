@@ -58,6 +58,10 @@ record Voters(List<Peer> encodedPeers) {
     return false;
   }
 
+  boolean containsOnlyNode(long nodeId) {
+    return encodedPeers.size() == 1 && containsNode(nodeId);
+  }
+
   /** Returns whether more than half of the node IDs of each set satisfy {@code condition}. */
   boolean hasMajority(LongPredicate condition) {
     return findMajorityValue(nodeId -> condition.test(nodeId) ? 1 : 0) > 0;

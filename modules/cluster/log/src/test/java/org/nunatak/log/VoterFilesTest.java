@@ -166,6 +166,34 @@ final class VoterFilesTest {
     }
   }
 
+  /** The first entries of every log name the founder as the only voter. */
+  @Test
+  void aFounderWithAPartialCopyOfTheLogDoesNotLeadAlone() {
+    for (int operationCount = 0; operationCount < 30; operationCount++) {
+      LogCluster trial = new LogCluster(operationCount, 3, 1);
+      LogNode founder = trial.nodes.getFirst();
+      trial.commitEntries(20, List.of(founder));
+      trial.changeVoters(trial.nodes);
+      trial.nodes.forEach(node -> node.machine.crash());
+      SimulatedDisk founderDisk = founder.machine.getDisk();
+      founderDisk.deletePath("log");
+      StoredLog.createReplacement(founderDisk.openDirectory("log"));
+      trial.nodes.forEach(node -> node.start(false));
+      trial.simulation.runUntil(() -> !founder.log.getVoters().isEmpty(), LogCluster.TIMEOUT);
+      founderDisk.schedulePowerLoss(operationCount);
+      trial.simulation.runFor(Duration.ofSeconds(1));
+
+      founder.machine.crash();
+      trial.simulation.getNetwork().partition(List.of(founder.machine));
+      founder.start(false);
+
+      assertThat(trial.simulation.tryRunUntil(founder::isLeader, Duration.ofSeconds(5))).isFalse();
+      assertThat(founder.log.hasRecoveredEntries()).isFalse();
+      trial.simulation.getNetwork().heal();
+      trial.commitEntries(1, trial.nodes);
+    }
+  }
+
   @Test
   void keepsEntriesWhoseFirstSyncFailed() {
     victim.machine.setHaltHandler(_ -> {});
