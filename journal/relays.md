@@ -177,3 +177,9 @@ Seeds now draw clusters of 10 and 13 nodes, and use relays above 6.
 The run with 500 nodes sent no snapshot request to a relay, because no node was busy enough. Clients
 now also send bursts. A planted bug, a relay that answers with the last snapshot it knows, then failed
 `MonotonicSnapshots` in 7 of 40 seeds.
+
+## A relay that restarts between two heartbeats
+
+A gateway repeats a commit directly when its relay misses a heartbeat. In seed 7295 at b9983cb the relay lost power and was back
+after 40 ms, so it missed none, and a commit waited out its attempt of 1 s. No real machine restarts that fast, but the rule should not
+depend on it. A relay now stamps the heartbeats that it forwards with a boot ID, as the leader does with its term.

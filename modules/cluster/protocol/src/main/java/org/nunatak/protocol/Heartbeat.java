@@ -14,7 +14,8 @@ import org.nunatak.rpc.Peer;
  * @param relayCount the number of relays, which is 0 in a small cluster
  * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
- * @param isRelayed whether that relay forwarded this message
+ * @param relayBootId identifies the run of that relay which forwarded this message, or is {@link
+ *     #NOT_RELAYED}
  */
 public record Heartbeat(
     Peer leader,
@@ -25,8 +26,14 @@ public record Heartbeat(
     int relayCount,
     boolean relaysCommits,
     @Nullable Peer relay,
-    boolean isRelayed) {
-  public Heartbeat withRelay(@Nullable Peer newRelay, boolean newIsRelayed) {
+    long relayBootId) {
+  public static final long NOT_RELAYED = 0;
+
+  public boolean isRelayed() {
+    return relayBootId != NOT_RELAYED;
+  }
+
+  public Heartbeat withRelay(@Nullable Peer newRelay, long newRelayBootId) {
     return new Heartbeat(
         leader,
         term,
@@ -36,6 +43,6 @@ public record Heartbeat(
         relayCount,
         relaysCommits,
         newRelay,
-        newIsRelayed);
+        newRelayBootId);
   }
 }

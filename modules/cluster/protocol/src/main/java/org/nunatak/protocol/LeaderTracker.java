@@ -1,5 +1,7 @@
 package org.nunatak.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ public final class LeaderTracker {
 
   /** Longer than an election, so that only a side without a majority refuses requests. */
   private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** One run of a relay. A restart loses its requests, and may fall between two heartbeats. */
+  public record RelayProcess(Peer peer, long bootId) {}
 
   private final EventLoop loop;
   private final PeerHealth peerHealth;
@@ -74,12 +79,12 @@ public final class LeaderTracker {
   }
 
   /** Returns the relay of this node if it forwarded the last heartbeat and none is overdue. */
-  public @Nullable Peer getResponsiveRelay() {
+  public @Nullable RelayProcess getResponsiveRelay() {
     Heartbeat heartbeat = lastHeartbeat;
     return heartbeat != null
             && heartbeat.isRelayed()
             && getSilenceNanos() <= RELAY_TIMEOUT.toNanos()
-        ? heartbeat.relay()
+        ? new RelayProcess(requireNonNull(heartbeat.relay()), heartbeat.relayBootId())
         : null;
   }
 

@@ -6,17 +6,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.Retrier;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
@@ -43,8 +48,9 @@ final class ResubmissionTest {
     assertThat(commit).isCompleted();
   }
 
-  @Test
-  void repeatsARequestAsSoonAsTheSameNodeLeadsAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsARequestAsSoonAsAHeartbeatShowsThatItsReceiverHasRestarted(boolean isRelayed) {
     simulation = new Simulation(1);
     SimulatedNode node = simulation.addNode("node");
     Transport transport = node.getTransport();
@@ -58,23 +64,34 @@ final class ResubmissionTest {
             new LeaderTracker(loop, transport),
             new Retrier(loop, simulation.getRandom()));
     AtomicInteger attemptCount = new AtomicInteger();
-    transport.register(
-        LeaderMethods.BEGIN_LOAD,
-        loop,
-        _ -> {
-          attemptCount.incrementAndGet();
-          return new CompletableFuture<>();
-        });
-    leaderClient.call(LeaderMethods.BEGIN_LOAD, Empty.INSTANCE, Readers.TIMEOUT);
+    for (var method : List.of(LeaderMethods.SUBMIT, RelayMethods.FORWARD_SUBMISSION)) {
+      transport.register(
+          method,
+          loop,
+          _ -> {
+            attemptCount.incrementAndGet();
+            return new CompletableFuture<>();
+          });
+    }
+    IntConsumer sendHeartbeat =
+        runNumber -> {
+          long term = isRelayed ? 1 : runNumber;
+          long relayBootId = isRelayed ? runNumber : Heartbeat.NOT_RELAYED;
+          transport.send(
+              peer,
+              LeaderTracker.HEARTBEAT,
+              new Heartbeat(peer, term, 1, 1, List.of(), 1, true, peer, relayBootId));
+          simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
+        };
+    sendHeartbeat.accept(1);
+    LogRecord.Commit commit =
+        new LogRecord.Commit(new TransactionId(1, 1, false), new long[0], new long[0]);
+    leaderClient.submit(commit, null, "user", 0, null, Readers.TIMEOUT);
 
-    for (long term : List.of(1L, 1L, 2L, 2L)) {
-      transport.send(
-          peer,
-          LeaderTracker.HEARTBEAT,
-          new Heartbeat(peer, term, 1, 1, List.of(), 0, false, null, false));
-      simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
+    for (int runNumber : List.of(1, 1, 2, 2)) {
+      sendHeartbeat.accept(runNumber);
 
-      assertThat(attemptCount).hasValue((int) term);
+      assertThat(attemptCount).hasValue(runNumber);
     }
   }
 

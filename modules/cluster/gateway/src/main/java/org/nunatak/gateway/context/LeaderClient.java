@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LeaderTracker.RelayProcess;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.RequestBinding;
@@ -145,7 +146,7 @@ public final class LeaderClient {
     private long awaitedTerm = NO_TERM;
 
     /** The relay that has the current attempt. Only the first attempt of a commit may use one. */
-    private @Nullable Peer awaitedRelay;
+    private @Nullable RelayProcess awaitedRelay;
 
     /** The delays after attempts failed in {@link #failedTerm}. A new leader is asked at once. */
     private @Nullable Backoff backoff;
@@ -175,8 +176,9 @@ public final class LeaderClient {
       // In this order, a change of leader in between causes one more attempt instead of a wait.
       long term = leaderTracker.getTerm();
       Peer leader = leaderTracker.getLeader();
-      Peer responsiveRelay = relayMethod == null ? null : leaderTracker.getResponsiveRelay();
-      Peer relay;
+      RelayProcess responsiveRelay =
+          relayMethod == null ? null : leaderTracker.getResponsiveRelay();
+      RelayProcess relay;
       StoreException failure;
       int number;
       long position;
@@ -210,7 +212,7 @@ public final class LeaderClient {
       } else {
         transport
             .call(
-                relay == null ? requireNonNull(leader) : relay,
+                relay == null ? requireNonNull(leader) : relay.peer(),
                 relay == null ? method : requireNonNull(relayMethod),
                 createRequest.apply(position),
                 currentTimeout)

@@ -88,13 +88,14 @@ public final class HeartbeatSender {
             groups.size(),
             relaysCommits,
             null,
-            false);
+            Heartbeat.NOT_RELAYED);
     for (List<Peer> group : groups) {
       Peer relay = group.getFirst();
       transport.send(
           relay,
           RelayMethods.FORWARD_HEARTBEAT,
-          new RelayMethods.GroupHeartbeat(heartbeat.withRelay(relay, true), group));
+          new RelayMethods.GroupHeartbeat(
+              heartbeat.withRelay(relay, Heartbeat.NOT_RELAYED), group));
     }
     // A new leader tries the relays first, which spares it a TLS handshake with every node.
     boolean isStarting = nowNanos - startNanos <= RELAY_SILENCE_TIMEOUT.toNanos();
@@ -104,7 +105,8 @@ public final class HeartbeatSender {
           || !(isStarting || relayedReportNanosByNode.containsKey(node.getNodeId()))) {
         // This node may have restarted on another address than the recorded one.
         Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
-        transport.send(peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, false));
+        transport.send(
+            peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, Heartbeat.NOT_RELAYED));
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Pacing;
@@ -36,12 +37,15 @@ public final class Relay {
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
+  private final long bootId;
   private final ProgressBuffer reports;
   private final Queue<HeldSubmission> submissions = new ArrayDeque<>();
   private @Nullable Cancellable flushTimer;
   private long flushNanos;
 
-  private Relay(EventLoop loop, Transport transport, LeaderTracker leaderTracker, Peer self) {
+  private Relay(
+      EventLoop loop, Transport transport, LeaderTracker leaderTracker, Peer self, long bootId) {
+    this.bootId = bootId;
     this.loop = loop;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
@@ -58,7 +62,8 @@ public final class Relay {
       Supplier<ClusterState> state) {
     LogRelay logRelay = new LogRelay(environment, loop, transport, leaderTracker, self, state);
     leaderTracker.addListener(_ -> logRelay.updateRole());
-    Relay relay = new Relay(loop, transport, leaderTracker, self);
+    long bootId = environment.getRandom().nextLong(Heartbeat.NOT_RELAYED + 1, Long.MAX_VALUE);
+    Relay relay = new Relay(loop, transport, leaderTracker, self, bootId);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
     transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
     transport.register(RelayMethods.FORWARD_SUBMISSION, loop, relay::addSubmission);
@@ -70,8 +75,9 @@ public final class Relay {
             .map(Peer::nodeId)
             .filter(nodeId -> !group.heartbeat().suspectedNodeIds().contains(nodeId))
             .collect(Collectors.toSet()));
+    Heartbeat heartbeat = group.heartbeat().withRelay(group.heartbeat().relay(), bootId);
     for (Peer member : group.members()) {
-      transport.send(member, LeaderTracker.HEARTBEAT, group.heartbeat());
+      transport.send(member, LeaderTracker.HEARTBEAT, heartbeat);
     }
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
