@@ -49,6 +49,11 @@ after 0.5 to 1.8 s and the slowest after 5.3 s, times that include the single-th
 backlog. Of point queries sent meanwhile, 2532 were answered and 11 got 503, 9 of them in the flood of
 `/metrics`. TLS was not flooded; its 48 KiB per connection is an estimate.
 
+A later run at a load average of 55 on 32 cores had medians of 0.4 to 1.9 s. The slowest 503 of 26 scenarios came
+after 3.2 s, but that of compressed updates after 6.5 s. The one second of waiting applied to each reservation, and a
+body that is being inflated makes many. It now applies to the whole request. In alternating runs the slowest refusal
+of that scenario fell from 7.4, 6.3 and 6.4 s to 1.4 s each time.
+
 ## Clients
 
 A read timeout cannot tell a dead node from a query that rightly sends nothing for an hour.

@@ -90,6 +90,13 @@ All on one 32-core machine that other work overloaded about threefold.
 | `verify --nodes 6 --sweep-files 1 --faults damage_live --triples 300000`, on the segments and term files of read copies | 8 faults, no violation, no wrong answer, no exit. 48 of 80,000 workload requests failed while nodes were killed |
 | `simulate --seeds 10000`, with the changes above | The first 5,000 seeds passed; the run was not completed |
 | `verify --nodes 3 --sweep-files 1`, with the changes above | 190 faults, 436,742 commits, 177 loads, no violation |
+| `verify --nodes 3 --sweep-files 2 --faults damage_live --file-filter '^store-N(/[a-z]+)?$'` at b9983cb | 10 directories deleted under a running node. The sweep saw 7 exits; each restart repaired the node. No violation |
+| The read-copy sweep again at b9983cb, with manifests and directories | 16 faults, no violation, no wrong answer, no exit |
+
+The first read-copy sweep reported requests of 30 s that no node had logged, and we took them for hangs. But the driver records
+every failed or unsent request with its timeout of 30 s as the latency, and 48 had failed. In the second sweep six nodes
+shared eight busy cores and fell minutes behind the schedule. One analytic query did run for 30 s there, and its node logged it;
+others took up to 27 s.
 
 The first sweep tried only 4 of the 12 cases for `.load` files, because it ended as soon as one node had no untried file.
 It now remembers every kind that it has seen, and waits for it.
