@@ -90,10 +90,18 @@ compaction was moving their retractions to the history; in the simulation a comp
 task, so nothing can overlap it. And Jena's classes deadlocked when several threads initialized them.
 Splitting a compaction into a planning task and an installing task would expose the first kind.
 
-## The last long run
+## Long runs
 
 Seeds 0 to 9,999 ran on commit 2e310b2, split over three machines, and one failed: in seed 9058
 `MinorityRefusal` saw a commit on a node that it took for cut off. A machine added during that
 partition could reach both sides. Added machines now join the other side, and the seed passes. A
 second model read that change and found the checker as strict as before.
 All 10,000 seeds then ran again on commit b1a7b98, split over eight machines, and passed.
+
+With damage to every kind of file, 9,998 of 10,000 seeds passed at b9983cb. Both failures were in the product, and both
+came after seed 7,000: a [founder with half a log](voter-files.md#a-founder-with-half-a-log) and a
+[restarted relay](relays.md#a-relay-that-restarts-between-two-heartbeats).
+
+A seed seemed to cost 5.4 s of CPU time, in a run of 120. The profile is flat: no method has over 2.4%, and the costliest
+checker has 10%. Much of that time was the JIT compiler's. One process for all seeds needs 2.6 to 3 s each, with
+`-Xms16g -Xmx16g -Xmn11g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders`. The flags were not measured apart.
