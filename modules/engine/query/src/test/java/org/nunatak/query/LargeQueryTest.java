@@ -95,6 +95,8 @@ class LargeQueryTest {
         "SELECT ?a { ?a :age ?x { SELECT (AVG(?y) AS ?m) { ?b :age ?y } } FILTER (?x > ?m) }",
         "SELECT * { ?a :knows ?b ; :name ?n . ?b :name ?m FILTER (?n < ?m) }",
         "SELECT DISTINCT ?x { ?s :age ?x FILTER (?x > 3) }",
+        "SELECT ?a ?n { ?a :livesIn :city5 ; :age ?x OPTIONAL { ?a :name ?n } } ORDER BY DESC(?x) ?a LIMIT 5",
+        "SELECT ?a { ?a :livesIn :city5 ; :age ?x FILTER EXISTS { ?a :knows ?b FILTER (?x > 60) } } ORDER BY ?x ?a LIMIT 5",
         "SELECT ?a (COUNT(DISTINCT ?c) AS ?n) (COUNT(*) AS ?m) { ?a :name ?x OPTIONAL { ?a :knows/:livesIn ?c } } GROUP BY ?a",
         "SELECT ?a (COUNT(DISTINCT ?x) AS ?n) (SUM(DISTINCT ?x) + 0 AS ?m) (SUM(?x) + 0 AS ?k) { ?a :knows ?b ; :age ?x } GROUP BY ?a",
         "SELECT ?d (COUNT(*) AS ?n) (COUNT(?e) AS ?m)"
@@ -135,6 +137,20 @@ class LargeQueryTest {
         .isEmpty();
     assertThat(!isOrdered || actual.equals(expected)).as("order").isTrue();
     cluster.waitUntilMemoryIsReleased();
+  }
+
+  /** About 100 persons with an age live in the city, and they arrive in one batch. */
+  @Test
+  void topSortJoinsOnlyTheLeadingRowsOfOneBatch() {
+    String plan =
+        CLUSTERS
+            .getFirst()
+            .analyzeQuery(
+                "SELECT * { ?a :livesIn :city5 ; :age ?x OPTIONAL { ?a :name ?n } } ORDER BY DESC(?x) ?n LIMIT 5");
+
+    assertThat(plan)
+        .containsPattern("age> .*, rows \\d{3},")
+        .containsPattern("name> .*, rows 1?\\d,");
   }
 
   /** About 2 million pairs of persons share a city. */

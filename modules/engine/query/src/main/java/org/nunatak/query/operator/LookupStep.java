@@ -204,7 +204,10 @@ public final class LookupStep extends Step {
     Operator output =
         filtersDuplicates ? new DuplicateFilter(driver, this, getLiveSlots(), next) : next;
     return new LookupOperator(
-        driver, cutoff == null ? output : cutoff.createFilter(driver, getLiveSlots(), output));
+        driver,
+        cutoff == null
+            ? output
+            : cutoff.createFilter(driver, getLiveSlots(), demand.isJoinedLater(), output));
   }
 
   private final class LookupOperator implements Operator, BoundMasks.MaskConsumer {

@@ -1,5 +1,7 @@
 package org.nunatak.query.operator;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.nunatak.expression.TermOrder;
@@ -10,6 +12,7 @@ import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.table.Batch;
 import org.nunatak.term.TermIds;
 
 /**
@@ -19,10 +22,15 @@ import org.nunatak.term.TermIds;
  */
 public final class SortCutoff {
 
-  private final Pattern.SortKey key;
+  /** A first batch with this many times the needed rows is passed on in two parts. */
+  private static final int MIN_SURPLUS_FACTOR = 2;
 
-  /** The sort must run once per execution. */
-  public SortCutoff(Pattern.SortKey key) {
+  private final Pattern.SortKey key;
+  private final int rowLimit;
+
+  /** The sort needs {@code rowLimit} rows, and must run once per execution. */
+  public SortCutoff(Pattern.SortKey key, int rowLimit) {
+    this.rowLimit = rowLimit;
     this.key = key;
   }
 
@@ -52,23 +60,64 @@ public final class SortCutoff {
   }
 
   /** Returns an operator that passes on the columns {@code slots} of the rows still needed. */
-  Operator createFilter(PipelineDriver driver, int[] slots, Operator next) {
+  Operator createFilter(PipelineDriver driver, int[] slots, boolean isJoinedLater, Operator next) {
     AtomicLong cutoff = getCutoff(driver.getExecution());
     BatchWriter writer = new BatchWriter(driver, slots, next);
+    // On remote data a second part would repeat the rounds of all later steps.
+    AtomicBoolean maySplit =
+        new AtomicBoolean(rowLimit > 0 && isJoinedLater && driver.getBindings().source().isLocal());
     return batch -> {
-      long lastId = cutoff.get();
-      if (!TermIds.isInline(lastId)) {
+      long[] ids = batch.getColumn(key.slot());
+      int rowCount = batch.getRowCount();
+      if (TermIds.isInline(cutoff.get())) {
+        return pushRowsBetween(batch, TermIds.UNBOUND, cutoff.get(), writer);
+      }
+      if (rowCount < MIN_SURPLUS_FACTOR * rowLimit || !maySplit.getAndSet(false)) {
         return next.pushBatch(batch);
       }
-      long[] ids = batch.getColumn(key.slot());
-      int[] rows = new int[batch.getRowCount()];
-      int count = 0;
-      for (int row = 0; row < rows.length; row++) {
-        rows[count] = row;
-        count += isAfter(ids[row], lastId) ? 0 : 1;
-      }
-      return writer.pushRows(batch, rows, count);
+      // If the leading rows survive the later steps, they set the cutoff for the others.
+      long pivotId = selectPivot(ids, rowCount);
+      return TermIds.isInline(pivotId)
+          ? pushRowsBetween(batch, TermIds.UNBOUND, pivotId, writer)
+              && pushRowsBetween(batch, pivotId, cutoff.get(), writer)
+          : next.pushBatch(batch);
     };
+  }
+
+  /**
+   * Returns the last needed inline key in the order of IDs, which is that of values within one
+   * type, or 0.
+   */
+  private long selectPivot(long[] ids, int rowCount) {
+    long[] inlineIds = new long[rowCount];
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      inlineIds[count] = ids[row];
+      count += TermIds.isInline(ids[row]) ? 1 : 0;
+    }
+    Arrays.sort(inlineIds, 0, count);
+    return count < rowLimit
+        ? TermIds.UNBOUND
+        : inlineIds[key.isDescending() ? count - rowLimit : rowLimit - 1];
+  }
+
+  /**
+   * Pushes the rows that are after {@code firstId} and not after {@code lastId}. Only an inline ID
+   * is a bound.
+   */
+  private boolean pushRowsBetween(Batch batch, long firstId, long lastId, BatchWriter writer) {
+    long[] ids = batch.getColumn(key.slot());
+    int[] rows = new int[batch.getRowCount()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count +=
+          (!TermIds.isInline(firstId) || isAfter(ids[row], firstId))
+                  && !(TermIds.isInline(lastId) && isAfter(ids[row], lastId))
+              ? 1
+              : 0;
+    }
+    return writer.pushRows(batch, rows, count);
   }
 
   private boolean isAfter(long id, long otherId) {

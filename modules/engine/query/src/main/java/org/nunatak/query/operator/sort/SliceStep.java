@@ -45,7 +45,7 @@ public final class SliceStep extends Step {
   /** Lets earlier steps drop the rows beyond the limit. The step must run once per execution. */
   public SliceStep enableCutoff() {
     if (!slice.keys().isEmpty() && getEndIndex() <= Sorter.MAX_TOP_ROW_COUNT) {
-      cutoff = new SortCutoff(slice.keys().getFirst());
+      cutoff = new SortCutoff(slice.keys().getFirst(), (int) getEndIndex());
       cutoff.attachTo(pipeline);
     }
     return this;

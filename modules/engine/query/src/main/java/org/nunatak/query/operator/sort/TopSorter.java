@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.expression.TermOrder;
@@ -61,8 +60,12 @@ final class TopSorter implements Sorter {
 
   private final class TopBuffer {
     private final long[][] columns = new long[slots.length][];
-    private final int capacity = Math.max(MIN_BUFFER_ROW_COUNT, 2 * rowLimit);
+
+    /** The first cutoff is set as early as possible. */
+    private int capacity = rowLimit;
+
     private int rowCount;
+    private boolean isSorted;
 
     /** The keys of the last row that is needed so far; null until the buffer has been full. */
     private long @Nullable [] cutoff;
@@ -70,7 +73,7 @@ final class TopSorter implements Sorter {
     boolean addRows(long[][] source, int count, Worker worker) {
       int start = 0;
       if (cutoff == null) {
-        start = Math.min(count, capacity - rowCount);
+        start = Math.min(count, getFullCapacity() - rowCount);
         appendRows(source, Batch.ALL_ROWS, start, worker);
       }
       if (start < count && cutoff != null) {
@@ -81,8 +84,11 @@ final class TopSorter implements Sorter {
     }
 
     void sortRows(Worker worker) {
-      worker.addWork(4L * rowCount);
-      rowCount = SortedColumns.sortColumns(terms, keys, columns, rowCount, rowLimit);
+      if (!isSorted) {
+        worker.addWork(4L * rowCount);
+        rowCount = SortedColumns.sortColumns(terms, keys, columns, rowCount, rowLimit);
+        isSorted = true;
+      }
     }
 
     private void appendRows(long[][] source, int[] rows, int count, Worker worker) {
@@ -91,11 +97,18 @@ final class TopSorter implements Sorter {
         Buffers.gatherValues(source[column], rows, count, columns[column], rowCount);
       }
       rowCount += count;
+      isSorted &= count == 0;
       if (rowCount >= capacity && rowLimit > 0) {
         sortRows(worker);
-        cutoff = IntStream.range(0, keys.size()).mapToLong(k -> columns[k][rowCount - 1]).toArray();
+        cutoff = new long[keys.size()];
+        Arrays.setAll(cutoff, key -> columns[key][rowCount - 1]);
         cutoffReporter.accept(cutoff[0]);
+        capacity = getFullCapacity();
       }
+    }
+
+    private int getFullCapacity() {
+      return Math.max(MIN_BUFFER_ROW_COUNT, 2 * rowLimit);
     }
 
     /** Keeps those of {@code rows} that precede {@code lastKeys}, and returns their number. */
