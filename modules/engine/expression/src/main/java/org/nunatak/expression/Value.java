@@ -438,10 +438,11 @@ final class Value {
     }
     boolean isDecimal = type == XsdType.DECIMAL;
     BigDecimal number =
-        isDecimal && text.getLength() <= MAX_DIGIT_COUNT && text.isNumeral(false)
+        text.getLength() <= MAX_DIGIT_COUNT && text.isNumeral(false)
             ? new BigDecimal(text.toString())
             : LongNumerals.parseNumeral(text, isDecimal);
     if (number == null
+        || (!isDecimal && number.scale() > 0)
         || !(isDecimal
             || type == XsdType.INTEGER
             || XsdValues.isInRange(number, requireNonNull(XsdValues.findType(this))))) {

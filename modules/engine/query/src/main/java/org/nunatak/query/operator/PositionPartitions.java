@@ -141,14 +141,11 @@ final class PositionPartitions implements AutoCloseable {
 
   private void storeEntries(
       RowStore source, int[] nextEntries, int firstRow, long[] positions, int count) {
-    int[] sourceRows = new int[count];
-    int[] targetEntries = new int[count];
     for (int i = 0; i < count; i++) {
-      sourceRows[i] = firstRow + i;
-      targetEntries[i] = nextEntries[(int) (positions[i] >>> offsetBits)]++;
-      entries.setValue(targetEntries[i], positions[i]);
+      int entry = nextEntries[(int) (positions[i] >>> offsetBits)]++;
+      entries.setValue(entry, positions[i]);
+      rows.copyRow(source, firstRow + i, entry);
     }
-    rows.copyRows(source, sourceRows, targetEntries, count);
   }
 
   @Override

@@ -117,10 +117,15 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
-  /** Overwrites the row {@code targetRow} with a row of a store of the same width. */
+  /**
+   * Overwrites the row {@code targetRow} with the last columns of a row of {@code source}, which
+   * may be wider.
+   */
   public void copyRow(RowStore source, int sourceRow, int targetRow) {
     for (int column = 0; column < width; column++) {
-      values.setValue((long) targetRow * width + column, source.getValue(sourceRow, column));
+      values.setValue(
+          (long) targetRow * width + column,
+          source.getValue(sourceRow, source.width - width + column));
     }
   }
 
