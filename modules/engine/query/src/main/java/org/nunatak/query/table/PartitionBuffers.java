@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the rows of hash partitions, so that one thread applies thousands at once. The table of
@@ -11,7 +12,16 @@ import java.util.concurrent.locks.ReentrantLock;
  * Thread-safe.
  */
 public final class PartitionBuffers implements AutoCloseable {
-  private static final int FLUSH_ROW_COUNT = 16_384;
+  private static final int MAX_FLUSH_ROW_COUNT = 16_384;
+
+  /** Full buffers take at most this part of the query's memory limit. */
+  private static final int MEMORY_LIMIT_DIVISOR = 32;
+
+  private static final int UNRESERVED_FLUSH_ROW_COUNT = 256;
+
+  /** A writer waits for a running flush once the partition has rows for this many more. */
+  private static final int BACKLOG_FACTOR = 4;
+
   private static final int CHUNK_ROW_COUNT = 1024;
 
   /** Receives the rows of a partition in their order, while no other thread does. */
@@ -30,13 +40,25 @@ public final class PartitionBuffers implements AutoCloseable {
 
   private final QueryMemory memory;
   private final int width;
+  private final int fullRowCount;
+
+  /** Guard the elements of {@link #buffers}. */
   private final ReentrantLock[] locks = HashPartitioner.createLocks();
+
+  /** Held during a flush, while other threads continue to append. */
+  private final ReentrantLock[] flushLocks = HashPartitioner.createLocks();
+
   private final Buffer[] buffers = new Buffer[HashPartitioner.PARTITION_COUNT];
 
   /** Creates buffers for rows of {@code width} columns, which must be positive. */
   public PartitionBuffers(QueryMemory memory, int width) {
     this.memory = memory;
     this.width = width;
+    this.fullRowCount =
+        Math.clamp(
+            memory.getHeapByteLimit() / MEMORY_LIMIT_DIVISOR / buffers.length / width / Long.BYTES,
+            1,
+            MAX_FLUSH_ROW_COUNT);
     Arrays.setAll(buffers, _ -> new Buffer());
   }
 
@@ -44,16 +66,18 @@ public final class PartitionBuffers implements AutoCloseable {
   public final class Writer {
     private final RowConsumer consumer;
     private final HashPartitioner partitioner = new HashPartitioner();
+    private final int[] rowCounts = new int[HashPartitioner.PARTITION_COUNT];
     private final long[][] chunk = new long[width][CHUNK_ROW_COUNT];
 
     private Writer(RowConsumer consumer) {
       this.consumer = consumer;
     }
 
-    /** Buffers {@code rows[0..count)}, or passes them on at once if memory is scarce. */
+    /** Buffers {@code rows[0..count)}, though only briefly if memory is scarce. */
     public void addRows(long[][] columns, long[] hashes, int[] rows, int count) {
       long rowBytes = (long) width * Long.BYTES;
-      boolean isReserved = memory.tryReserveOptionalBytes(count * rowBytes);
+      boolean isReserved = memory.tryReserveBytes(count * rowBytes);
+      Arrays.fill(rowCounts, 0);
       partitioner.visitPartitions(
           hashes,
           rows,
@@ -64,16 +88,41 @@ public final class PartitionBuffers implements AutoCloseable {
             buffer.blocks.add(copyBlock(columns, sortedRows, start, end - start));
             buffer.rowCount += end - start;
             buffer.reservedByteCount += isReserved ? (end - start) * rowBytes : 0;
-            if (!isReserved || buffer.rowCount >= FLUSH_ROW_COUNT) {
-              flushPartition(partition);
-            }
+            rowCounts[partition] = buffer.rowCount;
           });
+      int flushRowCount =
+          isReserved ? fullRowCount : Math.min(fullRowCount, UNRESERVED_FLUSH_ROW_COUNT);
+      for (int partition = 0; partition < rowCounts.length; partition++) {
+        if (rowCounts[partition] >= BACKLOG_FACTOR * flushRowCount) {
+          flushPartition(partition);
+        } else if (rowCounts[partition] >= flushRowCount && flushLocks[partition].tryLock()) {
+          flushAndUnlock(partition, flushRowCount);
+        }
+      }
     }
 
-    /** Passes on the buffered rows. No other thread may use {@code partition} meanwhile. */
+    /** Passes on the buffered rows of {@code partition}. */
+    @SuppressWarnings("LockNotBeforeTry") // flushAndUnlock holds the try block.
     public void flushPartition(int partition) {
+      flushLocks[partition].lock();
+      flushAndUnlock(partition, 1);
+    }
+
+    private void flushAndUnlock(int partition, int minRowCount) {
+      try {
+        Buffer buffer = takeBuffer(partition, minRowCount);
+        if (buffer != null) {
+          consumeBlocks(partition, buffer.blocks);
+          releaseBuffer(buffer);
+        }
+      } finally {
+        flushLocks[partition].unlock();
+      }
+    }
+
+    private void consumeBlocks(int partition, List<long[]> blocks) {
       int chunkRowCount = 0;
-      for (long[] block : buffers[partition].blocks) {
+      for (long[] block : blocks) {
         int blockRowCount = block.length / width;
         for (int start = 0; start < blockRowCount; ) {
           int count = Math.min(blockRowCount - start, CHUNK_ROW_COUNT - chunkRowCount);
@@ -92,7 +141,6 @@ public final class PartitionBuffers implements AutoCloseable {
       if (chunkRowCount > 0) {
         consumer.acceptRows(partition, chunk, chunkRowCount);
       }
-      clearBuffer(buffers[partition]);
     }
   }
 
@@ -111,17 +159,29 @@ public final class PartitionBuffers implements AutoCloseable {
     return block;
   }
 
-  private void clearBuffer(Buffer buffer) {
+  private @Nullable Buffer takeBuffer(int partition, int minRowCount) {
+    locks[partition].lock();
+    try {
+      Buffer buffer = buffers[partition];
+      if (buffer.rowCount < minRowCount) {
+        return null;
+      }
+      buffers[partition] = new Buffer();
+      return buffer;
+    } finally {
+      locks[partition].unlock();
+    }
+  }
+
+  private void releaseBuffer(Buffer buffer) {
     if (buffer.reservedByteCount > 0) {
       memory.releaseBytes(buffer.reservedByteCount);
     }
-    buffer.blocks.clear();
-    buffer.rowCount = 0;
-    buffer.reservedByteCount = 0;
   }
 
   @Override
   public void close() {
-    Arrays.stream(buffers).forEach(this::clearBuffer);
+    Arrays.stream(buffers).forEach(this::releaseBuffer);
+    Arrays.setAll(buffers, _ -> new Buffer());
   }
 }

@@ -95,11 +95,6 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     return true;
   }
 
-  /** Reserves heap that only saves time, while the query holds under a quarter of its limit. */
-  synchronized boolean tryReserveOptionalBytes(long byteCount) {
-    return heapByteCount + byteCount <= limits.heapByteLimit() / 4 && tryReserveBytes(byteCount);
-  }
-
   /** Returns {@code prefix} extended to {@code length}, or null if it must spill. */
   long @Nullable [] tryCopyArray(long[] prefix, int length, boolean isZeroFilled) {
     if (!tryReserveBytes((long) length * Long.BYTES)) {

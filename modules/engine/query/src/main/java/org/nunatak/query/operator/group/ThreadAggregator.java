@@ -271,16 +271,12 @@ final class ThreadAggregator implements Operator {
     }
     cacheIndexes = Buffers.ensureLength(cacheIndexes, rowCount);
     missedRows = Buffers.ensureLength(missedRows, rowCount);
-    // Parts keep the table, which reserves room for all rows of a call, within the first cache
-    // level.
-    for (int start = 0; start < rowCount; start += UNCACHED_ROW_COUNT) {
-      cachedGroups.insertRows(
-          keys,
-          hashes,
-          Batch.ALL_ROWS,
-          start,
-          Math.min(rowCount, start + UNCACHED_ROW_COUNT),
-          cacheIndexes);
+    for (int row = 0; row < rowCount; row++) {
+      // Room for the whole batch would spread a few groups beyond the first cache level.
+      if (row % UNCACHED_ROW_COUNT == 0) {
+        cachedGroups.reserveRows(UNCACHED_ROW_COUNT);
+      }
+      cacheIndexes[row] = cachedGroups.insertRow(keys, row, hashes[row]);
     }
     int missCount =
         RowTable.selectNewRows(cacheIndexes, rowCount, cachedGroupNumbers.size(), missedRows);

@@ -1,0 +1,67 @@
+package org.nunatak.query.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.MemoryPool;
+
+class PartitionBuffersTest {
+  private static final int WRITER_COUNT = 4;
+  private static final int BATCH_COUNT = 30;
+  private static final int USED_PARTITION_COUNT = 3;
+
+  @TempDir Path directory;
+
+  /** The smallest limit allows no buffering, and the next one allows some. */
+  @ParameterizedTest
+  @ValueSource(longs = {1024, 2 << 20, 1 << 30})
+  void passesEachWritersRowsOnceAndInOrder(long byteLimit) {
+    MemoryPool pool = new MemoryPool("queries", 2 * byteLimit);
+    long[][] nextValues = new long[USED_PARTITION_COUNT][WRITER_COUNT];
+    Arrays.setAll(
+        nextValues,
+        partition -> LongStream.generate(() -> partition).limit(WRITER_COUNT).toArray());
+    PartitionBuffers.RowConsumer consumer =
+        (partition, columns, count) -> {
+          for (int row = 0; row < count; row++) {
+            int writer = (int) columns[0][row];
+            boolean isExpected = columns[1][row] == nextValues[partition][writer];
+            nextValues[partition][writer] =
+                isExpected ? columns[1][row] + USED_PARTITION_COUNT : -1;
+          }
+        };
+
+    try (QueryMemory memory =
+        new QueryMemory(MemoryLimits.forPool(pool, directory), new ArrayPool(0))) {
+      PartitionBuffers buffers = new PartitionBuffers(memory, 2);
+      IntStream.range(0, WRITER_COUNT)
+          .parallel()
+          .forEach(writer -> writeRows(buffers.createWriter(consumer), writer));
+      IntStream.range(0, HashPartitioner.PARTITION_COUNT)
+          .forEach(buffers.createWriter(consumer)::flushPartition);
+
+      assertThat(pool.getUsedBytes()).isZero();
+    }
+    for (int partition = 0; partition < USED_PARTITION_COUNT; partition++) {
+      assertThat(nextValues[partition])
+          .containsOnly((long) BATCH_COUNT * Batch.MAX_ROW_COUNT + partition);
+    }
+  }
+
+  private static void writeRows(PartitionBuffers.Writer target, int writer) {
+    long[] writers = new long[Batch.MAX_ROW_COUNT];
+    Arrays.fill(writers, writer);
+    for (long batch = 0; batch < BATCH_COUNT; batch++) {
+      long[] values =
+          LongStream.range(batch * writers.length, (batch + 1) * writers.length).toArray();
+      long[] hashes = Arrays.stream(values).map(value -> value % USED_PARTITION_COUNT).toArray();
+      target.addRows(new long[][] {writers, values}, hashes, Batch.ALL_ROWS, values.length);
+    }
+  }
+}
