@@ -93,10 +93,14 @@ public final class PartitionBuffers implements AutoCloseable {
       int flushRowCount =
           isReserved ? fullRowCount : Math.min(fullRowCount, UNRESERVED_FLUSH_ROW_COUNT);
       for (int partition = 0; partition < rowCounts.length; partition++) {
+        if (rowCounts[partition] >= flushRowCount && flushLocks[partition].tryLock()) {
+          rowCounts[partition] = 0;
+          flushAndUnlock(partition, flushRowCount);
+        }
+      }
+      for (int partition = 0; partition < rowCounts.length; partition++) {
         if (rowCounts[partition] >= BACKLOG_FACTOR * flushRowCount) {
           flushPartition(partition);
-        } else if (rowCounts[partition] >= flushRowCount && flushLocks[partition].tryLock()) {
-          flushAndUnlock(partition, flushRowCount);
         }
       }
     }
