@@ -20,8 +20,11 @@ public final class Costs {
   /** The statements of consecutive subjects with one predicate are in different blocks. */
   public static final double SUBJECT_SEEK = 480;
 
-  /** One key of a batch that several replicas look up at once. */
-  public static final double REMOTE_SEEK = 320;
+  /** One key of a remote lookup, on the requester and the replica together. */
+  public static final double REMOTE_SEEK = 640;
+
+  /** One match of a remote lookup, likewise. */
+  public static final double REMOTE_MATCH = 48;
 
   public static final double REMOTE_SCAN_ROW = 12;
 

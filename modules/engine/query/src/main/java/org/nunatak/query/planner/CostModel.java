@@ -34,6 +34,11 @@ final class CostModel {
   /** If the hash join is expected to win, the lookups end at this share of the break-even point. */
   private static final double EXPECTED_SWITCH_SHARE = 0.1;
 
+  /**
+   * The cores that one node's remote lookups keep busy. In a stage, no node has a core to spare.
+   */
+  private static final double REMOTE_LOOKUP_CORE_COUNT = 2;
+
   private static final double LARGE_SCAN_ROW_COUNT = 8192;
 
   /** A pattern that closes a cycle keeps at least this share, as its variables are correlated. */
@@ -108,9 +113,13 @@ final class CostModel {
             && Operands.isVariable(quad.operands()[Pattern.Quad.OBJECT])
             && !boundSlots.contains(quad.operands()[Pattern.Quad.OBJECT]);
     double seekCost =
-        !inputs.isLocal() ? Costs.REMOTE_SEEK : isBySubject ? Costs.SUBJECT_SEEK : Costs.SEEK;
+        !inputs.isLocal()
+            ? Costs.REMOTE_SEEK / REMOTE_LOOKUP_CORE_COUNT
+            : isBySubject ? Costs.SUBJECT_SEEK : Costs.SEEK;
     double readCost = inputs.isLocal() ? Costs.SCAN_ROW : Costs.REMOTE_SCAN_ROW;
     boolean hasKeys = quad.scope().certain().intersects(boundSlots);
+    double matchCost =
+        hasKeys && !inputs.isLocal() ? Costs.REMOTE_MATCH / REMOTE_LOOKUP_CORE_COUNT : readCost;
     double buildCost = estimate.rowCount() * (readCost + Costs.HASH_BUILD);
     double breakEvenRowCount =
         hasKeys && estimate.rowCount() <= hashTableRowLimit
@@ -122,7 +131,7 @@ final class CostModel {
         rowCount * Costs.OUTPUT_ROW
             + (expectsSwitch
                 ? switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE
-                : rowCount * readCost + (hasKeys ? input.rowCount() * seekCost : 0));
+                : rowCount * matchCost + (hasKeys ? input.rowCount() * seekCost : 0));
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
       if (Operands.isVariable(quad.operands()[position])) {

@@ -33,11 +33,8 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** Per row of each step that computes a table. */
   private static final double TABLE_WORK_COST = 15;
 
-  /** Includes a share for the later steps, which also gain from more nodes. */
-  private static final double OUTPUT_COST = 20;
-
-  private static final double REMOTE_SEEK_COST = 700;
-  private static final double REMOTE_OUTPUT_COST = 120;
+  /** Includes one probe for the later steps, which also gain from more nodes. */
+  private static final double OUTPUT_COST = Costs.OUTPUT_ROW + Costs.HASH_PROBE;
 
   /** The statements of a subject for each that has a given predicate. */
   private static final double STATEMENTS_PER_SUBJECT = 8;
@@ -167,7 +164,8 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   /** Each node sends its keys to their replicas and receives the matches. */
   static double estimateRemoteLookup(Sizes sizes, double nodeCount) {
     return STAGE_COST / 2
-        + (sizes.inputRowCount * REMOTE_SEEK_COST + sizes.outputRowCount * REMOTE_OUTPUT_COST)
+        + (sizes.inputRowCount * Costs.REMOTE_SEEK
+                + sizes.outputRowCount * (Costs.REMOTE_MATCH + OUTPUT_COST))
             / nodeCount;
   }
 
