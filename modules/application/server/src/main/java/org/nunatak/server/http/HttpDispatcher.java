@@ -12,9 +12,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -54,11 +52,8 @@ public final class HttpDispatcher {
   private final AtomicInteger activeRequestCount = new AtomicInteger();
   private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
 
-  /**
-   * Each new thread takes the oldest handler. The JDK's scheduler has a queue per event loop, and
-   * with all carriers busy it drains one while the others wait.
-   */
-  private final Queue<Runnable> waitingHandlers = new ConcurrentLinkedQueue<>();
+  private final HandlerQueue handlers =
+      new HandlerQueue(task -> threadFactory.newThread(task).start());
 
   private volatile @Nullable Routes routes;
 
@@ -216,8 +211,7 @@ public final class HttpDispatcher {
       activeRequestIds.add(requestId);
     }
     Context context = requireNonNull(Vertx.currentContext());
-    waitingHandlers.add(() -> runHandler(request, route, exchange, context));
-    threadFactory.newThread(() -> waitingHandlers.remove().run()).start();
+    handlers.addHandler(() -> runHandler(request, route, exchange, context));
   }
 
   private void refuseRequest(HttpServerRequest request, HttpExchange exchange, String reason) {
