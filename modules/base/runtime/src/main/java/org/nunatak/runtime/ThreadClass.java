@@ -35,6 +35,12 @@ public enum ThreadClass {
    */
   PROTOCOL(Linux.SCHED_OTHER, 0, 100_000),
 
+  /**
+   * Reads requests and writes responses. It has the share of a protocol thread and preempts
+   * background work, but not a request, so on busy cores it handles several connections per turn.
+   */
+  HTTP(Linux.SCHED_OTHER, 0, 1_400_000),
+
   /** Serves short queries and updates. */
   REQUEST(Linux.SCHED_OTHER, 5, 700_000),
 

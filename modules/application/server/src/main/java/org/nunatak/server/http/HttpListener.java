@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ThreadClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +89,7 @@ public final class HttpListener {
           .deployVerticle(
               () ->
                   _ -> {
+                    ThreadClass.HTTP.applyToCurrentThread();
                     HttpServer server =
                         vertx
                             .createHttpServer(options)
