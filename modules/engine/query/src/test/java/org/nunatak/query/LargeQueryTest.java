@@ -139,7 +139,7 @@ class LargeQueryTest {
     cluster.waitUntilMemoryIsReleased();
   }
 
-  /** About 100 persons with an age live in the city, and they arrive in one batch. */
+  /** 174 persons live in the city, and they arrive in one batch. */
   @Test
   void topSortJoinsOnlyTheLeadingRowsOfOneBatch() {
     String plan =
@@ -149,7 +149,7 @@ class LargeQueryTest {
                 "SELECT * { ?a :livesIn :city5 ; :age ?x OPTIONAL { ?a :name ?n } } ORDER BY DESC(?x) ?n LIMIT 5");
 
     assertThat(plan)
-        .containsPattern("age> .*, rows \\d{3},")
+        .containsPattern("livesIn> .*, rows \\d{3},")
         .containsPattern("name> .*, rows 1?\\d,");
   }
 
