@@ -8,9 +8,10 @@
 # working day without a load), cold-start (Nunatak only; list it first) and analyst-queries (those of
 # analyst-queries.txt that match QUERY_NAMES; compare two reports with time_queries.py).
 # WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
-# DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES).
+# DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES), and
+# MIXED_SECONDS its duration (default: DURATION_SECONDS).
 set -euo pipefail
-(($# == 5)) || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
+(($# == 5)) || { sed -n '2,12s/^# \?//p' "$0" >&2; exit 2; }
 readonly peer_scripts=$1 triple_count=$3 stores=$4 scenarios=$5
 readonly RUN_COUNT=${RUN_COUNT:-3} WARMUP_SECONDS=${WARMUP_SECONDS:-20} DURATION_SECONDS=${DURATION_SECONDS:-15}
 work_directory=$(realpath -m "$2")
@@ -46,7 +47,7 @@ run_mixed_workload() {
   duration_seconds=10 run_driver 4-clients-alone --streams analytic
   alone_millis=$(get_analytic_mean)
   warmup_seconds=$WARMUP_SECONDS
-  run_driver "$@"
+  duration_seconds=${MIXED_SECONDS:-$DURATION_SECONDS} run_driver "$@"
   awk -v prefix="$running_store $name" -v alone="$alone_millis" -v mixed="$(get_analytic_mean)" \
     'BEGIN { printf "%s analytic: %.2f times the time alone\n", prefix, mixed / alone }'
 }

@@ -56,7 +56,9 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Reads when a node holds an eighth of the graph](small-budgets.md)
 - [One table of costs](cost-model.md)
 - [The fixed cost of a query](speculative-queries.md)
+- [The CPU time of a short query](query-cpu-time.md)
 - [102 queries of analysts](analyst-queries.md)
+- [Keeping the cores of a large query busy](query-threads.md)
 
 ## Loads and backups
 
