@@ -11,6 +11,14 @@ public interface ResponseSink {
   }
 
   /**
+   * Returns whether a result of one write of {@code length} bytes can still be discarded
+   * afterwards.
+   */
+  default boolean canWithhold(int length) {
+    return false;
+  }
+
+  /**
    * Sends {@code data[0, length)} and blocks until the array may be reused. A small result is one
    * call. No call has {@code last} set after a failure.
    */

@@ -71,9 +71,9 @@ public final class SparqlService {
 
   /**
    * Like {@link #executeQuery}, but while commits are rare the query runs during the round trip
-   * that confirms its snapshot. The caller must withhold a result of one write until the returned
-   * speculation is confirmed. If it is refuted, the caller must discard that write and run the
-   * query at the current timestamp.
+   * that confirms its snapshot. The caller must withhold what {@link ResponseSink#canWithhold}
+   * accepts until the returned speculation is confirmed. If it is refuted, the caller must discard
+   * that write and run the query at the current timestamp.
    *
    * @param ticket the gateway's ticket from when the whole request had arrived
    */

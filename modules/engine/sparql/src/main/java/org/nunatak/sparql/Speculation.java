@@ -20,7 +20,10 @@ public record Speculation(long assumedTimestamp, CompletableFuture<Long> current
     return Futures.await(currentTimestamp) == assumedTimestamp;
   }
 
-  /** Returns a sink that holds back a result of several writes until it is confirmed. */
+  /**
+   * Returns a sink that waits for the confirmation, unless {@code sink} can withhold the whole
+   * result.
+   */
   ResponseSink guardSink(ResponseSink sink) {
     return new ResponseSink() {
       @Override
@@ -35,7 +38,7 @@ public record Speculation(long assumedTimestamp, CompletableFuture<Long> current
 
       @Override
       public void write(byte[] data, int length, boolean last) {
-        if (!last && !awaitConfirmation()) {
+        if (!(last && sink.canWithhold(length)) && !awaitConfirmation()) {
           throw new StoreException(
               StoreException.Code.CANCELLED,
               "snapshot %d is not the current one".formatted(assumedTimestamp));

@@ -13,7 +13,19 @@ class SpeculationTest {
   private final List<Boolean> lastFlags = new ArrayList<>();
   private final CompletableFuture<Long> currentTimestamp = new CompletableFuture<>();
   private final ResponseSink sink =
-      new Speculation(7, currentTimestamp).guardSink((_, _, last) -> lastFlags.add(last));
+      new Speculation(7, currentTimestamp)
+          .guardSink(
+              new ResponseSink() {
+                @Override
+                public boolean canWithhold(int length) {
+                  return length <= 1;
+                }
+
+                @Override
+                public void write(byte[] data, int length, boolean last) {
+                  lastFlags.add(last);
+                }
+              });
 
   @Test
   void passesAResultOfOneWriteWithoutWaiting() {
@@ -36,6 +48,14 @@ class SpeculationTest {
     currentTimestamp.complete(8L);
 
     assertThatThrownBy(() -> sink.write(new byte[1], 1, false))
+        .hasMessage("snapshot 7 is not the current one");
+    assertThat(lastFlags).isEmpty();
+  }
+
+  @Test
+  void sendsNoOldResultThatTheSinkCannotWithhold() {
+    currentTimestamp.complete(8L);
+    assertThatThrownBy(() -> sink.write(new byte[2], 2, true))
         .hasMessage("snapshot 7 is not the current one");
     assertThat(lastFlags).isEmpty();
   }

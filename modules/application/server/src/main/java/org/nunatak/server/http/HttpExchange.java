@@ -280,6 +280,11 @@ public final class HttpExchange {
     responseBody.seal();
   }
 
+  /** Returns whether a write of {@code length} bytes to the response body would send nothing. */
+  public boolean canBufferResponse(int length) {
+    return responseBody.canBuffer(length);
+  }
+
   /** Empties a response body of less than one chunk, which has not been sent yet. */
   public void discardResponseBody() {
     responseBody.discardContent();

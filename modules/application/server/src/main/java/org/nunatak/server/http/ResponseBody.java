@@ -77,6 +77,10 @@ final class ResponseBody extends OutputStream {
     }
   }
 
+  boolean canBuffer(int length) {
+    return length < CHUNK_BYTES - buffer.length();
+  }
+
   /** Bounds the waits of later writes. */
   void setDeadline(Deadline deadline) {
     this.deadline = deadline;

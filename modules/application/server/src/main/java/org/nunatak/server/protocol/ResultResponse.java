@@ -134,6 +134,11 @@ final class ResultResponse implements ResponseSink {
   }
 
   @Override
+  public boolean canWithhold(int length) {
+    return exchange.canBufferResponse(length);
+  }
+
+  @Override
   public void setSnapshot(long snapshot) {
     exchange.setSnapshot(snapshot);
   }
