@@ -70,3 +70,18 @@ would wait over half a second, and its loader starts over, by which time a false
 
 Staging on a majority was not built. A replica that misses a batch must copy its shards, and if each of three replicas
 missed a different batch, none could serve the others.
+
+## A second seal with fewer segments
+
+A review asked what a publication proves: it names the nodes that had sealed each range, not their segments.
+`ResealedLoadTest` showed a wrong answer, 16 rows of 45. One attempt seals all nodes, and its publication is delayed. A node
+loses its seal, here to a disk restored from the middle of the staging. A second attempt seals it with what is left, since
+sealed nodes give away no segments. Then the first publication is committed, and the node trusted it. The random
+simulation had not found this.
+
+| Option | Outcome |
+|---|---|
+| A node that has discarded a seal refuses another | A restored disk leaves no trace of the first seal |
+| Seal only nodes that have all segments of their ranges | Two attempts may use different range maps |
+| The publication holds a digest of each node's segments | A new log record, and read copies and collision checks would each have to pass the digest |
+| A seal stores the keys for which it is complete | Chosen. The publication opens a gap for other keys, and read copies and collision checks are refused there |

@@ -31,7 +31,7 @@ class StoredLayoutTest {
           "replica.SavedCheckpoint",
           "replica.WalRecord",
           "storage.Manifest",
-          "storage.staging.SealedLoad$Contents");
+          "storage.staging.SealedLoad$CoveredContents");
 
   private final Map<String, String> layoutsByTypeName = new TreeMap<>();
 

@@ -269,8 +269,13 @@ final class RecordApplier {
     SpanSet stored = state.coverage().stored();
     List<Span> missingSpans = new ArrayList<>();
     for (LogRecord.StagedSpan staged : publish.spans()) {
-      if (!isSealed || !staged.nodeIds().contains(nodeId)) {
-        missingSpans.addAll(stored.intersect(staged.span()));
+      Span span = staged.span();
+      // The record may refer to an earlier seal, which this node has lost.
+      if (!isSealed
+          || !staged.nodeIds().contains(nodeId)
+          || !store.hasPublishedRows(
+              publish.loadId(), span.keyspace().getOrder(), span.interval())) {
+        missingSpans.addAll(stored.intersect(span));
       }
     }
     checkReplaceable(

@@ -11,6 +11,7 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.StagedSegments;
 import org.nunatak.term.TermBatch;
 
@@ -22,7 +23,8 @@ public final class ReplicaMethods {
   public record SegmentName(long loadId, long segmentId) {}
 
   /** The segments of a load that the receiver has. */
-  public record Seal(long loadId, long[] segmentIds, @Nullable Replacement replacement) {}
+  public record Seal(
+      long loadId, long[] segmentIds, SealCoverage coverage, @Nullable Replacement replacement) {}
 
   /**
    * Terms that a later {@link LogRecord.InternStaged} refers to.

@@ -71,7 +71,10 @@ final class StagingServer {
 
   private CompletableFuture<Boolean> sealLoad(ReplicaMethods.Seal seal) {
     CompletableFuture<Void> sealed =
-        context.storage().store.sealLoad(seal.loadId(), seal.segmentIds(), seal.replacement());
+        context
+            .storage()
+            .store
+            .sealLoad(seal.loadId(), seal.segmentIds(), seal.coverage(), seal.replacement());
     return Futures.waitAtMost(context.loop(), sealed, SEAL_POLL_INTERVAL)
         .thenCompose(_ ->
             sealed.isDone()

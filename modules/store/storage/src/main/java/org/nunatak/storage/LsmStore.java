@@ -41,6 +41,7 @@ import org.nunatak.storage.segment.SegmentEncoder;
 import org.nunatak.storage.staging.DetachedRun;
 import org.nunatak.storage.staging.LoadStager;
 import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.SealedLoad;
 import org.nunatak.storage.staging.StagedSegments;
 import org.nunatak.storage.state.OrderState;
@@ -264,14 +265,15 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public CompletableFuture<Void> sealLoad(
-      long loadId, long[] segmentIds, @Nullable Replacement replacement) {
-    return loads.sealLoad(loadId, segmentIds, replacement);
+      long loadId, long[] segmentIds, SealCoverage coverage, @Nullable Replacement replacement) {
+    return loads.sealLoad(loadId, segmentIds, coverage, replacement);
   }
 
   @Override
   public @Nullable Key findCollision(
       long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
-    List<SegmentFile> files = loads.retainSealedFiles(loadId, SealedLoad::listRetractionFiles);
+    List<SegmentFile> files =
+        loads.retainSealedFiles(loadId, IndexOrder.SPO, interval, SealedLoad::listRetractionFiles);
     if (files.isEmpty()) {
       return null;
     }
@@ -308,11 +310,18 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public boolean hasPublishedRows(long loadId, IndexOrder order, KeyInterval interval) {
+    return loads.hasPublishedRows(loadId, order, interval);
+  }
+
+  @Override
   public TransferChunk exportLoadRows(
       long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
     List<SegmentFile> files =
         loads.retainSealedFiles(
             loadId,
+            order,
+            interval,
             sealed ->
                 sealed.getRun(order).stream()
                     .filter(file -> Slice.of(file, 0).getBounds().overlaps(interval))

@@ -14,6 +14,7 @@ import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.storage.staging.DetachedRun;
 import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.StagedSegments;
 
 /**
@@ -97,10 +98,10 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    * result durable regardless of checkpoints. Fails if one is missing. Idempotent and thread-safe.
    */
   CompletableFuture<Void> sealLoad(
-      long loadId, long[] segmentIds, @Nullable Replacement replacement);
+      long loadId, long[] segmentIds, SealCoverage coverage, @Nullable Replacement replacement);
 
   default CompletableFuture<Void> sealLoad(long loadId, long[] segmentIds) {
-    return sealLoad(loadId, segmentIds, null);
+    return sealLoad(loadId, segmentIds, SealCoverage.ALL, null);
   }
 
   /**
@@ -117,8 +118,15 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   boolean publishLoad(long loadId, long timestamp);
 
   /**
+   * Returns whether {@link #publishLoad} has just added all rows that the load has in {@code
+   * interval}.
+   */
+  boolean hasPublishedRows(long loadId, IndexOrder order, KeyInterval interval);
+
+  /**
    * Encodes the rows that a sealed load has in a prefix of {@code interval}. Fails with {@code
-   * WRONG_NODE} unless the load is sealed and unpublished. Blocking and thread-safe.
+   * WRONG_NODE} unless the load is unpublished and its seal covers {@code interval}. Blocking and
+   * thread-safe.
    */
   TransferChunk exportLoadRows(long loadId, IndexOrder order, KeyInterval interval, int byteLimit);
 

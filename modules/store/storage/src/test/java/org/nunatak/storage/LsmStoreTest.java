@@ -21,10 +21,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
@@ -35,7 +37,9 @@ import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StatementCursor;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.staging.OrderInterval;
 import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.SealCoverage;
 
 class LsmStoreTest {
   private static final IndexOrder ORDER = IndexOrder.POS;
@@ -355,13 +359,58 @@ class LsmStoreTest {
         store.sealLoad(
             2,
             new long[] {0, 1, 2},
-            new Replacement(List.of(new Replacement.IncompleteKeys(ORDER, incomplete)))));
+            SealCoverage.ALL,
+            new Replacement(List.of(new OrderInterval(ORDER, incomplete)))));
     assertThat(store.publishLoad(2, 2)).isTrue();
 
     assertThat(readKeys(2)).isEqualTo(createKeys(100, 300));
     try (StoreView view = store.openView()) {
       assertThat(createKeys(100, 300)).allMatch(key -> view.getLastChange(ORDER, key, 2) == 1);
     }
+  }
+
+  @Test
+  void aRecoveredSealAnswersOnlyForItsCoverage() {
+    KeyInterval covered = new KeyInterval(Key.MIN, createKeys(100, 101).getFirst());
+    simulation.await(
+        store.stageSegment(1, 0, ORDER, StoreReads.encodeLoadSegment(createKeys(0, 100), false)));
+    simulation.await(
+        store.sealLoad(
+            1, new long[] {0}, new SealCoverage(List.of(new OrderInterval(ORDER, covered))), null));
+    node.kill();
+    node.restart();
+    store = openStore();
+
+    assertThat(store.exportLoadRows(1, ORDER, covered, 1 << 20).end()).isEqualTo(covered.end());
+    assertThatThrownBy(() -> store.exportLoadRows(1, ORDER, KeyInterval.ALL, 1 << 20))
+        .hasMessageContaining("not sealed here");
+    assertThatThrownBy(() -> store.findCollision(1, KeyInterval.ALL, 0, 1))
+        .hasMessageContaining("not sealed here");
+    assertThat(store.publishLoad(1, 1)).isTrue();
+    assertThat(store.hasPublishedRows(1, ORDER, covered)).isTrue();
+    assertThat(store.hasPublishedRows(1, ORDER, KeyInterval.ALL)).isFalse();
+  }
+
+  record FirstSeal(long loadId, long[] segmentIds, List<List<String>> fileNames) {}
+
+  record SecondSeal(FirstSeal contents, SealCoverage coverage) {}
+
+  @Test
+  void aSealOfTheFirstFormatCoversAllKeys() {
+    simulation.await(
+        store.stageSegment(1, 0, ORDER, StoreReads.encodeLoadSegment(createKeys(0, 100), false)));
+    simulation.await(store.sealLoad(1, new long[] {0}));
+    node.kill();
+    node.restart();
+    byte[] payload = new FileFormat("sealed-load", 2).readFile(node.getDisk(), "1.load");
+    FirstSeal contents = Codecs.of(SecondSeal.class).decode(payload).contents();
+    new FileFormat("sealed-load", 1)
+        .writeFile(node.getDisk(), "1.load", Codecs.of(FirstSeal.class).encode(contents));
+    store = openStore();
+
+    assertThat(store.publishLoad(1, 1)).isTrue();
+    assertThat(store.hasPublishedRows(1, ORDER, KeyInterval.ALL)).isTrue();
+    assertThat(readKeys(1)).isEqualTo(createKeys(0, 100));
   }
 
   @Test

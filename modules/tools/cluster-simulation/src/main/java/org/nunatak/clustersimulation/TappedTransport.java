@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -27,6 +29,7 @@ final class TappedTransport implements Transport {
   private final Transport transport;
   private final ResponseListener submissionListener;
   private final Map<String, Registration<?, ?>> registrationsByName = new HashMap<>();
+  private @Nullable Supplier<CompletableFuture<Void>> submissionDelay;
 
   TappedTransport(Transport transport, ResponseListener submissionListener) {
     this.transport = transport;
@@ -64,7 +67,15 @@ final class TappedTransport implements Transport {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (submissionDelay != null && method.name().startsWith(LeaderMethods.SUBMIT.name())) {
+      return submissionDelay.get().thenCompose(_ -> transport.call(peer, method, request, timeout));
+    }
     return transport.call(peer, method, request, timeout);
+  }
+
+  /** Delays each later submission of this node until its future from {@code delay} completes. */
+  void setSubmissionDelay(@Nullable Supplier<CompletableFuture<Void>> delay) {
+    submissionDelay = delay;
   }
 
   @Override

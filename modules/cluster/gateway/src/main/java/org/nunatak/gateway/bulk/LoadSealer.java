@@ -3,6 +3,7 @@ package org.nunatak.gateway.bulk;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,15 +12,20 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.staging.OrderInterval;
 import org.nunatak.storage.staging.Replacement;
+import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.StagedSegments;
 
 /**
@@ -28,6 +34,10 @@ import org.nunatak.storage.staging.StagedSegments;
  * leaves one copy of each segment.
  */
 final class LoadSealer {
+  private static final SpanSet ALL_STATEMENTS =
+      SpanSet.of(
+          Stream.of(IndexOrder.values()).map(order -> Span.ofAll(Keyspace.of(order))).toList());
+
   /** The segments of the load that overlap a range. */
   private record RangeSegments(Range range, List<Receipt> receipts) {}
 
@@ -183,16 +193,16 @@ final class LoadSealer {
   /** Keeps only the inventories of the nodes that seal the load. */
   private CompletableFuture<Void> sealNodes() {
     List<CompletableFuture<Void>> seals = new ArrayList<>();
+    // Sorting once makes the span sets of each node linear in the number of receipts.
+    List<Receipt> sortedReceipts =
+        receipts.stream().sorted(Comparator.comparing(Receipt::span, Span.START_ORDER)).toList();
     inventoriesByNode.forEach((nodeId, inventory) -> {
       // Abandoned attempts have left segments without a receipt, which must not be published.
       long[] sealedIds = inventory.segmentIds.longStream().filter(segmentIds::contains).toArray();
       if (sealedIds.length > 0) {
         seals.add(
             staging
-                .sealLoad(
-                    nodeId,
-                    new ReplicaMethods.Seal(
-                        loadId, sealedIds, isReplacement ? describeReplacement(inventory) : null))
+                .sealLoad(nodeId, createSeal(inventory, sealedIds, sortedReceipts))
                 .thenAccept(isSealed -> {
                   if (!isSealed) {
                     inventoriesByNode.remove(nodeId);
@@ -203,19 +213,33 @@ final class LoadSealer {
     return Futures.collect(seals).thenAccept(_ -> {});
   }
 
-  /** Depends only on the node's segments, so that every attempt describes it alike. */
-  private Replacement describeReplacement(Inventory inventory) {
+  /** Depends only on the node's segments, so that every attempt describes them alike. */
+  private ReplicaMethods.Seal createSeal(
+      Inventory inventory, long[] sealedIds, List<Receipt> sortedReceipts) {
     List<Span> heldSpans = new ArrayList<>();
     List<Span> missingSpans = new ArrayList<>();
-    for (Receipt receipt : receipts) {
+    for (Receipt receipt : sortedReceipts) {
       (inventory.segmentIds.contains(receipt.segmentId()) ? heldSpans : missingSpans)
           .add(receipt.span());
     }
-    return new Replacement(
-        SpanSet.of(heldSpans).intersect(SpanSet.of(missingSpans)).stream()
-            .map(
-                span -> new Replacement.IncompleteKeys(span.keyspace().getOrder(), span.interval()))
-            .toList());
+    SpanSet held = SpanSet.of(heldSpans);
+    SpanSet missing = SpanSet.of(missingSpans);
+    // No publication names the node for a span without any of its segments.
+    List<Span> completeSpans =
+        ALL_STATEMENTS.subtract(missing).getSpans().stream()
+            .filter(span -> !held.intersect(span).isEmpty())
+            .toList();
+    return new ReplicaMethods.Seal(
+        loadId,
+        sealedIds,
+        new SealCoverage(toIntervals(completeSpans)),
+        isReplacement ? new Replacement(toIntervals(held.intersect(missing))) : null);
+  }
+
+  private static List<OrderInterval> toIntervals(List<Span> spans) {
+    return spans.stream()
+        .map(span -> new OrderInterval(span.keyspace().getOrder(), span.interval()))
+        .toList();
   }
 
   /** The leader then refuses the publication, or answers that it has already happened. */

@@ -26,6 +26,7 @@ import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.segment.Segment;
 
 /** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
@@ -169,7 +170,10 @@ public final class LoadStager {
   }
 
   public synchronized CompletableFuture<Void> sealLoad(
-      long loadId, long[] listedSegmentIds, @Nullable Replacement replacement) {
+      long loadId,
+      long[] listedSegmentIds,
+      SealCoverage coverage,
+      @Nullable Replacement replacement) {
     long[] segmentIds = Arrays.stream(listedSegmentIds).sorted().distinct().toArray();
     SealedLoad published = publishedLoads.get(loadId);
     if (published != null && Arrays.equals(segmentIds, published.segmentIds())) {
@@ -197,18 +201,33 @@ public final class LoadStager {
         directory
             .runTask(() -> planMerge(merger, segments))
             .thenCompose(_ -> merger.mergeSegments(mergeThreadLimit))
-            .thenCompose(runs -> finishSeal(load, new SealedLoad(loadId, segmentIds, runs)))
+            .thenCompose(
+                runs -> finishSeal(load, new SealedLoad(loadId, segmentIds, coverage, runs)))
             .whenComplete((_, _) -> releaseSegments(allSegments));
     return load.sealResult.copy();
   }
 
-  /** Returns the files of a sealed load that {@code selector} picks, with a reference to each. */
+  /** Returns whether a published load has all its rows in {@code interval} here. */
+  public synchronized boolean hasPublishedRows(
+      long loadId, IndexOrder order, KeyInterval interval) {
+    SealedLoad published = publishedLoads.get(loadId);
+    return published != null && published.coverage().encloses(order, interval);
+  }
+
+  /**
+   * Returns the files that {@code selector} picks from a seal that covers {@code interval}, with a
+   * reference to each.
+   */
   public synchronized List<SegmentFile> retainSealedFiles(
-      long loadId, Function<SealedLoad, List<SegmentFile>> selector) {
+      long loadId,
+      IndexOrder order,
+      KeyInterval interval,
+      Function<SealedLoad, List<SegmentFile>> selector) {
     Load load = loads.get(loadId);
-    if (load == null || load.sealed == null) {
+    if (load == null || load.sealed == null || !load.sealed.coverage().encloses(order, interval)) {
       throw new StoreException(
-          StoreException.Code.WRONG_NODE, "load %d is not sealed here".formatted(loadId));
+          StoreException.Code.WRONG_NODE,
+          "load %d is not sealed here for the requested %s keys".formatted(loadId, order));
     }
     List<SegmentFile> files = selector.apply(load.sealed);
     files.forEach(SegmentFile::retain);

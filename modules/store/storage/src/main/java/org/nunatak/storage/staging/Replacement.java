@@ -11,13 +11,11 @@ import org.nunatak.storage.key.KeyInterval;
  * @param incompleteKeys where the store lacks segments of the load. It keeps no rows there, since a
  *     retraction whose add it lacks would outlast the copy from a complete replica
  */
-public record Replacement(List<IncompleteKeys> incompleteKeys) {
-  public record IncompleteKeys(IndexOrder order, KeyInterval interval) {}
-
+public record Replacement(List<OrderInterval> incompleteKeys) {
   List<KeyInterval> findIncompleteIntervals(IndexOrder order, KeyInterval bounds) {
     return incompleteKeys.stream()
-        .filter(keys -> keys.order == order && keys.interval.overlaps(bounds))
-        .map(IncompleteKeys::interval)
+        .filter(keys -> keys.order() == order && keys.interval().overlaps(bounds))
+        .map(OrderInterval::interval)
         .toList();
   }
 }

@@ -10,6 +10,7 @@ import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
@@ -22,16 +23,22 @@ import org.nunatak.storage.key.IndexOrder;
  *     run, if any, is not published: it has the SPO retractions of the statements that a {@link
  *     Replacement} leaves as they are
  */
-public record SealedLoad(long loadId, long[] segmentIds, List<List<SegmentFile>> runs) {
+public record SealedLoad(
+    long loadId, long[] segmentIds, SealCoverage coverage, List<List<SegmentFile>> runs) {
   static final String FILE_SUFFIX = ".load";
-  private static final FileFormat FORMAT = new FileFormat("sealed-load", 1);
+  private static final FileFormat FORMAT = new FileFormat("sealed-load", 2);
+
+  /** Holds only the {@link Contents}. */
+  private static final FileFormat FIRST_FORMAT = new FileFormat(FORMAT.name(), 1);
 
   record Contents(long loadId, long[] segmentIds, List<List<String>> fileNames) {}
 
+  record CoveredContents(Contents contents, SealCoverage coverage) {}
+
   /** Throws a {@link CorruptDataException} if the file or one of its segments is lost. */
   static SealedLoad readFile(Disk disk, String name, RecoveredFiles files) {
-    Contents contents =
-        Codecs.of(Contents.class).decode(requireNonNull(FORMAT.readFile(disk, name)));
+    CoveredContents covered = readContents(disk, name);
+    Contents contents = covered.contents();
     if (!name.equals(contents.loadId() + FILE_SUFFIX)) {
       throw new CorruptDataException("%s describes load %d".formatted(name, contents.loadId()));
     }
@@ -48,7 +55,17 @@ public record SealedLoad(long loadId, long[] segmentIds, List<List<SegmentFile>>
       runs.add(run);
     }
     runs.forEach(run -> run.forEach(SegmentFile::retain));
-    return new SealedLoad(contents.loadId(), contents.segmentIds(), runs);
+    return new SealedLoad(contents.loadId(), contents.segmentIds(), covered.coverage(), runs);
+  }
+
+  private static CoveredContents readContents(Disk disk, String name) {
+    try {
+      return new CoveredContents(
+          Codecs.of(Contents.class).decode(requireNonNull(FIRST_FORMAT.readFile(disk, name))),
+          SealCoverage.ALL);
+    } catch (UnsupportedFormatException _) {
+      return Codecs.of(CoveredContents.class).decode(requireNonNull(FORMAT.readFile(disk, name)));
+    }
   }
 
   public List<SegmentFile> getRun(IndexOrder order) {
@@ -75,7 +92,8 @@ public record SealedLoad(long loadId, long[] segmentIds, List<List<SegmentFile>>
     FORMAT.writeFile(
         disk,
         loadId + FILE_SUFFIX,
-        Codecs.of(Contents.class).encode(new Contents(loadId, segmentIds, fileNames)));
+        Codecs.of(CoveredContents.class)
+            .encode(new CoveredContents(new Contents(loadId, segmentIds, fileNames), coverage)));
   }
 
   /** Deletes the load's file durably, which must precede {@link #releaseFiles}. */
