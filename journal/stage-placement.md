@@ -114,6 +114,20 @@ Each shape ran once or twice, on code that was still being compiled. In the thir
 commits completed only 7 and 12 of the 13 shapes. None of this was repeated on 48 machines. Faster analytic queries also send more
 exchanges there, within the limits below, and what that costs short queries is not known.
 
+### Six and 24 nodes
+
+`benchmarks/analytic-scaling.sh 60000000 NODES DIR --warmup 25 --duration 16` at b9755cb, in alternating runs, with `COPY_SECONDS` of 25 and 35:
+
+| Nodes | Geometric mean, ms | `triangle-count` | `busiest-journals` |
+|---|---|---|---|
+| 6 | 183; 150; 181 | 1,163; 815; 897 | 131; 98; 153 |
+| 24 | 129; 146; 153 | 134; 167; 226 | 120; 88; 106 |
+
+Four times the nodes gain a factor of 1.2, against a target of 2.5 at 500 million triples. We did not find out why most shapes gain nothing.
+Tasks are short at this size, and each node compiles on its only core. The gain of the cyclic joins is a poor plan on six nodes: with scaled costs,
+the stage planner chose a lookup there, which each node then replaced by a private hash table with a key of two columns. The cost model
+charges such a table as if its key had one.
+
 ## Protecting short queries
 
 The leader of more than 8 nodes, and the voters and relays of a busy cluster of 24 or more, get no task and hand their own
