@@ -47,6 +47,10 @@ All but the time slice, in three alternating runs:
 | p99, ms | 35, 27, 28 | 30, 26, 27 |
 | 14 clients: queries/s | 6,550, 7,050, 6,825 | 7,090, 7,394, 6,904 |
 
+The time slice was also switched every 1.5 s for 90 s under 1,200 queries/s, 600 commits/s and two analytic clients on 6 cores. Queries over 5 ms were 5.3%
+with the short slice and 5.1% with the long one, and an empty query's p99 was 6.1 ms with both. Commits over 5 ms were 11.4 and 12.5%, and over 15 ms 0.4 and 0.9%.
+That is one series, and a single stall can cause much of the last difference, but a small cost for commits is possible.
+
 ## The tail at saturation
 
 Speculation had been switched off on saturated nodes because it raised p99, for a reason that was not known. Removing that switch brought

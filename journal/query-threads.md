@@ -45,10 +45,11 @@ The newer process had run more queries there. With equal warm-up the means were 
 | Lock-free memory accounts and array pool, and a spinning lock in the task pool | A lock profile had shown 75 ms of waiting per query, and then 5. The mean gained 2 to 4%, so they were removed |
 | Batches of 2,048 rows, to allocate less than 45 MB per query | 11.2 to 11.5 |
 | Building all expected hash tables at once, to fill each other's gaps (switched) | 2%, and a wrong estimate would waste a table. Removed |
+| Keeping the compiler from inlining spill file accesses into `LongStore`, which led a profile after a spill | No difference |
 
 ## Still slow
 
-- `predicate-partitions`, two DISTINCT counts that spill, took 778 ms against the baseline's 523 at equal CPU time. Writers now flush free partitions before they
-  wait for a busy one, which was not timed. `predicates-by-class` went from 96 to 116 ms; the cause was not found.
+- Two of the analysts' queries became slower. `predicate-partitions`, with two DISTINCT counts, went from 427 to 543 ms on 8 cores, and spills 182 MB instead of 55.
+  `predicates-by-class` went from 90 to 119 ms: it has five input rows per subject, so its merge had been cheaper than the hash join that now replaces it.
 - On 16 cores, 30% of the CPU time is spinning between phases. A node that has run only a few hundred queries also spends 2 to 3 ms per query in interpreted code.
 - `completeness` still builds three tables where Virtuoso merges; see [PSO](pso-order.md).
