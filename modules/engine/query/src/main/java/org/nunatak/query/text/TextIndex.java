@@ -80,6 +80,15 @@ final class TextIndex {
 
   /** Adds one segment if there are enough new terms, and returns whether it did. */
   boolean addSegment() throws IOException {
+    return buildSegment(true);
+  }
+
+  /** Like {@link #addSegment()}, but builds no small segment, whose terms are indexed twice. */
+  boolean addFullSegment() throws IOException {
+    return buildSegment(false);
+  }
+
+  private boolean buildSegment(boolean allowsSmallSegment) throws IOException {
     long termCount = countUnindexedTerms();
     if (termCount < MIN_SEGMENT_TERM_COUNT) {
       return false;
@@ -93,6 +102,9 @@ final class TextIndex {
     boolean replacesSmallSegments =
         termCount >= TextSegment.MAX_TERM_COUNT
             || textByteCount >= TextSegmentBuilder.FULL_TEXT_BYTES;
+    if (!replacesSmallSegments && !allowsSmallSegment) {
+      return false;
+    }
     State base = replacesSmallSegments ? sealed : current;
     long[] termCounts = base.termCounts.clone();
     TextSegmentBuilder builder = readTerms(termCounts);

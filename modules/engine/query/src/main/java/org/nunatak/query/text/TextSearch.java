@@ -173,8 +173,10 @@ public final class TextSearch implements AutoCloseable {
           index.discardSegments();
         }
         long startNanos = System.nanoTime();
-        hasAdded = index.addSegment();
-        if (shouldYield()) {
+        // A load needs the cores, and no query can match its new terms before it is published.
+        boolean isLoading = !gateway.getClusterState().getLoads().isEmpty();
+        hasAdded = isLoading ? index.addFullSegment() : index.addSegment();
+        if (isLoading || gateway.getOverloadController().isUnderPressure()) {
           nextUpdateNanos = startNanos + (1 + PAUSE_FACTOR) * (System.nanoTime() - startNanos);
         }
       }
@@ -185,12 +187,6 @@ public final class TextSearch implements AutoCloseable {
             "cannot extend the text index, so newer terms are scanned: {}", failure.toString());
       }
     }
-  }
-
-  /** A load needs the cores, and no query can match its new terms before it is published. */
-  private boolean shouldYield() {
-    return gateway.getOverloadController().isUnderPressure()
-        || !gateway.getClusterState().getLoads().isEmpty();
   }
 
   @Override

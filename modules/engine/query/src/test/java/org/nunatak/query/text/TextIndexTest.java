@@ -78,6 +78,21 @@ class TextIndexTest {
   }
 
   @Test
+  void addsFullSegmentsOnlyAndStaysExact() throws IOException {
+    addTerms(5000);
+    assertThat(index.addFullSegment()).isFalse();
+    assertThat(index.addSegment()).isTrue();
+    addTerms(100_000);
+    do {
+      checkSearches();
+    } while (index.addFullSegment());
+    assertThat(index.getState().segments())
+        .isNotEmpty()
+        .allMatch(segment -> segment.bytes().getMemory().isMapped());
+    assertThat(index.countUnindexedTerms()).isLessThan(TextSegment.MAX_TERM_COUNT);
+  }
+
+  @Test
   void staysExactWhenShardIsDroppedAndRefilled() throws IOException {
     addTerms(5000);
     index.addSegment();
