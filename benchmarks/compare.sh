@@ -5,7 +5,7 @@
 #
 # PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
 # interactive, analytic, commits, long-commits (30 minutes at 2,000/s), working-day, mixed (the
-# working day without a load), cold-start (Nunatak only; list it first) and analyst-queries (those of
+# working day without a load), cold-start and hot-subjects (Nunatak only; list them first), and analyst-queries (those of
 # analyst-queries.txt that match QUERY_NAMES; compare two reports with time_queries.py).
 # WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
 # DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES), and
@@ -97,6 +97,13 @@ run_scenario() {
       run_driver peak --streams commits --commit-rate 0
       run_driver 2000-per-second --streams commits
       run_driver 1-client --streams commits --commit-rate 0 --commit-clients 1
+      ;;
+    hot-subjects)
+      # shellcheck disable=SC2086 # Each URL is one argument.
+      run_on_client "$JAVA_HOME/bin/java" "$root/benchmarks/HotSubjects.java" 2000 \
+        $((warmup_seconds + DURATION_SECONDS)) ${update_urls//,/ } &
+      run_driver hot-subjects --streams interactive --timeout 5
+      wait $!
       ;;
     long-commits) duration_seconds=1800 run_driver 30-minutes --streams commits ;;
     mixed) run_mixed_workload mixed ;;

@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /**
  * The minimum intervals between the rounds of the log, and between the requests of one node. They
- * apply only under load, and not in a cluster without relays.
+ * apply only under load.
  */
 public final class Pacing {
   private static final Duration BASE_INTERVAL = Duration.ofMillis(1);
@@ -19,7 +19,24 @@ public final class Pacing {
   /** Bounds the requests at the voters to 17,000 per second even if all relays are bypassed. */
   private static final Duration BYPASS_INTERVAL_PER_NODE = Duration.ofNanos(60_000);
 
+  /** Up to this size, every node is a log voter and needs no fsync of its own for a round. */
+  private static final int MAX_UNPACED_NODE_COUNT = 5;
+
+  /** Bounds the batches that the leader sends, and that nodes fsync, to about 4,000 per second. */
+  private static final Duration DIRECT_ROUND_INTERVAL_PER_NODE = Duration.ofNanos(250_000);
+
+  /** About the interval of the smallest cluster with relays. */
+  private static final Duration MAX_DIRECT_ROUND_INTERVAL = Duration.ofMillis(3);
+
   private Pacing() {}
+
+  /** Returns the interval between the leader's rounds in a cluster without relays. */
+  public static Duration getDirectRoundInterval(int nodeCount) {
+    return nodeCount <= MAX_UNPACED_NODE_COUNT
+        ? Duration.ZERO
+        : Comparators.min(
+            DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount), MAX_DIRECT_ROUND_INTERVAL);
+  }
 
   /**
    * Returns the interval between the leader's rounds, each of which sends a batch to every node.

@@ -128,7 +128,12 @@ public final class HeartbeatSender {
       LOGGER.info("relays: {}", newRelays.stream().map(NodeInfo::httpUrl).toList());
     }
     relays = newRelays;
-    context.log().setRoundInterval(Pacing.getRoundInterval(relays.size()));
+    context
+        .log()
+        .setRoundInterval(
+            relays.isEmpty()
+                ? Pacing.getDirectRoundInterval(state.getNodes().size())
+                : Pacing.getRoundInterval(relays.size()));
     groupedState = state;
     groupingNanos = nowNanos;
     groups =
