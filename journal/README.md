@@ -24,6 +24,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Times and users of commits](commit-history.md)
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)
+- [Hot subjects on 12 nodes](hot-subjects.md)
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)
 

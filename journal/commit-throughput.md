@@ -119,3 +119,40 @@ and the driver on the same 8 cores.
 
 What remains is the log's fsync behind the writes of loads and flushes, on a disk that all three
 voters share here. Publishing a load takes 1 to 4 ms of CPU on the apply thread.
+
+## The working day's tail in 0.2.0
+
+On 3 nodes, p99 and the initial load were 20 to 30% worse than in 0.1.0. All figures here are from scaled-down
+runs on 6 or 14 cores of a machine whose other cores were busy, so they show shares and not latencies.
+
+| New CPU use | Cores | Change |
+|---|---|---|
+| The text index, during the merge of the initial load | 1.1 of 6 | While a load is open, a quarter of a core per node |
+| The text index, beside a load of 190,000 triples/s | 0.46 of 14 | It built a small segment for each 1,024 new terms, and then again a full one. During a load it builds only full ones |
+| The row term loader, at the priority of requests | 0.15 of 6 | A read from a lagging node started it, and it did not recognize a lexicon that is local in replicas. Fixed |
+| C2 in seconds 30 to 50 | 1.45 of 6, against 0.69 | None. Its queue emptied after about a minute of traffic |
+
+Of 36,000 commits on 14 cores, 759 took over 12 ms from submission to answer. Each is counted in the first row that overlaps it by 2.5 ms:
+
+| Event | Commits |
+|---|---|
+| A safepoint, which mostly waits for preempted threads | 47 |
+| Log fsyncs on two voters | 155 |
+| Apply tasks on two nodes | 132 |
+| A task on a control thread | 203 |
+| None | 222 |
+
+Two remedies were built and removed. They were switched every 0.75 s in one cluster, beside a load of 127,000 triples/s.
+A run in which the switches did nothing gave p99 values from 10.9 to 14.8 ms, so no difference here is established.
+
+| While the node serves clients | Commit p97; p99, ms |
+|---|---|
+| As before | 19.0; 28.8 |
+| A load mints 1,024 terms per record in place of 4,096 | 17.2; 26.1 |
+| One fsync of a segment at a time per node. In a scratch program this took the p99 of small fsyncs from 5.7 to 3.3 ms | 18.5; 28.4 |
+| Both | 18.1; 26.5 |
+
+[Thread scheduling](thread-scheduling.md#background-threads-keep-their-cores) had the only large effect.
+
+At the peak rate the leader's control thread was 72% busy and each apply thread 40%. The largest item on the former, the hash windows of
+conflicts and terms, is 13%, so no single change reaches 30,000 commits/s. None was made.

@@ -62,6 +62,33 @@ CPU time in the second and third series. Using it only while queries are slow is
 cannot leave that policy without a privilege. A fifth series, during which the host withheld much CPU time, showed
 little difference between the nice values, and half as many slow requests with `SCHED_IDLE`.
 
+## Background threads keep their cores
+
+In a scheduler trace of the working day, requests and protocol threads mostly waited behind each other, and rarely behind
+background threads. Carriers waited 2.8 times as long as they ran, and analytic threads a third. Our reading: a waking thread
+moves only to an idle core, so the foreground crowds onto the cores that the background leaves.
+
+Policies were switched every 0.56 s on 3 warm nodes with 6 cores, beside other busy cores, with 1,400 to 1,800 probes per cell.
+The first series had 800 queries/s and 400 commits/s, the second three quarters of that and a quieter machine.
+
+| | Background cores | Commit p90; p99, ms | Query p90; p99, ms |
+|---|---|---|---|
+| Default | 2.03 | 17.8; 35 | 6.8; 23 |
+| Background confined to half of the cores | 1.72 | 15.7; 30 | 5.9; 14 |
+| That, with the JVM's helpers there and protocol threads on the other half | 2.03 | 18.0; 41 | 5.6; 14 |
+| Nice 0; 9; 19 | 2.10 | 16.2; 32 | 8.6; 30 |
+| Slices of 0.5 and 1.5 ms | 2.13 | 19.5; 41 | 8.1; 27 |
+| `SCHED_IDLE` | 1.43 | 9.0; 16 | 4.1; 9 |
+| Second series: default | 3.14 | 5.5; 12.2 | 2.4; 5.7 |
+| Long queries may use the whole machine, not half | 3.65 | 5.1; 10.3 | 2.3; 5.9 |
+| `SCHED_IDLE` | 2.64 | 4.0; 10.4 | 1.6; 4.3 |
+| Both | 3.19 | 4.1; 10.3 | 1.5; 4.2 |
+
+Carriers in `SCHED_BATCH`, and protocol threads confined to the background's cores, made commits slower in a third series.
+
+The last row lowers latency at no cost in background time. With `LimitNICE`, a node could leave `SCHED_IDLE` whenever its background work
+starves. We did not build that: the thread that decides would itself stop at a safepoint that waits for a starved thread.
+
 ## A lock inside the selector
 
 The JDK's selector holds a lock while it writes the descriptor that wakes it, and takes the same lock
