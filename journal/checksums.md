@@ -61,21 +61,27 @@ checksummed lines; the text index grows by a seventh. Query spills are hash tabl
 
 The files are sparse, so a zeroed page looked like an unused one, and a failed writeback produces just that. At first one flag
 on the heap per 1,024 words recorded which groups were written. But if the second writeback of a page fails, the disk returns
-the first, whose checksums are valid. Only memory can tell, so the heap now counts the writes to each page:
+the first, whose checksums are valid. Only memory can tell, so the heap now counts writes:
 
 | Where the file repeats that version | Verdict |
 |---|---|
 | Inside each word's checksum | Not built. Each write would rewrite the whole page |
 | Once per page | Not built. Misses a page of which only some sectors were written |
-| A separate version per sector | Not built. 128 MiB of heap at the spill limit of 16 GiB |
-| The page's version in each of its sectors | Chosen. 16 MiB of heap at that limit, outside the query's budget; a write takes a lock and touches eight cache lines |
+| A version per page, in each of its sectors | Built first, and in b44f33b. A write touches eight cache lines |
+| A 16-bit version per sector | Chosen. Misses only the loss of a multiple of 65,535 writes to one sector |
 
-CPU ns per word in a cached file of 8 million words, three alternating runs on a busy machine:
+Three alternating runs on a busy machine. The first two rows are CPU ns per word in a cached file of 8 million words. The others are
+CPU seconds on a node with `--memory 512m` and a million statements, whose spill files of 126 and 100 MB stayed cached.
 
-| | Sequential write | Sequential read | Random write | Random read |
-|---|---|---|---|---|
-| Without versions | 21, 18, 15 | 7, 7, 4 | 29, 30, 19 | 104, 109, 79 |
-| With versions | 47, 55, 41 | 7, 9, 6 | 380, 353, 368 | 112, 148, 117 |
+| | No versions | Per page | Per sector |
+|---|---|---|---|
+| Sequential write | 15, 11, 11 | 40, 37, 47 | 34, 37, 35 |
+| Random write | 21, 13, 12 | 247, 214, 261 | 124, 143, 133 |
+| Hash join of all statements with themselves | 1.8, 2.0, 2.1 | 4.8, 5.2, 5.1 | 2.8, 3.3, 3.0 |
+| `GROUP BY` of two million rows | 2.3, 2.2, 2.4 | 3.6, 4.0, 3.9 | 2.5, 3.2, 2.8 |
+
+Each write takes a lock, which is probably most of the remaining cost. The versions take 1/256 of the file's size on the heap, four times
+as much as per page, so all spill files together are limited to 16 times the heap.
 
 Queries that do not spill pay nothing. A writer checks each version before it increments it, so it hides no earlier loss,
 unless the kernel evicts the page between two of its instructions.

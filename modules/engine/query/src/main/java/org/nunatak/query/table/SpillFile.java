@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.nunatak.expression.TermMemory;
+import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -23,44 +24,52 @@ import org.nunatak.runtime.StoreException;
  * back at any time, so each word is stored with a checksum, which every read verifies. Threads may
  * write different words concurrently.
  *
- * <p>After a lost write the disk returns an earlier page with valid checksums. So the heap counts
- * the writes to each page, and each sector of the page ends with that version.
+ * <p>After a lost write the disk returns earlier sectors with valid checksums. So the heap counts
+ * the writes to each sector in 16 bits, and the sector ends with that version.
  *
- * <p>The file is sparse. The first write to a page stores zeros with their checksums.
+ * <p>The file is sparse. The first write to a sector stores zeros with their checksums.
  */
 final class SpillFile implements TermMemory.Block {
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   private static final int SECTOR_BYTES = 512;
-  private static final int WORDS_PER_SECTOR = (SECTOR_BYTES - Integer.BYTES) / ENTRY_BYTES;
-  private static final int SECTORS_PER_PAGE = 8;
-  private static final int WORDS_PER_PAGE = WORDS_PER_SECTOR * SECTORS_PER_PAGE;
-  private static final int PAGE_BYTES = SECTOR_BYTES * SECTORS_PER_PAGE;
-  private static final int UNWRITTEN_VERSION = 0;
+  private static final int WORDS_PER_SECTOR = (SECTOR_BYTES - Character.BYTES) / ENTRY_BYTES;
+  private static final char UNWRITTEN_VERSION = 0;
   private static final int LOCK_COUNT = 256;
 
-  private static final VarHandle VERSIONS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final VarHandle VERSIONS = MethodHandles.arrayElementVarHandle(char[].class);
   private static final VarHandle WORDS_OF_BYTES =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Spilling stops while this much disk space remains, which commits need. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
 
+  /** The versions of all files of this process. Queries spill because their own budget is full. */
+  private static final MemoryPool VERSION_MEMORY =
+      new MemoryPool("spill versions", Runtime.getRuntime().maxMemory() / 16);
+
   private final Arena arena;
   private final MemorySegment memory;
-  private final int[] versionsByPage;
-  private final Object[] pageLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
+  private final char[] versionsBySector;
+  private final Object[] sectorLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
   private final Consumer<SpillFile> releaser;
 
   private SpillFile(Arena arena, MemorySegment memory, Consumer<SpillFile> releaser) {
     this.arena = arena;
     this.memory = memory;
     this.releaser = releaser;
-    versionsByPage = new int[Math.toIntExact(memory.byteSize() / PAGE_BYTES)];
+    if (!VERSION_MEMORY.tryReserve(getVersionByteCount())) {
+      arena.close();
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the spill files of all queries exceed %d bytes, which is 16 times the heap"
+              .formatted(VERSION_MEMORY.getLimitBytes() / Character.BYTES * SECTOR_BYTES));
+    }
+    versionsBySector = new char[Math.toIntExact(memory.byteSize() / SECTOR_BYTES)];
   }
 
   static long getFileSize(long wordCount) {
-    return Math.ceilDiv(wordCount, WORDS_PER_PAGE) * PAGE_BYTES;
+    return Math.ceilDiv(wordCount, WORDS_PER_SECTOR) * SECTOR_BYTES;
   }
 
   @SuppressWarnings("MustBeClosedChecker") // deleteFile closes the arena.
@@ -96,7 +105,8 @@ final class SpillFile implements TermMemory.Block {
 
   @Override
   public long getWord(long index) {
-    int version = (int) VERSIONS.getAcquire(versionsByPage, (int) (index / WORDS_PER_PAGE));
+    int sector = (int) (index / WORDS_PER_SECTOR);
+    char version = (char) VERSIONS.getAcquire(versionsBySector, sector);
     if (version == UNWRITTEN_VERSION) {
       return 0;
     }
@@ -105,27 +115,28 @@ final class SpillFile implements TermMemory.Block {
     if (memory.get(ValueLayout.JAVA_INT, offset + Long.BYTES) != computeChecksum(index, value)) {
       throw createMismatchFailure("checksum", offset);
     }
-    // The file is ahead of the heap while another thread writes to the page.
-    long versionOffset = getVersionOffset(index / WORDS_PER_SECTOR);
-    if (memory.get(ValueLayout.JAVA_INT, versionOffset) - version < 0) {
-      throw createMismatchFailure("version", versionOffset);
+    if (memory.get(ValueLayout.JAVA_CHAR, getVersionOffset(sector)) != version) {
+      // Another thread may be writing another word of the sector.
+      synchronized (sectorLocks[sector % LOCK_COUNT]) {
+        checkVersion(sector);
+      }
     }
     return value;
   }
 
   @Override
   public void setWord(long index, long value) {
-    int page = (int) (index / WORDS_PER_PAGE);
-    synchronized (pageLocks[page % LOCK_COUNT]) {
-      if (versionsByPage[page] == UNWRITTEN_VERSION) {
+    int sector = (int) (index / WORDS_PER_SECTOR);
+    synchronized (sectorLocks[sector % LOCK_COUNT]) {
+      if (versionsBySector[sector] == UNWRITTEN_VERSION) {
         if (value == 0) {
           return;
         }
-        initializePage(page);
+        initializeSector(sector);
       }
-      // In this order, a page that is written back with the new version has the new word.
+      // In this order, a sector that is written back with the new version has the new word.
       storeWord(index, value);
-      incrementVersion(page);
+      incrementVersion(sector);
     }
   }
 
@@ -165,12 +176,17 @@ final class SpillFile implements TermMemory.Block {
 
   /** Returns the disk space. */
   void deleteFile() {
+    VERSION_MEMORY.release(getVersionByteCount());
     arena.close();
   }
 
-  private void initializePage(int page) {
-    for (int word = 0; word < WORDS_PER_PAGE; word++) {
-      storeWord((long) page * WORDS_PER_PAGE + word, 0);
+  private long getVersionByteCount() {
+    return memory.byteSize() / SECTOR_BYTES * Character.BYTES;
+  }
+
+  private void initializeSector(int sector) {
+    for (int word = 0; word < WORDS_PER_SECTOR; word++) {
+      storeWord((long) sector * WORDS_PER_SECTOR + word, 0);
     }
   }
 
@@ -180,17 +196,17 @@ final class SpillFile implements TermMemory.Block {
     memory.set(ValueLayout.JAVA_INT, offset + Long.BYTES, computeChecksum(index, value));
   }
 
-  private void incrementVersion(int page) {
-    int version = versionsByPage[page];
-    int nextVersion = version + 1 == UNWRITTEN_VERSION ? version + 2 : version + 1;
-    for (int sector = 0; sector < SECTORS_PER_PAGE; sector++) {
-      long offset = getVersionOffset((long) page * SECTORS_PER_PAGE + sector);
-      if (memory.get(ValueLayout.JAVA_INT, offset) != version) {
-        throw createMismatchFailure("version", offset);
-      }
-      memory.set(ValueLayout.JAVA_INT, offset, nextVersion);
+  private void incrementVersion(int sector) {
+    checkVersion(sector);
+    char nextVersion = (char) (versionsBySector[sector] % Character.MAX_VALUE + 1);
+    memory.set(ValueLayout.JAVA_CHAR, getVersionOffset(sector), nextVersion);
+    VERSIONS.setRelease(versionsBySector, sector, nextVersion);
+  }
+
+  private void checkVersion(int sector) {
+    if (memory.get(ValueLayout.JAVA_CHAR, getVersionOffset(sector)) != versionsBySector[sector]) {
+      throw createMismatchFailure("version", getVersionOffset(sector));
     }
-    VERSIONS.setRelease(versionsByPage, page, nextVersion);
   }
 
   private static long getEntryOffset(long index) {

@@ -46,6 +46,15 @@ class SpillFileTest {
   }
 
   @Test
+  void aSectorStaysReadableWhenItsVersionWrapsAround() {
+    for (int value = 1; value < 2 * Character.MAX_VALUE; value++) {
+      file.setWord(0, value);
+
+      assertThat(file.getWord(0)).isEqualTo(value);
+    }
+  }
+
+  @Test
   void bytesOfEveryLengthRoundTrip() {
     byte[] source = new byte[40];
     new Random(1).nextBytes(source);
@@ -84,7 +93,7 @@ class SpillFileTest {
     file.setWord(8, 44);
     file.getMemory().copyFrom(MemorySegment.ofArray(earlierBytes));
 
-    assertThatThrownBy(() -> file.setWord(100, 45)).hasMessageContaining("version mismatch");
+    assertThatThrownBy(() -> file.setWord(9, 45)).hasMessageContaining("version mismatch");
     assertThatThrownBy(() -> file.getWord(7)).hasMessageContaining("version mismatch");
     assertThatThrownBy(() -> file.getWord(8)).hasMessageContaining("version mismatch");
   }
