@@ -100,7 +100,7 @@ All 10,000 seeds then ran again on commit b1a7b98, split over eight machines, an
 
 With damage to every kind of file, 9,998 of 10,000 seeds passed at b9983cb. Both failures were in the product, and both
 came after seed 7,000: a [founder with half a log](voter-files.md#a-founder-with-half-a-log) and a
-[restarted relay](relays.md#a-relay-that-restarts-between-two-heartbeats).
+[restarted relay](relays.md#a-relay-that-restarts-between-two-heartbeats). With both fixes, all 10,000 passed at b44f33b.
 
 A seed seemed to cost 5.4 s of CPU time, in a run of 120. The profile is flat: no method has over 2.4%, and the costliest
 checker has 10%. Much of that time was the JIT compiler's. One process for all seeds needs 2.6 to 3 s each, with
