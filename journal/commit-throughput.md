@@ -132,6 +132,10 @@ runs on 6 or 14 cores of a machine whose other cores were busy, so they show sha
 | The row term loader, at the priority of requests | 0.15 of 6 | A read from a lagging node started it, and it did not recognize a lexicon that is local in replicas. Fixed |
 | C2 in seconds 30 to 50 | 1.45 of 6, against 0.69 | None. Its queue emptied after about a minute of traffic |
 
+Three alternating runs before and after these changes, on 6 cores at 150 commits/s, established no gain. The initial load took 16.8, 17.1 and 17.2 s
+before and 17.2, 15.0 and 21.5 s after; commit p99 was 17, 15 and 13 ms against 15, 13 and 25. We expected the text index's
+CPU time to halve, and it stayed at 0.2 cores. It may still have been indexing the initial load, whose work the first change postpones.
+
 Of 36,000 commits on 14 cores, 759 took over 12 ms from submission to answer. Each is counted in the first row that overlaps it by 2.5 ms:
 
 | Event | Commits |
