@@ -40,3 +40,17 @@ with default range sizes passed. Small ranges matter more than long runs.
   initializers. It ended three runs. `verify` now dumps the threads of a cluster that does not recover.
 - `check` reported replicas that differed in 2 of 11 short runs: a restarted node showed retracted
   statements after copying a range. No client read caught it, so the final `check` is essential.
+
+## The independent check
+
+`benchmarks/promises/record.py --memory=512m --cores=3 --repair-delay=8s --relay-threshold=6` at 0a5d766e, with 8 nodes and
+their clients on 12 cores. The second run has the kinds of fault that the first had not drawn.
+
+| Run | Faults | Commits | Checked answers | Violations |
+|---|---|---|---|---|
+| 300 s: kills and pauses up to all nodes or a majority, damaged, wiped and restored disks, damaged read copies, a flood | 15 | 73,523 | 259,626 | 0 |
+| 200 s with `--max-local-copy-size=6m`: throttled nodes, a killed, paused or flooded leader, wiped disks, damaged read copies | 22 | 65,529 | 176,026 | 0 |
+
+`nunatak check` passed after both. These runs have no partition, power loss or clock fault, and do not check that a 410 comes only
+after the retention period. With 42 loads they would also hardly meet a
+[second seal with fewer segments](load-failures.md#a-second-seal-with-fewer-segments), which a review found.
