@@ -54,8 +54,9 @@ public final class CommittedLog {
         outcomes.add(outcome.id(), position);
       } else if (record instanceof LogRecord.Checkpoint checkpoint) {
         byteOffsetsByCheckpoint.put(position, deliveredBytes);
+        // A follower's log may have taken this start from the leader before the checkpoint arrived.
+        releaseBefore(checkpoint.firstRetainedPosition());
         if (checkpoint.firstRetainedPosition() > log.getFirstPosition()) {
-          releaseBefore(checkpoint.firstRetainedPosition());
           log.truncateBefore(checkpoint.firstRetainedPosition());
         }
       }
