@@ -1,7 +1,7 @@
 # Baseline
 
 The tag `baseline` is commit `fc5e35ba2d8ea8b3ed9f45ba53d882e22a0c913b`: the first version that ran
-the working day end to end. Later versions are measured against it in `docs/performance.md`.
+the working day end to end. Later versions are measured against it in [version-comparisons.md](version-comparisons.md).
 
 Its figures come from 5 node processes on one 32-vCPU AMD EPYC guest that other work had driven to
 a load average of 85, in single runs. They show that it worked, not how fast it was.

@@ -58,7 +58,14 @@ the tail back. We first blamed helper threads, which run at background priority 
 
 Our reading now: a carrier stays with one queue of the scheduler until it is empty. Once queries no longer park, the queues of the HTTP loops never
 empty, and a thread that has waited for a contended monitor resumes through another queue. Starting at most two threads
-ahead removed the tail, which supports it. With a single carrier the queue may still never empty.
+ahead removed the tail on 7 cores, which supports it. With a single carrier the queue may still never empty.
+
+## On 16 idle cores
+
+The gains at saturation did not carry over. In [the series](version-comparisons.md#three-versions-in-one-series) with the real driver, 32 clients got 1.27 times
+the rate of c011a3e, but 400 clients 1.00 times, with a p99 of 26 ms against 18. That tail is worse than the 22 ms before these changes, which came from another series.
+So the scheduler's queues were at most one of its causes. Three versions all stop near 62,000 queries/s, which suggests a limit outside the query path; the driver's CPU use was not kept.
+The next experiments are to restore the HTTP loops' short time slice, and to switch speculation off at saturation again.
 
 ## What gained nothing
 

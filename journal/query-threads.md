@@ -35,6 +35,7 @@ On 16 cores, three alternating runs:
 | `several-types` | 24.8, 23.5, 24.3 | 46, 37, 37 | 28.5, 26.9, 23.4 |
 
 The newer process had run more queries there. With equal warm-up the means were 17.4 and 12.4. The mean of the 102 analysts' queries went from 9.8 to 8.4, with equal answers.
+On three nodes with 20 million triples and idle cores, the mean is [half that of 0.1.0](version-comparisons.md#three-versions-in-one-series).
 
 ## Failures and wrong guesses
 
