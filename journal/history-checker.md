@@ -50,7 +50,8 @@ their clients on 12 cores. The second run has the kinds of fault that the first 
 |---|---|---|---|---|
 | 300 s: kills and pauses up to all nodes or a majority, damaged, wiped and restored disks, damaged read copies, a flood | 15 | 73,523 | 259,626 | 0 |
 | 200 s with `--max-local-copy-size=6m`: throttled nodes, a killed, paused or flooded leader, wiped disks, damaged read copies | 22 | 65,529 | 176,026 | 0 |
+| The first run again at fc427b8, on a busy machine | 21 | 63,531 | 204,403 | 0 |
 
-`nunatak check` passed after both. These runs have no partition, power loss or clock fault, and do not check that a 410 comes only
+`nunatak check` passed after each. These runs have no partition, power loss or clock fault, and do not check that a 410 comes only
 after the retention period. With 42 loads they would also hardly meet a
 [second seal with fewer segments](load-failures.md#a-second-seal-with-fewer-segments), which a review found.

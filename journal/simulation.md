@@ -102,6 +102,10 @@ With damage to every kind of file, 9,998 of 10,000 seeds passed at b9983cb. Both
 came after seed 7,000: a [founder with half a log](voter-files.md#a-founder-with-half-a-log) and a
 [restarted relay](relays.md#a-relay-that-restarts-between-two-heartbeats). With both fixes, all 10,000 passed at b44f33b.
 
+Any change of timing gives the seeds other histories, and at 0a5d766 seed 7432 failed. A voter's log had released entries before the
+checkpoint that allows it was delivered, so their outcomes stayed in its index. As leader it answered a late retry of a committed update
+with an internal error. Every checkpoint now releases outcomes (`CommittedLogTest`), and all 10,000 passed at fc427b8.
+
 A seed seemed to cost 5.4 s of CPU time, in a run of 120. The profile is flat: no method has over 2.4%, and the costliest
 checker has 10%. Much of that time was the JIT compiler's. One process for all seeds needs 2.6 to 3 s each, with
 `-Xms16g -Xmx16g -Xmn11g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders`. The flags were not measured apart.
