@@ -95,6 +95,13 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
   TermBatch readTerms(int shard, long firstIndex, int byteLimit);
 
   /**
+   * Returns the digest of the first {@code termCount} terms of {@code shard}, or of all its terms
+   * if it has fewer. It reads the terms on the heap and at most 1,023 others. A segment of version
+   * 2 stores no digests, so its terms are read once after each start. Blocking and thread-safe.
+   */
+  ShardDigest computeDigest(int shard, long termCount);
+
+  /**
    * Returns the files, oldest first. They hold all terms up to the last checkpoint. Thread-safe.
    */
   List<TermFile> listFiles();

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * header     FileFormat header
  * runs       see SegmentRun
- * metadata   symbol tables, run count, run layouts
+ * metadata   symbol tables, run count, run layouts, the PrefixHashSums of each run
  * trailer    length and CRC-32C of the metadata
  * </pre>
  *
@@ -32,7 +33,11 @@ import org.slf4j.LoggerFactory;
 final class LexiconSegment implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LexiconSegment.class);
   private static final String SUFFIX = ".terms";
-  static final FileFormat FORMAT = new FileFormat("lexicon segment", 2);
+  static final FileFormat FORMAT = new FileFormat("lexicon segment", 3);
+
+  /** Has no {@link PrefixHashSums}. */
+  private static final FileFormat SECOND_FORMAT = new FileFormat(FORMAT.name(), 2);
+
   static final int TRAILER_SIZE = 2 * Integer.BYTES;
 
   private final long number;
@@ -48,10 +53,21 @@ final class LexiconSegment implements AutoCloseable {
     this.number = number;
     name = getFileName(number);
     this.file = file;
+    byte[] header = copyBytes(0, FileFormat.HEADER_BYTES);
+    boolean hasHashSums = !Arrays.equals(header, SECOND_FORMAT.createHeader());
+    if (hasHashSums) {
+      FORMAT.checkHeader(header, name);
+    }
     ByteBuffer metadata = readMetadata();
     symbolTables = SymbolTables.read(metadata);
+    List<SegmentRun.Layout> layouts = new ArrayList<>();
     for (int runCount = metadata.getInt(); runCount > 0; runCount--) {
-      runs.add(new SegmentRun(this, SegmentRun.Layout.read(metadata)));
+      layouts.add(SegmentRun.Layout.read(metadata));
+    }
+    for (SegmentRun.Layout layout : layouts) {
+      PrefixHashSums hashSums =
+          hasHashSums ? PrefixHashSums.read(metadata, layout.termCount()) : new PrefixHashSums();
+      runs.add(new SegmentRun(this, layout, hashSums));
     }
   }
 
@@ -179,7 +195,6 @@ final class LexiconSegment implements AutoCloseable {
   }
 
   private ByteBuffer readMetadata() {
-    FORMAT.checkHeader(copyBytes(0, FileFormat.HEADER_BYTES), name);
     long trailerOffset = getByteCount() - TRAILER_SIZE;
     ByteBuffer trailer = ByteBuffer.wrap(copyBytes(trailerOffset, TRAILER_SIZE));
     int length = trailer.getInt();

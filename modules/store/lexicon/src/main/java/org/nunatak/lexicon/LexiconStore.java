@@ -253,6 +253,12 @@ public final class LexiconStore implements Lexicon {
   }
 
   @Override
+  public ShardDigest computeDigest(int shard, long termCount) {
+    checkArgument(termCount >= 0, "termCount %s is negative", termCount);
+    return read(lookup -> lookup.computeDigest(shard, termCount));
+  }
+
+  @Override
   public List<TermFile> listFiles() {
     return segments.listSegments().stream()
         .filter(segment -> segment.getDamagedRuns().isEmpty())

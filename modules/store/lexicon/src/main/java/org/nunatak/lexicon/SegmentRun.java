@@ -67,14 +67,16 @@ final class SegmentRun implements TermRun {
   private final BloomFilter filter;
   private final SlotTable slots;
   private final int filterWordCount;
+  private final PrefixHashSums hashSums;
 
   /** A copy of the filter's words from {@link #cachedFilterOffset} on, or null. */
   private long @Nullable [] cachedFilter;
 
   private int cachedFilterOffset;
 
-  SegmentRun(LexiconSegment segment, Layout layout) {
+  SegmentRun(LexiconSegment segment, Layout layout, PrefixHashSums hashSums) {
     this.segment = segment;
+    this.hashSums = hashSums;
     file = segment.getFile();
     memory = file.getMemory();
     shard = layout.shard();
@@ -176,6 +178,11 @@ final class SegmentRun implements TermRun {
     } catch (CorruptDataException failure) {
       throw reportDamage(failure);
     }
+  }
+
+  @Override
+  public long sumPrefixHashes(int prefixTermCount, ReadBuffers buffers) {
+    return hashSums.sumHashes(this, prefixTermCount, buffers);
   }
 
   /** Reads every block, long term, filter line and slot line. */

@@ -1,6 +1,7 @@
 package org.nunatak.lexicon;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +37,12 @@ final class SegmentWriter {
   private final ReadBuffers buffers = new ReadBuffers();
   private final IntArrayList addresses = new IntArrayList();
   private final IntArrayList hashes = new IntArrayList();
+
+  /** The {@link PrefixHashSums} of all runs. */
+  private final LongArrayList prefixHashSums = new LongArrayList();
+
   private long runOffset;
+  private long runHashSum;
 
   private SegmentWriter(BufferedOutput output, SymbolTables tables) {
     this.output = output;
@@ -116,17 +122,24 @@ final class SegmentWriter {
         run.readTerm(offset, buffers.term, buffers);
         boolean isLiteral = SymbolTables.isLiteral(buffers.term.bytes[0]);
         writeTerm(
-            isLiteral, buffers.codes.length > 0 && (isLiteral ? reusesLiterals : reusesResources));
+            run.getFirstIndex() + offset,
+            isLiteral,
+            buffers.codes.length > 0 && (isLiteral ? reusesLiterals : reusesResources));
       }
     }
     finishRun(shard, firstIndex);
   }
 
   /** Writes the term in {@link #buffers}, whose codes are current if {@code isEncoded}. */
-  private void writeTerm(boolean isLiteral, boolean isEncoded) {
+  private void writeTerm(long index, boolean isLiteral, boolean isEncoded) {
     ByteSink term = buffers.term;
     ByteSink codes = buffers.codes;
-    hashes.add((int) TermBytes.computeHash(term.bytes, 0, term.length));
+    long hash = TermBytes.computeHash(term.bytes, 0, term.length);
+    hashes.add((int) hash);
+    runHashSum += ShardDigest.hashEntry(index, hash);
+    if (hashes.size() % PrefixHashSums.STEP_TERM_COUNT == 0) {
+      prefixHashSums.add(runHashSum);
+    }
     SymbolTable.Encoder encoder = isLiteral ? literalEncoder : resourceEncoder;
     if (encoder != null && !isEncoded) {
       codes.length = 0;
@@ -162,6 +175,10 @@ final class SegmentWriter {
         BloomFilter.createLines(
             termCount, offset -> SegmentRun.getFilterHash(hashes.getInt(offset))));
     output.writeLongs(SlotTable.createLines(hashes));
+    if (termCount % PrefixHashSums.STEP_TERM_COUNT != 0) {
+      prefixHashSums.add(runHashSum);
+    }
+    runHashSum = 0;
     addresses.clear();
     hashes.clear();
     runOffset = output.getOffset();
@@ -172,12 +189,14 @@ final class SegmentWriter {
     int metadataLength =
         tables.getSerializedSize()
             + Integer.BYTES
-            + layouts.size() * SegmentRun.Layout.SERIALIZED_SIZE;
+            + layouts.size() * SegmentRun.Layout.SERIALIZED_SIZE
+            + prefixHashSums.size() * Long.BYTES;
     ByteBuffer footer = ByteBuffer.allocate(metadataLength + LexiconSegment.TRAILER_SIZE);
 
     tables.write(footer);
     footer.putInt(layouts.size());
     layouts.forEach(layout -> layout.write(footer));
+    prefixHashSums.forEach(footer::putLong);
     footer
         .putInt(metadataLength)
         .putInt(Checksums.computeChecksum(footer.array(), 0, metadataLength));

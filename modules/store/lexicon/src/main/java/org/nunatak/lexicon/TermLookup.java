@@ -230,6 +230,19 @@ final class TermLookup {
     buffers.prefetchSum += prefetchSum;
   }
 
+  ShardDigest computeDigest(int shard, long termCount) {
+    long endIndex = 0;
+    long hashSum = 0;
+    for (TermRun run : shards.getRuns(shard)) {
+      if (run.getFirstIndex() >= termCount) {
+        break;
+      }
+      endIndex = Math.min(termCount, run.getEndIndex());
+      hashSum += run.sumPrefixHashes((int) (endIndex - run.getFirstIndex()), buffers);
+    }
+    return new ShardDigest(endIndex, hashSum);
+  }
+
   TermBatch readTerms(int shard, long firstIndex, int byteLimit) {
     ByteSink data = new ByteSink(1024);
     IntArrayList ends = IntArrayList.of(0);

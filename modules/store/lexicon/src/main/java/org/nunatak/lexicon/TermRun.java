@@ -1,5 +1,7 @@
 package org.nunatak.lexicon;
 
+import org.nunatak.term.TermBytes;
+
 /** Consecutive terms of one shard, addressed by their offset from {@link #getFirstIndex}. */
 sealed interface TermRun permits MemoryRun, SegmentRun {
   /** The most terms in a run. It leaves 10 hash bits in the 32-bit slots of a {@link SlotTable}. */
@@ -25,6 +27,25 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
    * Appends the bytes of a term to {@code target}, and leaves any encoded form in {@code buffers}.
    */
   void readTerm(int offset, ByteSink target, ReadBuffers buffers);
+
+  /** Returns the part of {@link ShardDigest#hashSum} for the first {@code termCount} terms. */
+  default long sumPrefixHashes(int termCount, ReadBuffers buffers) {
+    return hashTerms(0, termCount, buffers);
+  }
+
+  /** Like {@link #sumPrefixHashes}, by reading the terms in {@code [firstOffset, endOffset)}. */
+  default long hashTerms(int firstOffset, int endOffset, ReadBuffers buffers) {
+    ByteSink term = buffers.term;
+    long hashSum = 0;
+    for (int offset = firstOffset; offset < endOffset; offset++) {
+      term.length = 0;
+      readTerm(offset, term, buffers);
+      hashSum +=
+          ShardDigest.hashEntry(
+              getFirstIndex() + offset, TermBytes.computeHash(term.bytes, 0, term.length));
+    }
+    return hashSum;
+  }
 
   /**
    * Loads the memory that {@link #mayContain} will read and returns an arbitrary value. A loop of
