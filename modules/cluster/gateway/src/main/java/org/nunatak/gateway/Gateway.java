@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.TermResolver;
@@ -18,6 +19,7 @@ import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.term.TermDictionary;
 
@@ -52,6 +54,16 @@ public interface Gateway {
    * outcome is unknown; after any other failure nothing was applied.
    */
   CompletableFuture<Long> commit(Transaction transaction, Duration timeout);
+
+  /** Like the other form, and also stops waiting when {@code deadline} is cancelled. */
+  CompletableFuture<Long> commit(Transaction transaction, Deadline deadline);
+
+  /**
+   * Must be called when a request with the idempotency key {@code keyValue} arrives, and closed
+   * when its outcome is known. The request then commits only if the key was unused or expired at
+   * this time.
+   */
+  KeyWatch watchKey(String keyValue);
 
   /**
    * Returns the commit with {@code idempotencyKey}, if there is one. Fails with {@code CONFLICT} if

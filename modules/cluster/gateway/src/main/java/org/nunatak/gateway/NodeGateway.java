@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.commit.TransactionService;
 import org.nunatak.gateway.context.GatewayContext;
@@ -30,6 +31,7 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
@@ -134,7 +136,17 @@ public final class NodeGateway implements Gateway {
 
   @Override
   public CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
-    return transactions.commit(transaction, timeout);
+    return commit(transaction, context.startDeadline(timeout));
+  }
+
+  @Override
+  public CompletableFuture<Long> commit(Transaction transaction, Deadline deadline) {
+    return transactions.commit(transaction, deadline);
+  }
+
+  @Override
+  public KeyWatch watchKey(String keyValue) {
+    return committer.watchKey(keyValue);
   }
 
   @Override

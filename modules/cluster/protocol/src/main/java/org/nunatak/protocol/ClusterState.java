@@ -43,7 +43,8 @@ public final class ClusterState {
           LogRecord.Abort _,
           LogRecord.Intern _,
           LogRecord.SkipStagedTerms _,
-          LogRecord.InternStaged _ -> {
+          LogRecord.InternStaged _,
+          LogRecord.VoterRecord _ -> {
         return this;
       }
       case LogRecord.Checkpoint checkpoint -> {

@@ -10,6 +10,8 @@ import org.nunatak.rpc.Peer;
  *
  * @param term distinguishes successive leaderships of one node
  * @param snapshot a timestamp that the leader could issue as a snapshot
+ * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
+ *     the retention period
  * @param suspectedNodeIds the nodes that have missed several heartbeats
  * @param relayCount the number of relays, which is 0 in a small cluster
  * @param relaysCommits whether commits are so frequent that relays should batch them
@@ -22,6 +24,7 @@ public record Heartbeat(
     long term,
     long committedPosition,
     long snapshot,
+    long expiredKeyPosition,
     List<Long> suspectedNodeIds,
     int relayCount,
     boolean relaysCommits,
@@ -39,6 +42,7 @@ public record Heartbeat(
         term,
         committedPosition,
         snapshot,
+        expiredKeyPosition,
         suspectedNodeIds,
         relayCount,
         relaysCommits,

@@ -9,8 +9,8 @@ public final class LeaderMethods {
   /** The arguments of {@link #PREPARE_LOAD}. Repetitions have the same {@code requestId}. */
   public record LoadSamples(long loadId, long requestId, List<KeySample> samples) {}
 
-  /** The arguments of {@link #FIND_OUTCOME}. */
-  public record OutcomeQuery(TransactionId id, RequestBinding binding) {}
+  /** The arguments of {@link #FIND_OUTCOME}, with the meaning that they have in a submission. */
+  public record OutcomeQuery(TransactionId id, long firstAttemptPosition) {}
 
   /** The arguments of {@link #READ_HISTORY}: the committed positions in (after, through]. */
   public record HistoryQuery(long afterPosition, long throughPosition) {}
@@ -33,7 +33,7 @@ public final class LeaderMethods {
   public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
       RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);
 
-  /** Like {@link #SUBMIT}, for a reference to staged terms, whose fingerprints are large. */
+  /** Like {@link #SUBMIT}, for a large condition, such as the fingerprints of staged terms. */
   public static final RpcMethod<Submission, Submission.Result> SUBMIT_BULK =
       RpcMethod.ofBulk("leader.submitBulk", Submission.class, Submission.Result.class);
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -108,6 +109,14 @@ public final class LeaderTracker {
   public long getCommittedPosition() {
     Heartbeat heartbeat = lastHeartbeat;
     return heartbeat == null ? 0 : heartbeat.committedPosition();
+  }
+
+  /** Returns {@link Heartbeat#expiredKeyPosition} of the last heartbeat, if there has been one. */
+  public OptionalLong getExpiredKeyPosition() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(heartbeat.expiredKeyPosition());
   }
 
   /** Returns whether this node has had no leader for longer than an election takes. */

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
 
 /** The content of a log entry. Its position in the log is its timestamp. */
@@ -59,6 +60,27 @@ public sealed interface LogRecord extends LogPayload {
 
   /** Makes the staged segments of a load visible. */
   record Publish(TransactionId id, long loadId, List<StagedSpan> spans) implements Outcome {}
+
+  /** A record that only log voters read. */
+  sealed interface VoterRecord extends LogRecord {}
+
+  /**
+   * Says that a load replaces graphs. It counts only if its {@link Publish}, or more records of
+   * this kind and then that, are the next entries.
+   */
+  record ReplaceGraphs(long baseSnapshot, long[] graphIds) implements VoterRecord {}
+
+  /** Repeats a replacement after the watermark, before the log releases its previous record. */
+  record RetainReplacement(GraphReplacement replacement) implements VoterRecord {}
+
+  /**
+   * Repeats that idempotency keys are used, before the log releases their previous records within
+   * the retention period.
+   *
+   * @param keyHashes the {@link TransactionId#low} of each key
+   * @param lastOutcomePosition a position at or after the outcome of each key
+   */
+  record RetainKeys(long[] keyHashes, long lastOutcomePosition) implements VoterRecord {}
 
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}

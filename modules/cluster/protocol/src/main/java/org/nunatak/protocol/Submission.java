@@ -3,13 +3,17 @@ package org.nunatak.protocol;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
 
 /**
  * A request to order a record at most once.
  *
  * @param binding present if the record has the ID of an idempotency key
- * @param firstAttemptPosition a position that precedes every earlier attempt with the same ID
+ * @param firstAttemptPosition a position that precedes every earlier attempt with the same ID; with
+ *     a {@code binding}, the last record of the key, unless that had expired when the request
+ *     arrived
  * @param validatedPosition the position up to which the record's retractions collide with nothing,
  *     or at which its terms were staged
  * @param condition present for a load with retractions, for staged terms and for new terms
@@ -62,24 +66,53 @@ public record Submission(
    * The statements that a load retracts.
    *
    * @param pauseMillis how long commits in the scope wait if the sender has to validate again
+   * @param replacedGraphIds in ascending order, the graphs of which the load retracts everything at
+   *     {@code baseSnapshot}, without a version for what it adds again
    */
-  public record Fence(ChangeScope scope, long pauseMillis) implements Condition {}
+  public record Fence(
+      ChangeScope scope, long pauseMillis, long baseSnapshot, long[] replacedGraphIds)
+      implements Condition {}
 
   /** The sequencer's answer. */
   public sealed interface Result {}
 
-  /**
-   * The first outcome for the ID is the record at {@code timestamp}, which is now durable.
-   *
-   * @param binding what the log has with that record
-   */
-  public record Committed(long timestamp, @Nullable RequestBinding binding) implements Result {}
+  /** The first outcome for the ID. */
+  public sealed interface Outcome extends Result {
+    /** Returns the position of its record. */
+    long timestamp();
+
+    /** Returns what the log has with that record. */
+    @Nullable RequestBinding binding();
+
+    /**
+     * Throws {@code KEY_REUSED} if this is the outcome of another request than {@code expected}.
+     */
+    default void checkBinding(@Nullable RequestBinding expected) {
+      RequestBinding actual = binding();
+      // Earlier releases logged no binding, so their outcomes answer any request with the key.
+      if (expected != null
+          && actual != null
+          && expected.requestDigest() != actual.requestDigest()) {
+        throw new StoreException(
+            StoreException.Code.KEY_REUSED,
+            "the Idempotency-Key was used for a different request at timestamp %d; use a new key"
+                .formatted(timestamp()));
+      }
+    }
+  }
+
+  /** The first outcome for the ID is a commit, which is now durable. */
+  public record Committed(long timestamp, @Nullable RequestBinding binding) implements Outcome {}
 
   /** The first outcome for the ID is an abort. */
-  public record Aborted(String message) implements Result {}
+  public record Aborted(long timestamp, @Nullable RequestBinding binding, String message)
+      implements Outcome {}
 
-  /** There is no outcome for the ID. Only a lookup gets this answer. */
-  public record Absent() implements Result {}
+  /** There is no outcome for the ID up to {@code position}. Only a lookup gets this answer. */
+  public record Absent(long position) implements Result {}
+
+  /** The record was not ordered, because its key may have an outcome that the log has released. */
+  public record Unknown() implements Result {}
 
   /** The record was not ordered. Its new terms must be looked up at the committed position. */
   public record LookupRequired(long position) implements Result {}
@@ -87,6 +120,9 @@ public record Submission(
   /**
    * The record was not ordered. The sender must validate up to the committed {@code position}
    * first.
+   *
+   * @param replacements those after the validated position that may concern the record
    */
-  public record ValidationRequired(long position) implements Result {}
+  public record ValidationRequired(long position, List<GraphReplacement> replacements)
+      implements Result {}
 }

@@ -26,6 +26,7 @@ import org.nunatak.storage.StoreMaintenance;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.storage.read.TransferChunk;
 
 /**
@@ -166,11 +167,15 @@ public final class Replica {
 
   /** See {@link StatementStore#findCollision}. Blocking. */
   public @Nullable Key findCollision(
-      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+      long loadId,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      List<GraphReplacement> replacements) {
     return context
         .storage()
         .store
-        .findCollision(loadId, interval, afterTimestamp, throughTimestamp);
+        .findCollision(loadId, interval, afterTimestamp, throughTimestamp, replacements);
   }
 
   /** See {@link StatementStore#exportLoadRows}. Blocking. */

@@ -110,6 +110,9 @@ public final class Sequencer implements AutoCloseable {
   public void onHeartbeat(Heartbeat heartbeat) {
 
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
+    committedLog
+        .getOutcomes()
+        .expireThrough(Math.max(history.getExpiredSnapshot(), heartbeat.expiredKeyPosition()));
   }
 
   /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */

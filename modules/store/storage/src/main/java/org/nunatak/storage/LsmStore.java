@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -28,9 +29,9 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.Memtable;
 import org.nunatak.storage.read.ChunkExporter;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.storage.read.LsmView;
 import org.nunatak.storage.read.MemtableSpiller;
-import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.read.VersionCursor;
@@ -271,19 +272,23 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public @Nullable Key findCollision(
-      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+      long loadId,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      List<GraphReplacement> replacements) {
     List<SegmentFile> files =
         loads.retainSealedFiles(loadId, IndexOrder.SPO, interval, SealedLoad::listRetractionFiles);
     if (files.isEmpty()) {
       return null;
     }
     try (LsmView view = openLsmView()) {
-      SourceSelector changes = view.selectChanges(IndexOrder.SPO, afterTimestamp, throughTimestamp);
+      Predicate<long[]> hasChanged =
+          view.createChangeTest(afterTimestamp, throughTimestamp, replacements);
       for (SegmentFile file : files) {
         VersionCursor cursor = VersionCursor.mergeSegments(List.of(file.getSegment()), interval);
         while (cursor.advance()) {
-          if (Rows.isRetraction(cursor.getVersion())
-              && changes.findNewestVersion(cursor.row) >= 0) {
+          if (Rows.isRetraction(cursor.getVersion()) && hasChanged.test(cursor.row)) {
             return Key.of(cursor.row, 0);
           }
         }

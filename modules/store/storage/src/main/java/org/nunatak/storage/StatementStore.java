@@ -9,6 +9,7 @@ import org.nunatak.storage.file.StoreDamage;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.row.VersionBatch;
@@ -105,11 +106,15 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   }
 
   /**
-   * Returns an SPO key in {@code interval} that the sealed load retracts and that has a version in
-   * ({@code afterTimestamp}, {@code throughTimestamp}], or null. Blocking and thread-safe.
+   * Returns an SPO key in {@code interval} that the sealed load retracts and that has changed
+   * according to {@link StoreView#createChangeTest}, or null. Blocking and thread-safe.
    */
   @Nullable Key findCollision(
-      long loadId, KeyInterval interval, long afterTimestamp, long throughTimestamp);
+      long loadId,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      List<GraphReplacement> replacements);
 
   /**
    * Adds the rows of a sealed load at {@code timestamp}; an add wins over a retraction of the same

@@ -384,7 +384,7 @@ class LsmStoreTest {
     assertThat(store.exportLoadRows(1, ORDER, covered, 1 << 20).end()).isEqualTo(covered.end());
     assertThatThrownBy(() -> store.exportLoadRows(1, ORDER, KeyInterval.ALL, 1 << 20))
         .hasMessageContaining("not sealed here");
-    assertThatThrownBy(() -> store.findCollision(1, KeyInterval.ALL, 0, 1))
+    assertThatThrownBy(() -> store.findCollision(1, KeyInterval.ALL, 0, 1, List.of()))
         .hasMessageContaining("not sealed here");
     assertThat(store.publishLoad(1, 1)).isTrue();
     assertThat(store.hasPublishedRows(1, ORDER, covered)).isTrue();

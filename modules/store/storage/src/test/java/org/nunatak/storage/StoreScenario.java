@@ -166,7 +166,7 @@ final class StoreScenario {
             .filter(key -> model.getLastChange(key, timestamp) > baseTimestamp)
             .findFirst()
             .orElse(null);
-    assertThat(store.findCollision(loadId, KeyInterval.ALL, baseTimestamp, timestamp))
+    assertThat(store.findCollision(loadId, KeyInterval.ALL, baseTimestamp, timestamp, List.of()))
         .isEqualTo(expectedCollision);
 
     if (random.nextInt(5) > 0) {

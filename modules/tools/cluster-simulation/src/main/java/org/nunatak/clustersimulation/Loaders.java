@@ -163,7 +163,8 @@ final class Loaders {
     BulkCommits.RetractionCheck check =
         change.retractions().isEmpty()
             ? null
-            : new BulkCommits.RetractionCheck(change.baseSnapshot(), scope, change.isReplacement());
+            : new BulkCommits.RetractionCheck(
+                change.baseSnapshot(), scope, change.isReplacement(), new long[0]);
     IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
     return writers
         .submitChange(

@@ -30,7 +30,7 @@ final class RetractionConflicts
 
   @Override
   public void onResponse(TappedTransport transport, Object request, Object response) {
-    if (response instanceof Submission.ValidationRequired(long position)) {
+    if (response instanceof Submission.ValidationRequired(long position, _)) {
       highestValidationPosition = Math.max(highestValidationPosition, position);
     }
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.context.LeaderClient;
+import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Heartbeat;
@@ -22,6 +23,7 @@ import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
@@ -80,13 +82,19 @@ final class ResubmissionTest {
           transport.send(
               peer,
               LeaderTracker.HEARTBEAT,
-              new Heartbeat(peer, term, 1, 1, List.of(), 1, true, peer, relayBootId));
+              new Heartbeat(peer, term, 1, 1, 0, List.of(), 1, true, peer, relayBootId));
           simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
         };
     sendHeartbeat.accept(1);
     LogRecord.Commit commit =
         new LogRecord.Commit(new TransactionId(1, 1, false), new long[0], new long[0]);
-    leaderClient.submit(commit, null, "user", 0, null, Readers.TIMEOUT);
+    leaderClient.submit(
+        commit,
+        null,
+        "user",
+        0,
+        null,
+        new SubmissionAttempts(new Deadline(Readers.TIMEOUT, loop::getNanoTime), null));
 
     for (int runNumber : List.of(1, 1, 2, 2)) {
       sendHeartbeat.accept(runNumber);

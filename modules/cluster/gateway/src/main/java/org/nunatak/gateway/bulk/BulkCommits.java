@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Span;
@@ -23,8 +24,11 @@ public interface BulkCommits {
    * @param scope includes the graph and predicate of every retracted statement
    * @param isReplacement whether every retracted statement is present at {@code baseSnapshot}, so
    *     that one that the load also adds needs no new version
+   * @param replacedGraphIds in ascending order, the graphs of which a replacement retracts every
+   *     statement. Later retractions collide with the statements that it keeps in them
    */
-  record RetractionCheck(long baseSnapshot, ChangeScope scope, boolean isReplacement) {
+  record RetractionCheck(
+      long baseSnapshot, ChangeScope scope, boolean isReplacement, long[] replacedGraphIds) {
     /** Returns the condition for the retractions of both. */
     public RetractionCheck combineWith(RetractionCheck other) {
       long[] slotBits = scope.slotBits().clone();
@@ -32,7 +36,11 @@ public interface BulkCommits {
       return new RetractionCheck(
           Math.min(baseSnapshot, other.baseSnapshot),
           new ChangeScope(slotBits),
-          isReplacement && other.isReplacement);
+          isReplacement && other.isReplacement,
+          LongStream.concat(Arrays.stream(replacedGraphIds), Arrays.stream(other.replacedGraphIds))
+              .sorted()
+              .distinct()
+              .toArray());
     }
   }
 

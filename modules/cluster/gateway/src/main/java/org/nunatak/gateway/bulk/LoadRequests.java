@@ -18,6 +18,7 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
@@ -27,6 +28,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.GraphReplacement;
 
 /** One attempt at each step of a {@link BulkCommit}. All are harmless to repeat, on any node. */
 final class LoadRequests {
@@ -37,7 +39,7 @@ final class LoadRequests {
   private static final int COLLISION_ATTEMPTS_PER_NODE = 5;
 
   /** Asks for a statement that a sealed load retracts and that has changed after a timestamp. */
-  record CollisionQuery(long loadId, long afterTimestamp) {}
+  record CollisionQuery(long loadId, long afterTimestamp, List<GraphReplacement> replacements) {}
 
   private final GatewayContext context;
   private final Committer committer;
@@ -110,33 +112,31 @@ final class LoadRequests {
                           user,
                           check == null ? 0 : check.baseSnapshot(),
                           check == null ? null : check.scope(),
-                          (after, through) -> findCollisions(record, after, through)),
+                          check == null ? new long[0] : check.replacedGraphIds(),
+                          (after, through, replacements) ->
+                              findCollisions(record, after, through, replacements)),
                       PUBLISH_TIMEOUT));
         });
   }
 
   /**
-   * Returns the timestamp of a closed load, or fails with {@code CANCELLED} if it has none. The
-   * leader refuses if it may have forgotten an outcome after {@code earliestPosition}.
+   * Returns the timestamp of a closed load, or fails with {@code CANCELLED} if it has none. It *
+   * fails with {@code TIMEOUT} if the leader may have forgotten an outcome after {@code
+   * earliestPosition}.
    */
   CompletableFuture<Long> findOutcome(
       long loadId, @Nullable IdempotencyKey key, long earliestPosition) {
     // Publishing a closed load changes nothing.
     LogRecord.Publish record =
         new LogRecord.Publish(getTransactionId(loadId, key), loadId, List.of());
+    RequestBinding binding = key == null ? null : key.binding();
     return context
         .leader()
         .call(
             LeaderMethods.SUBMIT,
-            new Submission(
-                record,
-                key == null ? null : key.binding(),
-                Attribution.NO_USER,
-                earliestPosition,
-                0,
-                null),
+            new Submission(record, binding, Attribution.NO_USER, earliestPosition, 0, null),
             CONTROL_TIMEOUT)
-        .thenApply(committer::getTimestamp);
+        .thenApply(result -> committer.getTimestamp(record.id(), binding, result));
   }
 
   /** Without a client key, the load itself identifies the commit. */
@@ -153,8 +153,11 @@ final class LoadRequests {
   }
 
   private CompletableFuture<List<Key>> findCollisions(
-      LogRecord.Publish publish, long afterTimestamp, long throughTimestamp) {
-    CollisionQuery query = new CollisionQuery(publish.loadId(), afterTimestamp);
+      LogRecord.Publish publish,
+      long afterTimestamp,
+      long throughTimestamp,
+      List<GraphReplacement> replacements) {
+    CollisionQuery query = new CollisionQuery(publish.loadId(), afterTimestamp, replacements);
     return Futures.collect(
             publish.spans().stream()
                 .filter(staged -> staged.span().keyspace() == Keyspace.SPO)
@@ -194,7 +197,11 @@ final class LoadRequests {
         context
             .replica()
             .findCollision(
-                query.loadId(), span.interval(), query.afterTimestamp(), read.getTimestamp());
+                query.loadId(),
+                span.interval(),
+                query.afterTimestamp(),
+                read.getTimestamp(),
+                query.replacements());
     // The store was read after the view was opened, so its coverage is checked again.
     context.getState().checkReadable(query.afterTimestamp());
     if (!context.replica().getServedSpans().contains(span)) {

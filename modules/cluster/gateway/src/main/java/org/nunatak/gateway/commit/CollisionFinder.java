@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Keyspace;
@@ -15,11 +16,12 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.GraphReplacement;
 
 /** Searches the SPO ranges for changes of the statements that a transaction retracts. */
 public final class CollisionFinder {
   /** Asks for one of {@code quads} that has changed after a timestamp. */
-  record ChangeQuery(long[] quads, long afterTimestamp) {}
+  record ChangeQuery(long[] quads, long afterTimestamp, List<GraphReplacement> replacements) {}
 
   /** The SPO keys that were found; at most one. */
   public record Changes(List<Key> keys) {}
@@ -36,9 +38,13 @@ public final class CollisionFinder {
             this::findLocalChange);
   }
 
-  /** Returns some of {@code quads} that have a version in the interval, if any has. */
+  /** Returns some of {@code quads} that a commit in the interval has written, if there are any. */
   CompletableFuture<List<Key>> findCollisions(
-      long[] quads, long afterTimestamp, long throughTimestamp, Duration timeout) {
+      long[] quads,
+      long afterTimestamp,
+      long throughTimestamp,
+      List<GraphReplacement> replacements,
+      Duration timeout) {
     if (afterTimestamp >= throughTimestamp) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -47,7 +53,7 @@ public final class CollisionFinder {
     for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
       spans.add(rangeMap.findRange(Keyspace.SPO, IndexOrder.SPO.getKey(quads, offset)).span());
     }
-    ChangeQuery query = new ChangeQuery(quads, afterTimestamp);
+    ChangeQuery query = new ChangeQuery(quads, afterTimestamp, replacements);
     return context
         .waitForAppliedOrTimeout(throughTimestamp)
         .thenCompose(
@@ -59,11 +65,12 @@ public final class CollisionFinder {
   private Changes findLocalChange(LocalRead read, List<Span> spans, ChangeQuery query) {
     context.getState().checkReadable(query.afterTimestamp());
     SpanSet covered = SpanSet.of(spans);
+    Predicate<long[]> hasChanged =
+        read.getView()
+            .createChangeTest(query.afterTimestamp(), read.getTimestamp(), query.replacements());
     for (int offset = 0; offset < query.quads().length; offset += IndexOrder.COLUMN_COUNT) {
       Key key = IndexOrder.SPO.getKey(query.quads(), offset);
-      if (covered.contains(Keyspace.SPO, key)
-          && read.getView().getLastChange(IndexOrder.SPO, key, read.getTimestamp())
-              > query.afterTimestamp()) {
+      if (covered.contains(Keyspace.SPO, key) && hasChanged.test(key.toArray())) {
         return new Changes(List.of(key));
       }
     }

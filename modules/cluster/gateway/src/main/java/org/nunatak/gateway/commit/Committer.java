@@ -10,33 +10,37 @@ import java.util.stream.IntStream;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.IdempotencyKey;
-import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
 
 /** Submits a record until it commits or aborts, validating it whenever the sequencer asks. */
 public final class Committer {
   private static final int TERM_LENGTH_IN_MESSAGE = 500;
 
-  /** Looks for a retracted statement with a version in an interval of timestamps. */
+  /** Looks for a retracted statement that a commit in an interval of timestamps has written. */
   public interface Validator {
     /** Returns a colliding SPO key, or an empty list. */
-    CompletableFuture<List<Key>> findCollisions(long afterTimestamp, long throughTimestamp);
+    CompletableFuture<List<Key>> findCollisions(
+        long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements);
   }
 
   /**
    * A record and its condition.
    *
    * @param scope what a load retracts; null for a commit that lists its retractions
+   * @param replacedGraphIds see {@link Submission.Fence}
    */
   public record Request(
       LogRecord.Outcome record,
@@ -44,77 +48,101 @@ public final class Committer {
       String user,
       long baseSnapshot,
       @Nullable ChangeScope scope,
+      long[] replacedGraphIds,
       Validator validator) {}
 
   private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
 
   private final GatewayContext context;
   private final TermResolver resolver;
+  private final KeyWatches keyWatches;
 
   public Committer(GatewayContext context, TermResolver resolver) {
     this.context = context;
     this.resolver = resolver;
+    keyWatches = new KeyWatches(context);
   }
 
   /** Returns the commit timestamp. */
   public CompletableFuture<Long> commit(Request request, Duration timeout) {
-    return submit(request, request.baseSnapshot(), FIRST_PAUSE, timeout);
+    SubmissionAttempts attempts =
+        createAttempts(request.record().id(), request.binding(), context.startDeadline(timeout));
+    return submit(request, request.baseSnapshot(), FIRST_PAUSE, attempts);
   }
 
-  /** Like {@link #commit}, after the sequencer has asked to validate up to {@code position}. */
-  CompletableFuture<Long> validateAndCommit(Request request, long position, Duration timeout) {
+  SubmissionAttempts createAttempts(
+      TransactionId id, @Nullable RequestBinding binding, Deadline deadline) {
+    return new SubmissionAttempts(
+        deadline, binding == null ? null : keyWatches.getWatch(id)::getAbsentPosition);
+  }
+
+  /** Like {@link #commit}, after the sequencer has asked for {@code validation}. */
+  CompletableFuture<Long> validateAndCommit(
+      Request request, Submission.ValidationRequired validation, SubmissionAttempts attempts) {
     return validate(
-        request, request.baseSnapshot(), position, context.loop().getNanoTime(), timeout);
+        request, request.baseSnapshot(), validation, context.loop().getNanoTime(), attempts);
+  }
+
+  public KeyWatch watchKey(String keyValue) {
+    return keyWatches.openWatch(TransactionId.ofIdempotencyKey(keyValue));
   }
 
   public CompletableFuture<Optional<Submission.Committed>> findOutcome(
       IdempotencyKey key, Duration timeout) {
-    return context
-        .leader()
-        .call(
-            LeaderMethods.FIND_OUTCOME,
-            new LeaderMethods.OutcomeQuery(context.createTransactionId(key), key.binding()),
-            timeout)
+    TransactionId id = context.createTransactionId(key);
+    return keyWatches
+        .getWatch(id)
+        .lookUpOutcome(timeout)
         .thenApply(result ->
             result instanceof Submission.Absent
                 ? Optional.empty()
-                : Optional.of(getCommit(result)));
+                : Optional.of(getCommit(id, key.binding(), result)));
   }
 
   private CompletableFuture<Long> submit(
-      Request request, long validatedPosition, Duration pause, Duration timeout) {
+      Request request, long validatedPosition, Duration pause, SubmissionAttempts attempts) {
     long startNanos = context.loop().getNanoTime();
     ChangeScope scope = request.scope();
-    Submission.Fence fence = scope == null ? null : new Submission.Fence(scope, pause.toMillis());
+    Submission.Fence fence =
+        scope == null
+            ? null
+            : new Submission.Fence(
+                scope, pause.toMillis(), request.baseSnapshot(), request.replacedGraphIds());
     return context
         .leader()
         .submit(
-            request.record(), request.binding(), request.user(), validatedPosition, fence, timeout)
+            request.record(), request.binding(), request.user(), validatedPosition, fence, attempts)
         .thenCompose(result ->
-            result instanceof Submission.ValidationRequired(long position)
-                ? validate(request, validatedPosition, position, startNanos, timeout)
-                : CompletableFuture.completedFuture(getTimestamp(result)));
+            result instanceof Submission.ValidationRequired validation
+                ? validate(request, validatedPosition, validation, startNanos, attempts)
+                : CompletableFuture.completedFuture(
+                    getTimestamp(request.record().id(), request.binding(), result)));
   }
 
-  /** {@code timeout} counts from {@code startNanos}. */
+  /** {@code startNanos} is when the submission began that {@code validation} answers. */
   private CompletableFuture<Long> validate(
-      Request request, long validatedPosition, long position, long startNanos, Duration timeout) {
+      Request request,
+      long validatedPosition,
+      Submission.ValidationRequired validation,
+      long startNanos,
+      SubmissionAttempts attempts) {
     return request
         .validator()
-        .findCollisions(validatedPosition, position)
+        .findCollisions(validatedPosition, validation.position(), validation.replacements())
         .thenCompose(collisions -> {
           Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
           return collisions.isEmpty()
               ? submit(
                   request,
-                  Math.max(validatedPosition, position),
+                  Math.max(validatedPosition, validation.position()),
                   FIRST_PAUSE.plus(elapsed.multipliedBy(2)),
-                  timeout.minus(elapsed))
-              : abort(request, collisions.getFirst(), timeout.minus(elapsed));
+                  attempts)
+              : abort(request, collisions.getFirst(), attempts);
         });
   }
 
-  private CompletableFuture<Long> abort(Request request, Key statement, Duration timeout) {
+  private CompletableFuture<Long> abort(
+      Request request, Key statement, SubmissionAttempts attempts) {
     long[] ids = {statement.first(), statement.second(), statement.third(), statement.fourth()};
     TransactionId id = request.record().id();
     return resolver
@@ -123,34 +151,43 @@ public final class Committer {
           String message =
               "the retracted statement %s was changed after snapshot %d"
                   .formatted(formatStatement(terms), request.baseSnapshot());
-          return id.isClientKey()
-              ? context
-                  .leader()
-                  .submit(
-                      new LogRecord.Abort(id, message),
-                      request.binding(),
-                      request.user(),
-                      0,
-                      null,
-                      timeout)
-              : CompletableFuture.<Submission.Result>completedFuture(
-                  new Submission.Aborted(message));
+          if (!id.isClientKey()) {
+            throw new StoreException(StoreException.Code.CONFLICT, message);
+          }
+          return context
+              .leader()
+              .submit(
+                  new LogRecord.Abort(id, message),
+                  request.binding(),
+                  request.user(),
+                  0,
+                  null,
+                  attempts);
         })
-        .thenApply(this::getTimestamp);
+        .thenApply(result -> getTimestamp(id, request.binding(), result));
   }
 
-  /** Returns the timestamp of a final {@code result}, or throws its abort. */
-  public long getTimestamp(Submission.Result result) {
-    return getCommit(result).timestamp();
+  /** Returns the timestamp of a final {@code result}, or throws why there is none. */
+  public long getTimestamp(
+      TransactionId id, @Nullable RequestBinding binding, Submission.Result result) {
+    return getCommit(id, binding, result).timestamp();
   }
 
-  private Submission.Committed getCommit(Submission.Result result) {
-    if (result instanceof Submission.Aborted(String message)) {
-      throw new StoreException(StoreException.Code.CONFLICT, message);
-    }
-    Submission.Committed commit = (Submission.Committed) result;
-    context.leaderTracker().observeSnapshot(commit.timestamp());
-    return commit;
+  private Submission.Committed getCommit(
+      TransactionId id, @Nullable RequestBinding binding, Submission.Result result) {
+    Submission.Outcome outcome =
+        result instanceof Submission.Unknown
+            ? keyWatches.getWatch(id).getKeptOutcome()
+            : (Submission.Outcome) result;
+    outcome.checkBinding(binding);
+    return switch (outcome) {
+      case Submission.Aborted aborted ->
+          throw new StoreException(StoreException.Code.CONFLICT, aborted.message());
+      case Submission.Committed commit -> {
+        context.leaderTracker().observeSnapshot(commit.timestamp());
+        yield commit;
+      }
+    };
   }
 
   private static String formatStatement(TermBatch terms) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.NewTermFinder;
 import org.nunatak.gateway.dictionary.PartialEncoding;
@@ -22,6 +23,8 @@ import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -56,7 +59,7 @@ public final class TransactionService {
     expirePermits();
   }
 
-  public CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
+  public CompletableFuture<Long> commit(Transaction transaction, Deadline deadline) {
     int quadCount =
         (transaction.adds().length + transaction.retractions().length) / IndexOrder.COLUMN_COUNT;
     checkArgument(
@@ -65,13 +68,13 @@ public final class TransactionService {
         quadCount,
         Transaction.QUAD_LIMIT);
     long startNanos = context.loop().getNanoTime();
-    CommitWindow.Permit permit = window.requestPermit(timeout);
+    CommitWindow.Permit permit = window.requestPermit(deadline.getRemaining());
     // A later grant comes on the control thread, which must not read the lexicon.
     Executor executor =
         permit.grant.isDone() ? Runnable::run : context.environment().getIoExecutor();
     return permit
         .grant
-        .thenComposeAsync(_ -> startCommit(transaction, startNanos, timeout), executor)
+        .thenComposeAsync(_ -> startCommit(transaction, startNanos, deadline), executor)
         .whenComplete((_, failure) -> window.releasePermit(permit, failure == null));
   }
 
@@ -81,11 +84,11 @@ public final class TransactionService {
   }
 
   private CompletableFuture<Long> startCommit(
-      Transaction transaction, long startNanos, Duration timeout) {
+      Transaction transaction, long startNanos, Deadline deadline) {
     return encoder
         .encodeKnownTerms(transaction.terms())
         .thenCompose(
-            encoding -> new RunningCommit(transaction, encoding, startNanos, timeout).start());
+            encoding -> new RunningCommit(transaction, encoding, startNanos, deadline).start());
   }
 
   /** The attempts of one transaction. */
@@ -101,10 +104,10 @@ public final class TransactionService {
     private final long[] adds;
     private final long[] retractions;
     private final long startNanos;
-    private final Duration timeout;
+    private final SubmissionAttempts attempts;
 
     RunningCommit(
-        Transaction transaction, PartialEncoding encoding, long startNanos, Duration timeout) {
+        Transaction transaction, PartialEncoding encoding, long startNanos, Deadline deadline) {
       IdempotencyKey key = transaction.idempotencyKey();
       id = context.createTransactionId(key);
       binding = key == null ? null : key.binding();
@@ -114,7 +117,7 @@ public final class TransactionService {
       adds = Placeholders.resolve(transaction.adds(), encoding.ids());
       retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
       this.startNanos = startNanos;
-      this.timeout = timeout;
+      attempts = committer.createAttempts(id, binding, deadline);
     }
 
     CompletableFuture<Long> start() {
@@ -125,6 +128,9 @@ public final class TransactionService {
             long submissionNanos = context.loop().getNanoTime();
             timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
             return submitRecord(lookup)
+                .exceptionally(failure -> {
+                  throw attempts.interpretFailure(StoreException.from(failure));
+                })
                 .whenComplete((_, _) ->
                     timer.recordPhase(
                         CommitTimer.Phase.SUBMISSION,
@@ -153,44 +159,48 @@ public final class TransactionService {
               user,
               validatedPosition,
               lookup.newTerms(),
-              getRemainingTime())
+              attempts)
           .thenCompose(result ->
               switch (result) {
                 case Submission.LookupRequired(long position) -> repeatLookup(position);
-                case Submission.ValidationRequired(long position) ->
-                    lookUpTerms(position)
+                case Submission.ValidationRequired validation ->
+                    lookUpTerms(validation.position())
                         .thenCompose(found -> {
                           checkState(
                               found.newTerms() == null,
                               "a term that was minted by position %s has no ID",
-                              position);
-                          return validateRecord(createRecord(found.ids()), position);
+                              validation.position());
+                          return validateRecord(createRecord(found.ids()), validation);
                         });
-                default -> CompletableFuture.completedFuture(committer.getTimestamp(result));
+                default ->
+                    CompletableFuture.completedFuture(committer.getTimestamp(id, binding, result));
               });
     }
 
     /** Only an abort needs the current snapshot, which excludes all earlier acknowledgements. */
-    private CompletableFuture<Long> validateRecord(LogRecord.Commit record, long position) {
+    private CompletableFuture<Long> validateRecord(
+        LogRecord.Commit record, Submission.ValidationRequired validation) {
       if (baseSnapshot != Transaction.CURRENT_SNAPSHOT) {
-        return validateRecord(record, baseSnapshot, position);
+        return validateRecord(record, baseSnapshot, validation);
       }
       return snapshots
           .openSnapshot(getRemainingTime())
           .thenCompose(snapshot ->
-              validateRecord(record, snapshot.getTimestamp(), position)
+              validateRecord(record, snapshot.getTimestamp(), validation)
                   .whenComplete((_, _) -> snapshot.close()));
     }
 
     private CompletableFuture<Long> validateRecord(
-        LogRecord.Commit record, long afterTimestamp, long position) {
+        LogRecord.Commit record, long afterTimestamp, Submission.ValidationRequired validation) {
       Committer.Validator validator =
-          (after, through) ->
-              collisionFinder.findCollisions(record.retractions(), after, through, timeout);
+          (after, through, replacements) ->
+              collisionFinder.findCollisions(
+                  record.retractions(), after, through, replacements, getRemainingTime());
       return committer.validateAndCommit(
-          new Committer.Request(record, binding, user, afterTimestamp, null, validator),
-          position,
-          getRemainingTime());
+          new Committer.Request(
+              record, binding, user, afterTimestamp, null, new long[0], validator),
+          validation,
+          attempts);
     }
 
     private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
@@ -204,7 +214,7 @@ public final class TransactionService {
     }
 
     private Duration getRemainingTime() {
-      return timeout.minusNanos(context.loop().getNanoTime() - startNanos);
+      return attempts.getDeadline().getRemaining();
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
 import org.nunatak.protocol.LeaderMethods;
@@ -40,6 +41,9 @@ public final class LeaderClient {
   private static final int TIMEOUT_FACTOR_LIMIT = 4;
   private static final long NO_TERM = -1;
 
+  /** A longer list of graphs would delay heartbeats and commits. */
+  private static final int CONTROL_GRAPH_LIMIT = 1 << 12;
+
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
@@ -66,18 +70,41 @@ public final class LeaderClient {
   /** Like the other form, for a request that the leader may hold for {@code attemptTimeout}. */
   public <Q, R> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration timeout, Duration attemptTimeout) {
-    return start(new Call<>(method, null, _ -> request, false, timeout, attemptTimeout));
+    return startCall(method, () -> request, timeout, attemptTimeout);
   }
 
-  /** Submits a record. Fails with {@code UNAVAILABLE} only if it certainly was not ordered. */
+  /** Like {@link #call}, for a request that is created once a leader is known. */
+  public <Q, R> CompletableFuture<R> callWith(
+      RpcMethod<Q, R> method, Supplier<Q> requestFactory, Duration timeout) {
+    return startCall(method, requestFactory, timeout, ATTEMPT_TIMEOUT);
+  }
+
+  private <Q, R> CompletableFuture<R> startCall(
+      RpcMethod<Q, R> method,
+      Supplier<Q> requestFactory,
+      Duration timeout,
+      Duration attemptTimeout) {
+    SubmissionAttempts attempts =
+        new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null);
+    return start(
+        new Call<>(method, null, _ -> requestFactory.get(), false, attempts, attemptTimeout));
+  }
+
+  /**
+   * Submits a record. Fails with {@code UNAVAILABLE} only if none of {@code attempts} can be
+   * ordered.
+   */
   public CompletableFuture<Submission.Result> submit(
       LogRecord.Outcome record,
       @Nullable RequestBinding binding,
       String user,
       long validatedPosition,
       Submission.@Nullable Condition condition,
-      Duration timeout) {
-    boolean isBulk = condition instanceof Submission.StagedOn;
+      SubmissionAttempts attempts) {
+    boolean isBulk =
+        condition instanceof Submission.StagedOn
+            || (condition instanceof Submission.Fence fence
+                && fence.replacedGraphIds().length > CONTROL_GRAPH_LIMIT);
     return start(
         new Call<>(
             isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
@@ -85,7 +112,7 @@ public final class LeaderClient {
             firstPosition ->
                 new Submission(record, binding, user, firstPosition, validatedPosition, condition),
             true,
-            timeout,
+            attempts,
             ATTEMPT_TIMEOUT));
   }
 
@@ -132,15 +159,11 @@ public final class LeaderClient {
     private final @Nullable RpcMethod<Q, R> relayMethod;
     private final LongFunction<Q> createRequest;
     private final boolean isSubmission;
-    private final Deadline deadline;
+    private final SubmissionAttempts attempts;
     private final Duration attemptTimeout;
     private final long startNanos = loop.getNanoTime();
 
-    /** The attempts that are in flight or whose outcome is unknown. */
-    private int uncertainAttemptCount;
-
     private int attemptNumber;
-    private long firstAttemptPosition;
 
     /** The term of the leader that has the current attempt. A node may lead again after a crash. */
     private long awaitedTerm = NO_TERM;
@@ -161,13 +184,13 @@ public final class LeaderClient {
         @Nullable RpcMethod<Q, R> relayMethod,
         LongFunction<Q> createRequest,
         boolean isSubmission,
-        Duration timeout,
+        SubmissionAttempts attempts,
         Duration attemptTimeout) {
       this.method = method;
       this.relayMethod = relayMethod;
       this.createRequest = createRequest;
       this.isSubmission = isSubmission;
-      deadline = new Deadline(timeout, loop::getNanoTime);
+      this.attempts = attempts;
       this.attemptTimeout = attemptTimeout;
     }
 
@@ -181,7 +204,6 @@ public final class LeaderClient {
       RelayProcess relay;
       StoreException failure;
       int number;
-      long position;
       Duration currentTimeout;
       synchronized (LeaderClient.this) {
         failure = findReasonToStop();
@@ -194,18 +216,18 @@ public final class LeaderClient {
         }
         if (failure != null) {
           calls.remove(this);
-        }
-        if (uncertainAttemptCount++ == 0) {
-          firstAttemptPosition = leaderTracker.getCommittedPosition();
+        } else {
+          attempts.beginAttempt(leaderTracker.getCommittedPosition());
         }
         awaitedTerm = term;
         number = ++attemptNumber;
         relay = number == 1 ? responsiveRelay : null;
         awaitedRelay = relay;
-        position = firstAttemptPosition;
+
         // Repeating a request at a fixed rate would keep an overloaded leader overloaded.
         currentTimeout =
-            attemptTimeout.multipliedBy(Math.min(uncertainAttemptCount, TIMEOUT_FACTOR_LIMIT));
+            attemptTimeout.multipliedBy(
+                Math.min(attempts.getUncertainCount(), TIMEOUT_FACTOR_LIMIT));
       }
       if (failure != null) {
         future.completeExceptionally(failure);
@@ -214,7 +236,7 @@ public final class LeaderClient {
             .call(
                 relay == null ? requireNonNull(leader) : relay.peer(),
                 relay == null ? method : requireNonNull(relayMethod),
-                createRequest.apply(position),
+                createRequest.apply(attempts.getFirstPosition()),
                 currentTimeout)
             .whenComplete((response, error) -> handleResponse(number, response, error));
       }
@@ -226,6 +248,11 @@ public final class LeaderClient {
           mayBeOrdered()
               ? leaderTracker.getSilenceNanos() > UNCERTAIN_TIMEOUT.toNanos()
               : leaderTracker.isPartitioned();
+      Deadline deadline = attempts.getDeadline();
+      if (deadline.isCancelled()) {
+        return attempts.interpretFailure(
+            new StoreException(StoreException.Code.CANCELLED, "the request was cancelled"));
+      }
       if (!isLeaderless && !deadline.hasPassed()) {
         return null;
       }
@@ -241,6 +268,10 @@ public final class LeaderClient {
       if (error == null) {
         synchronized (LeaderClient.this) {
           calls.remove(this);
+          if (response instanceof Submission.LookupRequired
+              || response instanceof Submission.ValidationRequired) {
+            attempts.recordRefusal();
+          }
         }
         future.complete(response);
         return;
@@ -256,11 +287,11 @@ public final class LeaderClient {
             switch (failure.getCode()) {
               case TIMEOUT -> false;
               case WRONG_NODE -> {
-                uncertainAttemptCount--;
+                attempts.recordRefusal();
                 yield false;
               }
               case UNAVAILABLE -> {
-                uncertainAttemptCount--;
+                attempts.recordRefusal();
                 yield hasElapsed(mayBeOrdered() ? UNCERTAIN_TIMEOUT : REFUSAL_TIMEOUT);
               }
               default -> true;
@@ -288,12 +319,11 @@ public final class LeaderClient {
     }
 
     private boolean mayBeOrdered() {
-      return isSubmission && uncertainAttemptCount > 0;
+      return isSubmission && attempts.getUncertainCount() > 0;
     }
 
     private StoreException createUnknownOutcomeException() {
-      return new StoreException(
-          StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + lastProblem);
+      return SubmissionAttempts.createUnknownOutcomeException(lastProblem);
     }
 
     private boolean hasElapsed(Duration duration) {

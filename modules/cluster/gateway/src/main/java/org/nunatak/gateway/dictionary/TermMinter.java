@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterState;
@@ -247,10 +248,16 @@ final class TermMinter {
                   .toList());
       return context
           .leader()
-          .submit(reference, null, Attribution.NO_USER, basePosition, condition, TIMEOUT)
+          .submit(
+              reference,
+              null,
+              Attribution.NO_USER,
+              basePosition,
+              condition,
+              new SubmissionAttempts(context.startDeadline(TIMEOUT), null))
           .thenCompose(result ->
               switch (result) {
-                case Submission.ValidationRequired(long position) -> {
+                case Submission.ValidationRequired(long position, _) -> {
                   discardParts(_ -> true);
                   yield repeatAfter(context.waitForAppliedOrTimeout(position), ranges);
                 }

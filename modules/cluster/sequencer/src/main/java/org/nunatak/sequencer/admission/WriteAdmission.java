@@ -1,10 +1,14 @@
 package org.nunatak.sequencer.admission;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.LeaderMethods;
@@ -17,10 +21,13 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.read.GraphReplacement;
 
 /** Decides which commits, references to staged terms and loads enter the log. */
 public final class WriteAdmission {
   private static final Duration PAUSE_LIMIT = Duration.ofSeconds(10);
+  private static final int GRAPHS_PER_RECORD = 1 << 16;
 
   /** Holds back the commits that would invalidate a large update again. */
   private record Pause(ChangeScope scope, CompletableFuture<Void> end) {}
@@ -47,13 +54,19 @@ public final class WriteAdmission {
   public CompletableFuture<Submission.Result> findOutcome(LeaderMethods.OutcomeQuery query) {
     return findOutcomeOrElse(
         query.id(),
-        query.binding(),
-        () -> CompletableFuture.completedFuture(new Submission.Absent()));
+        null,
+        query.firstAttemptPosition(),
+        () ->
+            CompletableFuture.completedFuture(
+                new Submission.Absent(context.committedLog().getHead().position())));
   }
 
   public CompletableFuture<Submission.Result> submit(Submission submission) {
     return findOutcomeOrElse(
-        submission.record().id(), submission.binding(), () -> admit(submission));
+        submission.record().id(),
+        submission.binding(),
+        submission.firstAttemptPosition(),
+        () -> admit(submission));
   }
 
   public void close(StoreException failure) {
@@ -65,44 +78,43 @@ public final class WriteAdmission {
   private CompletableFuture<Submission.Result> findOutcomeOrElse(
       TransactionId id,
       @Nullable RequestBinding binding,
+      long firstAttemptPosition,
       Supplier<CompletableFuture<Submission.Result>> ifAbsent) {
     Long uncommittedPosition = context.appender().findUncommitted(id);
     if (uncommittedPosition != null) {
       return context
           .appender()
           .waitForCommit(uncommittedPosition)
-          .thenCompose(_ -> findOutcomeOrElse(id, binding, ifAbsent));
+          .thenCompose(_ -> findOutcomeOrElse(id, binding, firstAttemptPosition, ifAbsent));
     }
     long position = context.committedLog().getOutcomes().findPosition(id);
     LogPayload first =
         position == 0
             ? null
             : LogPayload.CODEC.decode(context.log().read(position, 0).getFirst().payload());
-    if (first == null
-        || !(first.getRecord() instanceof LogRecord.Outcome outcome && outcome.id().equals(id))) {
+    if (first != null
+        && first.getRecord() instanceof LogRecord.Outcome outcome
+        && outcome.id().equals(id)) {
+      Submission.Outcome result = createResult(outcome, first.getBinding(), position);
+      result.checkBinding(binding);
+      return awaitOutcome(outcome, result);
+    }
+    if (!context.committedLog().getOutcomes().mayHaveLostOutcome(id, firstAttemptPosition)) {
       return ifAbsent.get();
     }
-    // Earlier releases logged no binding, so their outcomes answer any request with the key.
-    RequestBinding firstBinding = first.getBinding();
-    if (binding != null
-        && firstBinding != null
-        && binding.requestDigest() != firstBinding.requestDigest()) {
-      throw new StoreException(
-          StoreException.Code.KEY_REUSED,
-          "the Idempotency-Key was used for a different request at timestamp %d; use a new key"
-              .formatted(position));
+    if (id.isClientKey()) {
+      return CompletableFuture.completedFuture(new Submission.Unknown());
     }
-    return awaitOutcome(outcome, firstBinding, position);
+    // Only the sender knows whether an earlier attempt may have arrived.
+    throw WriteGuard.createRefusal(
+        "the submission is older than the retained transaction outcomes");
   }
 
   private CompletableFuture<Submission.Result> admit(Submission submission) {
     LogRecord.Outcome record = submission.record();
-    if (context
-        .committedLog()
-        .getOutcomes()
-        .mayHaveLostOutcome(record.id(), submission.firstAttemptPosition())) {
+    if (submission.binding() != null && context.committedLog().getOutcomes().isFull()) {
       throw WriteGuard.createRefusal(
-          "the submission is older than the retained transaction outcomes");
+          "the cluster is at its limit of idempotency keys per retention period");
     }
     if (submission.condition() instanceof Submission.NewTerms newTerms) {
       return terms.admitNewTerms(
@@ -133,10 +145,18 @@ public final class WriteAdmission {
       return context
           .appender()
           .waitForCommit(context.appender().getLastPosition())
-          .thenApply(Submission.ValidationRequired::new);
+          .thenApply(_ -> requireValidation(submission));
     }
     if (submission.condition() instanceof Submission.StagedOn staged) {
       return terms.admitStagedTerms((LogRecord.InternStaged) record, staged);
+    }
+    if (submission.condition() instanceof Submission.Fence fence) {
+      for (List<Long> graphIds :
+          Lists.partition(Longs.asList(fence.replacedGraphIds()), GRAPHS_PER_RECORD)) {
+        context
+            .appender()
+            .append(new LogRecord.ReplaceGraphs(fence.baseSnapshot(), Longs.toArray(graphIds)));
+      }
     }
     RequestBinding binding = submission.binding();
     long position = context.appender().append(record, binding, submission.user());
@@ -147,7 +167,32 @@ public final class WriteAdmission {
       conflicts.addUnknownChanges(position);
     }
     endPause(record.id(), pausesById.get(record.id()));
-    return awaitOutcome(record, binding, position);
+    return awaitOutcome(record, createResult(record, binding, position));
+  }
+
+  /** Names the head of the log, so that the replicas see the watermark of the replacements. */
+  private Submission.Result requireValidation(Submission submission) {
+    List<GraphReplacement> replacements =
+        context.committedLog().getReplacements().listAfter(submission.validatedPosition());
+    return new Submission.ValidationRequired(
+        context.committedLog().getHead().position(),
+        submission.record() instanceof LogRecord.Commit commit
+            ? restrictToGraphs(replacements, commit.retractions())
+            : replacements);
+  }
+
+  private static List<GraphReplacement> restrictToGraphs(
+      List<GraphReplacement> replacements, long[] quads) {
+    long[] graphIds =
+        IntStream.rangeClosed(1, quads.length / IndexOrder.COLUMN_COUNT)
+            .mapToLong(count -> quads[count * IndexOrder.COLUMN_COUNT - 1])
+            .distinct()
+            .sorted()
+            .toArray();
+    return replacements.stream()
+        .map(replacement -> replacement.restrictTo(graphIds))
+        .filter(replacement -> replacement.graphIds().length > 0)
+        .toList();
   }
 
   /** Returns whether nothing after the validated position affects the record's condition. */
@@ -187,22 +232,21 @@ public final class WriteAdmission {
     }
   }
 
-  private CompletableFuture<Submission.Result> awaitOutcome(
+  private static Submission.Outcome createResult(
       LogRecord.Outcome record, @Nullable RequestBinding binding, long position) {
+    return record instanceof LogRecord.Abort abort
+        ? new Submission.Aborted(position, binding, abort.message())
+        : new Submission.Committed(position, binding);
+  }
+
+  private CompletableFuture<Submission.Result> awaitOutcome(
+      LogRecord.Outcome record, Submission.Outcome result) {
     return switch (record) {
-      case LogRecord.Abort abort ->
-          context
-              .appender()
-              .waitForCommit(position)
-              .thenApply(_ -> new Submission.Aborted(abort.message()));
-      case LogRecord.InternStaged _ ->
-          context
-              .appender()
-              .waitForCommit(position)
-              .thenApply(_ -> new Submission.Committed(position, binding));
+      case LogRecord.Abort _, LogRecord.InternStaged _ ->
+          context.appender().waitForCommit(result.timestamp()).thenApply(_ -> result);
       case LogRecord.Commit _, LogRecord.Publish _ ->
           acknowledgements.waitForDurability(
-              new Submission.Committed(position, binding),
+              (Submission.Committed) result,
               TouchedRanges.find(record, context.getState().getRangeMap()));
     };
   }

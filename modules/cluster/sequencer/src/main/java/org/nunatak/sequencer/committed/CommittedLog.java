@@ -21,6 +21,7 @@ public final class CommittedLog {
   public record Head(long position, long hash, ClusterState state) {}
 
   private final OutcomeIndex outcomes = new OutcomeIndex();
+  private final ReplacementIndex replacements = new ReplacementIndex();
   private final TimeIndex times = new TimeIndex();
   private final RecentRecords recentRecords = new RecentRecords();
 
@@ -50,8 +51,11 @@ public final class CommittedLog {
       LogRecord record = payload.getRecord();
       state = state.apply(record, position);
       recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
+      replacements.applyRecord(record, position);
       if (record instanceof LogRecord.Outcome outcome) {
         outcomes.add(outcome.id(), position);
+      } else if (record instanceof LogRecord.RetainKeys keys) {
+        outcomes.addRetainedKeys(keys, position);
       } else if (record instanceof LogRecord.Checkpoint checkpoint) {
         byteOffsetsByCheckpoint.put(position, deliveredBytes);
         // A follower's log may have taken this start from the leader before the checkpoint arrived.
@@ -60,7 +64,11 @@ public final class CommittedLog {
           log.truncateBefore(checkpoint.firstRetainedPosition());
         }
       }
-      deliveredBytes += entry.payload().length;
+      // Releasing the log cannot reduce these, so they do not count toward its limit.
+      if (!(record instanceof LogRecord.RetainKeys
+          || record instanceof LogRecord.RetainReplacement)) {
+        deliveredBytes += entry.payload().length;
+      }
     }
     if (!entries.isEmpty()) {
       head = new Head(position, entries.getLast().hash(), state);
@@ -78,6 +86,10 @@ public final class CommittedLog {
 
   public TimeIndex getTimes() {
     return times;
+  }
+
+  public ReplacementIndex getReplacements() {
+    return replacements;
   }
 
   public OutcomeIndex getOutcomes() {

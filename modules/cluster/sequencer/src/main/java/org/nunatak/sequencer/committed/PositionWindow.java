@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.committed;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -8,9 +9,11 @@ import java.util.Deque;
 public final class PositionWindow {
   private static final class Generation {
     final Long2LongOpenHashMap positionsByHash;
+    final long firstPosition;
     long lastPosition;
 
-    Generation(Long2LongOpenHashMap positionsByHash) {
+    Generation(Long2LongOpenHashMap positionsByHash, long firstPosition) {
+      this.firstPosition = firstPosition;
       this.positionsByHash = positionsByHash;
     }
   }
@@ -31,7 +34,7 @@ public final class PositionWindow {
   /** Records an occurrence. Positions must not decrease. */
   public void put(long hash, long position) {
     if (generations.isEmpty() || generations.getFirst().positionsByHash.size() >= generationSize) {
-      generations.addFirst(new Generation(obtainEmptyMap()));
+      generations.addFirst(new Generation(obtainEmptyMap(), position));
     }
     Generation newest = generations.getFirst();
     newest.positionsByHash.put(hash, position);
@@ -55,6 +58,33 @@ public final class PositionWindow {
       }
     }
     return 0;
+  }
+
+  /** Passes on each hash whose latest position is in (afterPosition, throughPosition]. */
+  void forEachLatest(long afterPosition, long throughPosition, LongLongBiConsumer consumer) {
+    for (Generation generation : generations.reversed()) {
+      if (generation.lastPosition > afterPosition && generation.firstPosition <= throughPosition) {
+        generation
+            .positionsByHash
+            .long2LongEntrySet()
+            .fastForEach(entry -> {
+              long position = entry.getLongValue();
+              if (position <= throughPosition
+                  && position == getAfter(entry.getLongKey(), afterPosition)) {
+                consumer.accept(entry.getLongKey(), position);
+              }
+            });
+      }
+    }
+  }
+
+  /** Returns the number of generations that hold a position after {@code afterPosition}. */
+  int countGenerationsAfter(long afterPosition) {
+    int count = 0;
+    for (Generation generation : generations) {
+      count += generation.lastPosition > afterPosition ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the position after which no occurrence has been forgotten. */

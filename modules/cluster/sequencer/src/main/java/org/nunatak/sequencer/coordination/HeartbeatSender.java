@@ -84,6 +84,7 @@ public final class HeartbeatSender {
             context.log().getTerm(),
             position,
             snapshot,
+            context.committedLog().getOutcomes().getExpiredPosition(),
             suspectedIds,
             groups.size(),
             relaysCommits,

@@ -50,12 +50,13 @@ public final class RetentionCoordinator {
     if (watermark > context.getState().getWatermark()) {
       context.appender().append(new LogRecord.SetWatermark(watermark));
     }
+    long firstRetainedPosition = findFirstNeededPosition();
+    appendRetainingRecords(firstRetainedPosition - 1);
     long position =
         context
             .appender()
             .append(
-                new LogRecord.Checkpoint(
-                    context.getState().getMetadata(), findFirstNeededPosition()));
+                new LogRecord.Checkpoint(context.getState().getMetadata(), firstRetainedPosition));
     isCheckpointPending = true;
     context
         .appender()
@@ -64,6 +65,19 @@ public final class RetentionCoordinator {
           isCheckpointPending = false;
           acknowledgements.advanceSnapshot(position);
         });
+  }
+
+  /** Repeats what voters still need of the entries that the byte limit releases. */
+  private void appendRetainingRecords(long lastReleasedPosition) {
+    CommittedLog committedLog = context.committedLog();
+    committedLog
+        .getOutcomes()
+        .createRetainingRecords(lastReleasedPosition, history.getExpiredSnapshot())
+        .forEach(context.appender()::append);
+    committedLog
+        .getReplacements()
+        .createRetainingRecords(lastReleasedPosition, context.getState().getWatermark())
+        .forEach(context.appender()::append);
   }
 
   private long findOldestPin() {

@@ -29,7 +29,7 @@ public final class SnapshotHistory {
   }
 
   /** Returns a timestamp that no snapshot issued within the retention period is below. */
-  long getExpiredSnapshot() {
+  public long getExpiredSnapshot() {
     return expiredSnapshot;
   }
 }

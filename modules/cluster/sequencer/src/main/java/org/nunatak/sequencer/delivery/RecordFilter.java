@@ -38,7 +38,7 @@ final class RecordFilter {
   @Nullable LogRecord filterRecord(IndexedRecord indexed) {
     LogRecord record = indexed.getRecord();
     return switch (record) {
-      case LogRecord.Abort _ -> null;
+      case LogRecord.Abort _, LogRecord.VoterRecord _ -> null;
       // A node that follows the log already has the metadata that a later checkpoint repeats.
       case LogRecord.Checkpoint checkpoint -> spans.getSpans().isEmpty() ? checkpoint : null;
       case LogRecord.Commit commit when !spans.isComplete() -> {

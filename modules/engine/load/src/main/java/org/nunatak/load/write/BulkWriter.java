@@ -1,5 +1,7 @@
 package org.nunatak.load.write;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +51,7 @@ public final class BulkWriter implements AutoCloseable {
   private final List<CompletableFuture<Void>> sorts = new ArrayList<>();
   private @Nullable ChangeScope retractionScope;
   private boolean isReplacement;
+  private final LongSet replacedGraphIds = new LongOpenHashSet();
 
   BulkWriter(BulkWriters node, RunFile file) {
     this.node = node;
@@ -71,14 +74,17 @@ public final class BulkWriter implements AutoCloseable {
       }
       for (int index = 0; index < quadCount; index++) {
         retractionScope.addQuad(quads, index * WIDTH);
+        if (isReplacement) {
+          replacedGraphIds.add(quads[index * WIDTH + WIDTH - 1]);
+        }
       }
     }
     appendQuads(retractions, quads, quadCount);
   }
 
   /**
-   * Promises that every retracted quad is present at the base snapshot. A quad that is also added
-   * then gets no new version.
+   * Promises, before the first retraction, that the retracted quads are all those that their graphs
+   * have at the base snapshot. A quad that is also added then gets no new version.
    */
   public synchronized void markReplacement() {
     isReplacement = true;
@@ -157,7 +163,11 @@ public final class BulkWriter implements AutoCloseable {
   public synchronized @Nullable RetractionCheck getRetractionCheck(long baseSnapshot) {
     return retractionScope == null
         ? null
-        : new RetractionCheck(baseSnapshot, retractionScope, isReplacement);
+        : new RetractionCheck(
+            baseSnapshot,
+            retractionScope,
+            isReplacement,
+            replacedGraphIds.longStream().sorted().toArray());
   }
 
   /**

@@ -86,7 +86,7 @@ final class ChangeSet implements AutoCloseable {
     return retainsAdds;
   }
 
-  /** Promises that only statements that are present at the base snapshot are retracted. */
+  /** See {@link BulkWriter#markReplacement}. */
   void markReplacement() {
     isReplacement = true;
   }
@@ -163,12 +163,10 @@ final class ChangeSet implements AutoCloseable {
     if (bulkWriter == null && addCount + retractions.size() <= Transaction.QUAD_LIMIT) {
       Transaction transaction =
           new Transaction(key, user, baseSnapshot, addedIds, retractedIds, terms);
-      return bulkWriters.getGateway().commit(transaction, deadline.getRemaining());
+      return bulkWriters.getGateway().commit(transaction, deadline);
     }
     BulkWriter writer = getBulkWriter();
-    if (isReplacement) {
-      writer.markReplacement();
-    }
+
     writer.addQuads(
         Placeholders.resolve(addedIds, bulkWriters.getGateway().getDictionary().internTerms(terms)),
         addCount);
@@ -203,6 +201,9 @@ final class ChangeSet implements AutoCloseable {
   private BulkWriter getBulkWriter() {
     if (bulkWriter == null) {
       bulkWriter = bulkWriters.createWriter();
+      if (isReplacement) {
+        bulkWriter.markReplacement();
+      }
     }
     return bulkWriter;
   }

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -31,6 +33,12 @@ import org.nunatak.sparql.syntax.UpdateSyntax;
 
 /** Runs each write request as one transaction. Thread-safe. */
 public final class UpdateRunner {
+  private enum GraphWrite {
+    APPEND,
+    CREATE,
+    REPLACE
+  }
+
   private final QueryRunner runner;
   private final BulkWriters bulkWriters;
   private final DefaultPrefixes prefixes;
@@ -62,14 +70,25 @@ public final class UpdateRunner {
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     RequestDigest digest = new RequestDigest("update", text, options);
+    KeyWatch watch = watchKey(options.idempotencyKey());
     CompletableFuture<Long> commit;
     try {
       commit = startCommit(text, options, digest);
     } catch (StoreException failure) {
       commit = CompletableFuture.failedFuture(failure);
+    } catch (RuntimeException | Error failure) {
+      watch.close();
+      throw failure;
     }
-    return commit.exceptionallyCompose(
-        failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options));
+    return commit
+        .exceptionallyCompose(
+            failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options))
+        .whenComplete((_, _) -> watch.close());
+  }
+
+  /** See {@link Gateway#watchKey}. */
+  public KeyWatch watchKey(@Nullable String keyValue) {
+    return keyValue == null ? KeyWatch.NONE : runner.getGateway().watchKey(keyValue);
   }
 
   private CompletableFuture<Long> startCommit(
@@ -127,14 +146,33 @@ public final class UpdateRunner {
   /** Adds {@code documents} to {@code graph}, which is cleared first if {@code replaces}. */
   public GraphChange writeGraph(
       Node graph, boolean replaces, List<RdfDocument> documents, RequestOptions options) {
+    return writeGraph(graph, replaces ? GraphWrite.REPLACE : GraphWrite.APPEND, documents, options);
+  }
+
+  /** Adds {@code documents} to a graph that is named after the idempotency key, if there is one. */
+  public GraphChange createGraph(Node graph, List<RdfDocument> documents, RequestOptions options) {
+    return writeGraph(graph, GraphWrite.CREATE, documents, options);
+  }
+
+  private GraphChange writeGraph(
+      Node graph, GraphWrite write, List<RdfDocument> documents, RequestOptions options) {
+    boolean replaces = write == GraphWrite.REPLACE;
     String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
     RequestDigest digest =
         new RequestDigest(
             replaces ? "replace" : "append", Objects.requireNonNullElse(graphIri, ""), options);
-    try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, options, digest)) {
+    try (KeyWatch watch = watchKey(options.idempotencyKey());
+        UpdateTransaction transaction =
+            new UpdateTransaction(runner, bulkWriters, options, digest)) {
+      // A retry could fail although, or because, its first attempt committed.
+      if (Futures.await(watch.hasOutcome(options.deadline().getRemaining()))) {
+        return repeatGraphChange(documents, digest, options);
+      }
       transaction.beginOperation(false, false);
       boolean existed = graphIri == null || transaction.hasStatements(graph);
+      if (write == GraphWrite.CREATE && existed) {
+        return repeatGraphChange(documents, digest, options);
+      }
       digest.setGraphExisted(existed);
       if (replaces && existed) {
         transaction.prepareReplacement(graph);
@@ -154,6 +192,21 @@ public final class UpdateRunner {
       return new GraphChange(
           timestamp, key == null ? existed : findFirstBinding(key, options).graphExisted());
     }
+  }
+
+  /** Returns the first outcome of a used key, provided that {@code documents} are the same. */
+  private GraphChange repeatGraphChange(
+      List<RdfDocument> documents, RequestDigest digest, RequestOptions options) {
+    documents.forEach(document -> digest.readDocument(document, _ -> {}));
+    IdempotencyKey key = requireNonNull(digest.getKey());
+    Submission.Committed first =
+        Futures.await(runner.getGateway().findOutcome(key, options.deadline().getRemaining()))
+            .orElseThrow(() ->
+                new StoreException(
+                    StoreException.Code.KEY_REUSED,
+                    "the Idempotency-Key has created a graph before, and has expired since; use a new key"));
+    RequestBinding binding = first.binding();
+    return new GraphChange(first.timestamp(), binding == null || binding.graphExisted());
   }
 
   /** A retry sees the graph as its first attempt left it, so the log must supply the status. */

@@ -85,8 +85,7 @@ final class UpdateTransaction implements AutoCloseable {
       return commitChanges();
     }
     options.deadline().checkActive();
-    return keepSnapshotDuring(
-        runner.getGateway().commit(transaction, options.deadline().getRemaining()));
+    return keepSnapshotDuring(runner.getGateway().commit(transaction, options.deadline()));
   }
 
   /** Returns null if {@code data} is too large for the log, or may retract its own adds. */

@@ -3,8 +3,11 @@ package org.nunatak.storage.read;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -52,6 +55,39 @@ public final class LsmView implements StoreView {
         createSelector(order, new VersionFilter(-1, snapshot, false))
             .findNewestVersion(key.toArray());
     return version < 0 ? 0 : Rows.getTimestamp(version);
+  }
+
+  @Override
+  public Predicate<long[]> createChangeTest(
+      long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements) {
+    SourceSelector changes = selectChanges(IndexOrder.SPO, afterTimestamp, throughTimestamp);
+    Map<Long, Long> baseSnapshotsByGraph = new HashMap<>();
+    for (GraphReplacement replacement : replacements) {
+      if (replacement.timestamp() > afterTimestamp && replacement.timestamp() <= throughTimestamp) {
+        for (long graphId : replacement.graphIds()) {
+          baseSnapshotsByGraph.merge(graphId, replacement.baseSnapshot(), Math::max);
+        }
+      }
+    }
+    if (baseSnapshotsByGraph.isEmpty()) {
+      return key -> changes.findNewestVersion(key) >= 0;
+    }
+    SourceSelector versions =
+        createSelector(IndexOrder.SPO, new VersionFilter(-1, throughTimestamp, false));
+    return key -> {
+      long version = versions.findNewestVersion(key);
+      if (version < 0) {
+        return false;
+      }
+      long timestamp = Rows.getTimestamp(version);
+      Long baseSnapshot = baseSnapshotsByGraph.get(key[Rows.KEY_WIDTH - 1]);
+      // A statement that was present at the base snapshot and still is, was added again.
+      // Compaction may have raised its timestamp up to the collected one.
+      return timestamp > afterTimestamp
+          || (baseSnapshot != null
+              && !Rows.isRetraction(version)
+              && timestamp <= Math.max(baseSnapshot, indexes.getCollectedTimestamp()));
+    };
   }
 
   @Override

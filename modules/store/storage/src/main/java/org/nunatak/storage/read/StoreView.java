@@ -1,6 +1,7 @@
 package org.nunatak.storage.read;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -23,6 +24,15 @@ public interface StoreView extends AutoCloseable {
 
   /** Returns the timestamp of the newest version of {@code key} up to {@code snapshot}, or 0. */
   long getLastChange(IndexOrder order, Key key, long snapshot);
+
+  /**
+   * Returns a test of whether a commit in (after, through] wrote the statement with an SPO key,
+   * which is at the start of its argument. The test is not thread-safe.
+   *
+   * @param replacements at least those of the interval that concern the tested statements
+   */
+  Predicate<long[]> createChangeTest(
+      long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements);
 
   /** Encodes the versions in (after, through] for a prefix of {@code interval}. */
   VersionChunk exportVersions(

@@ -1,0 +1,155 @@
+package org.nunatak.gateway.commit;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.context.SubmissionAttempts;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
+
+/**
+ * Follows the idempotency keys of the running requests. A key that was valid when a request arrived
+ * may expire before it is submitted, so its outcome is looked up meanwhile and kept. Thread-safe.
+ */
+final class KeyWatches {
+  private static final Duration FIRST_LOOKUP_DELAY = Duration.ofSeconds(2);
+  private static final Duration MAX_LOOKUP_INTERVAL = Duration.ofSeconds(30);
+
+  private final GatewayContext context;
+
+  // Guarded by this, like the fields of each watch.
+  private final Map<TransactionId, Watch> watchesById = new LinkedHashMap<>();
+
+  KeyWatches(GatewayContext context) {
+    this.context = context;
+    context.leaderTracker().addListener(_ -> startDueLookups());
+  }
+
+  /**
+   * Starts to follow {@code id}, or shares the watch of an earlier request. Must be closed once.
+   */
+  synchronized Watch openWatch(TransactionId id) {
+    Watch watch = watchesById.computeIfAbsent(id, Watch::new);
+    watch.referenceCount++;
+    return watch;
+  }
+
+  /**
+   * Returns the open watch of {@code id}, or one that starts now and makes no lookups by itself.
+   */
+  synchronized Watch getWatch(TransactionId id) {
+    Watch watch = watchesById.get(id);
+    return watch != null ? watch : new Watch(id);
+  }
+
+  private void startDueLookups() {
+    List<Watch> dueWatches;
+    synchronized (this) {
+      dueWatches = watchesById.values().stream().filter(Watch::tryScheduleLookup).toList();
+    }
+    dueWatches.forEach(watch -> watch.lookUpOutcome(MAX_LOOKUP_INTERVAL));
+  }
+
+  /** What this node knows of one key. */
+  final class Watch implements KeyWatch {
+    private final TransactionId id;
+    private final long startNanos = context.loop().getNanoTime();
+    private long nextLookupNanos = startNanos + FIRST_LOOKUP_DELAY.toNanos();
+    private int referenceCount;
+    private boolean isLookupRunning;
+    private Submission.@Nullable Outcome outcome;
+
+    /** Empty until this node has heard from a leader. */
+    private OptionalLong absentPosition = context.leaderTracker().getExpiredKeyPosition();
+
+    private Watch(TransactionId id) {
+      this.id = id;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasOutcome(Duration timeout) {
+      return lookUpOutcome(timeout).thenApply(result -> result instanceof Submission.Outcome);
+    }
+
+    @Override
+    public void close() {
+      synchronized (KeyWatches.this) {
+        if (--referenceCount == 0) {
+          watchesById.remove(id);
+        }
+      }
+    }
+
+    /** Returns a position up to which the key has no record, unless it had already expired. */
+    long getAbsentPosition() {
+      synchronized (KeyWatches.this) {
+        if (absentPosition.isEmpty()) {
+          absentPosition = context.leaderTracker().getExpiredKeyPosition();
+        }
+        return absentPosition.orElse(0);
+      }
+    }
+
+    /** Returns the outcome or its absence. Fails with {@code TIMEOUT} if neither can be known. */
+    CompletableFuture<Submission.Result> lookUpOutcome(Duration timeout) {
+      synchronized (KeyWatches.this) {
+        if (outcome != null) {
+          return CompletableFuture.completedFuture(outcome);
+        }
+        isLookupRunning = true;
+      }
+      return context
+          .leader()
+          .callWith(
+              LeaderMethods.FIND_OUTCOME,
+              () -> new LeaderMethods.OutcomeQuery(id, getAbsentPosition()),
+              timeout)
+          .whenComplete((result, _) -> recordLookup(result))
+          .thenApply(result -> result instanceof Submission.Unknown ? getKeptOutcome() : result);
+    }
+
+    /** Returns the outcome that the leader no longer has, or throws that it is unknown. */
+    Submission.Outcome getKeptOutcome() {
+      synchronized (KeyWatches.this) {
+        if (outcome == null) {
+          throw SubmissionAttempts.createUnknownOutcomeException(
+              "its idempotency key may have been used, in a part of the log that is no longer"
+                  + " retained; this attempt applied nothing");
+        }
+        return outcome;
+      }
+    }
+
+    private void recordLookup(Submission.@Nullable Result result) {
+      synchronized (KeyWatches.this) {
+        isLookupRunning = false;
+        if (result instanceof Submission.Outcome found) {
+          outcome = found;
+        } else if (result instanceof Submission.Absent(long position)) {
+          absentPosition = OptionalLong.of(Math.max(getAbsentPosition(), position));
+        }
+      }
+    }
+
+    /** Returns whether a lookup is due. Their interval grows with the age of the request. */
+    private boolean tryScheduleLookup() {
+      long nowNanos = context.loop().getNanoTime();
+      if (isLookupRunning || (absentPosition.isPresent() && nowNanos - nextLookupNanos < 0)) {
+        return false;
+      }
+      nextLookupNanos =
+          nowNanos
+              + Math.clamp(
+                  nowNanos - startNanos,
+                  FIRST_LOOKUP_DELAY.toNanos(),
+                  MAX_LOOKUP_INTERVAL.toNanos());
+      return true;
+    }
+  }
+}
