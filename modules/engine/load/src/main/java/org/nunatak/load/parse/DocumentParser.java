@@ -48,10 +48,11 @@ record DocumentParser(RdfSource source, QuadBatcher batcher) {
   private GuardedInput guardInput(InputStream rawInput, LongConsumer growthListener)
       throws IOException {
     if (source.format() == RdfFormat.RDF_XML) {
-      byte[] prefix = rawInput.readNBytes(XmlEntityGuard.MAX_PROLOG_BYTES);
+      InputStream input = new XmlTranscoder(rawInput, source);
+      byte[] prefix = input.readNBytes(XmlEntityGuard.MAX_PROLOG_BYTES);
       int byteLimit = ParseLimits.MAX_STATEMENT_BYTES / XmlEntityGuard.checkProlog(prefix, source);
       return new GuardedInput(
-          new SequenceInputStream(new ByteArrayInputStream(prefix), rawInput),
+          new SequenceInputStream(new ByteArrayInputStream(prefix), input),
           source,
           growthListener,
           byteLimit + (32 << 10),

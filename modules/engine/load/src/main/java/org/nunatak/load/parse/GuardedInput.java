@@ -13,7 +13,7 @@ import org.nunatak.term.Words;
 
 /**
  * Protects a parser that buffers whole tokens and replaces invalid UTF-8 silently. It limits the
- * bytes that are read between two statements, and checks the encoding of formats other than XML.
+ * bytes that are read between two statements, and checks the encoding.
  */
 final class GuardedInput extends InputStream {
   private static final int BUFFER_BYTES = 16 << 10;
@@ -109,10 +109,7 @@ final class GuardedInput extends InputStream {
     scannedEnd = 0;
     while (copyPlainText(limit)) {
       byte value = buffer[scannedEnd];
-      int length =
-          value < 0 && source.format() != RdfFormat.RDF_XML
-              ? TextScanner.getSequenceLength(buffer, scannedEnd, end)
-              : 1;
+      int length = value < 0 ? TextScanner.getSequenceLength(buffer, scannedEnd, end) : 1;
       if (length == 0) {
         throw source.createSyntaxError(
             lineNumber, columnNumber, "expected UTF-8 text, found byte 0x%02X".formatted(value));

@@ -2,6 +2,8 @@ package org.nunatak.load.parse;
 
 import static java.util.Objects.requireNonNull;
 
+import com.ctc.wstx.sax.WstxSAXParser;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.CharBuffer;
@@ -17,13 +19,14 @@ import org.xml.sax.Attributes;
 import org.xml.sax.InputSource;
 import org.xml.sax.Locator;
 import org.xml.sax.SAXException;
+import org.xml.sax.SAXParseException;
 import org.xml.sax.XMLReader;
 import org.xml.sax.ext.DefaultHandler2;
 
 /**
- * The grammar of RDF 1.1 XML Syntax, section 7, on the events of the JDK's XML parser. An attribute
- * or text that no production uses is an error. See journal/strict-parsing.md for why this is not
- * Jena's parser.
+ * The grammar of RDF 1.1 XML Syntax, section 7, on the events of Woodstox's SAX parser. An
+ * attribute or text that no production uses is an error. See journal/strict-parsing.md for why this
+ * is not Jena's parser.
  */
 final class RdfXmlParser extends DefaultHandler2 {
   /** The productions for the content of an open element. */
@@ -65,14 +68,27 @@ final class RdfXmlParser extends DefaultHandler2 {
     frames.push(new Frame(new Scope(source.baseIri(), ""), this::startRoot));
   }
 
-  /** The document must have passed {@link XmlEntityGuard#checkProlog}. */
+  /**
+   * The document must come from {@link XmlTranscoder} and pass {@link XmlEntityGuard#checkProlog}.
+   */
   static void parseDocument(InputStream input, RdfSource source, StatementSink sink)
       throws IOException {
+    RdfXmlParser handler = new RdfXmlParser(source, sink);
+    XMLReader reader = new WstxSAXParser(XmlEntityGuard.createFactory(), /* nsPrefixes= */ false);
+    reader.setContentHandler(handler);
     try {
-      XMLReader reader = XmlEntityGuard.createReader(new RdfXmlParser(source, sink), 0, 0);
-      reader.parse(new InputSource(input));
-    } catch (SAXException error) {
-      throw XmlEntityGuard.translateError(error, source);
+      reader.setProperty("http://xml.org/sax/properties/lexical-handler", handler);
+      InputSource document = new InputSource(input);
+      document.setEncoding(XmlTranscoder.ENCODING);
+      reader.parse(document);
+    } catch (SAXParseException error) {
+      // Woodstox also wraps the exceptions of the handler.
+      Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+      Throwables.throwIfUnchecked(cause);
+      throw XmlEntityGuard.translateError(
+          cause, error.getLineNumber(), error.getColumnNumber(), source);
+    } catch (SAXException impossible) {
+      throw new IllegalStateException(impossible);
     }
   }
 

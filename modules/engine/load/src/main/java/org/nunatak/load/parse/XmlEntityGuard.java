@@ -1,114 +1,127 @@
 package org.nunatak.load.parse;
 
+import com.ctc.wstx.api.ReaderConfig;
+import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UnsupportedEncodingException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.xml.parsers.ParserConfigurationException;
-import javax.xml.parsers.SAXParserFactory;
-import org.jspecify.annotations.Nullable;
+import javax.xml.stream.Location;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import javax.xml.stream.events.EntityDeclaration;
 import org.nunatak.runtime.StoreException;
-import org.xml.sax.Attributes;
-import org.xml.sax.InputSource;
-import org.xml.sax.SAXException;
-import org.xml.sax.SAXParseException;
-import org.xml.sax.XMLReader;
-import org.xml.sax.ext.DefaultHandler2;
 
 /**
- * Checks the entity declarations of an XML document.
+ * Configures the XML parser, Woodstox, and checks the entity declarations of a document.
  *
- * <p>The JDK stops after 2,500 entity references, which ontologies that abbreviate namespaces with
- * entities exceed. Documents are parsed without that limit, and this class bounds the expansion of
- * each entity instead.
+ * <p>Ontologies that abbreviate namespaces with entities exceed any limit on the number of entity
+ * references. Documents are parsed without one, and this class bounds the expansion of each entity
+ * instead.
  */
-final class XmlEntityGuard extends DefaultHandler2 {
+final class XmlEntityGuard {
   /** The root element must start within this many bytes. */
   static final int MAX_PROLOG_BYTES = 1 << 20;
 
   private static final int MAX_EXPANDED_LENGTH = 4096;
   private static final int MAX_PROLOG_EXPANSION_COUNT = 10_000;
+  private static final int MAX_ATTRIBUTE_COUNT = 10_000;
 
-  /** Starts the message of each limit of the JDK's parser. */
-  private static final String JDK_LIMIT_PREFIX = "JAXP0001";
-
+  private static final Pattern LIMIT_MESSAGE =
+      Pattern.compile("Maximum .* limit \\(\\d+\\) exceeded");
+  private static final Pattern LOCATION_SUFFIX = Pattern.compile("(?s)\\R at \\[row,col.*");
   private static final Pattern REFERENCE = Pattern.compile("&([^;&#]+);");
 
   private final Map<String, String> values = new LinkedHashMap<>();
   private final RdfSource source;
-  private boolean hasReachedRoot;
+  private int expansionRatio = 1;
 
   private XmlEntityGuard(RdfSource source) {
     this.source = source;
   }
 
-  /** Returns a reader that opens no file or URL. A limit of 0 is no limit. */
-  static XMLReader createReader(
-      DefaultHandler2 handler, int expansionCountLimit, int expandedByteLimit) throws SAXException {
-    XMLReader reader;
-    try {
-      reader = SAXParserFactory.newDefaultNSInstance().newSAXParser().getXMLReader();
-    } catch (ParserConfigurationException impossible) {
-      throw new IllegalStateException(impossible);
-    }
-    reader.setFeature("http://apache.org/xml/features/nonvalidating/load-external-dtd", false);
-    reader.setFeature("http://xml.org/sax/features/external-general-entities", false);
-    reader.setFeature("http://xml.org/sax/features/external-parameter-entities", false);
-    reader.setProperty("jdk.xml.entityExpansionLimit", expansionCountLimit);
-    reader.setProperty("jdk.xml.totalEntitySizeLimit", expandedByteLimit);
-    reader.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
-    reader.setProperty("jdk.xml.entityReplacementLimit", 0);
-    reader.setProperty("jdk.xml.maxElementDepth", 0);
-    reader.setProperty("jdk.xml.elementAttributeLimit", 10_000);
-    reader.setProperty("http://xml.org/sax/properties/declaration-handler", handler);
-    reader.setProperty("http://xml.org/sax/properties/lexical-handler", handler);
-    reader.setContentHandler(handler);
-    reader.setErrorHandler(handler);
-    return reader;
+  /**
+   * Returns a factory whose readers open no file or URL. It serves one document, since it retains
+   * the names that it has read.
+   */
+  static WstxInputFactory createFactory() {
+    WstxInputFactory factory = new WstxInputFactory();
+    ReaderConfig config = factory.getConfig();
+    config.doSupportExternalEntities(false);
+    config.setDtdResolver((_, systemId, _, _) -> {
+      throw new XMLStreamException(
+          "the external DTD '%s' is not read; put its declarations in the document"
+              .formatted(systemId));
+    });
+    config.doParseLazily(false);
+    config.doInternNsURIs(false);
+    config.setMaxAttributesPerElement(MAX_ATTRIBUTE_COUNT);
+    // GuardedInput limits the size of a statement.
+    config.setMaxAttributeSize(Integer.MAX_VALUE);
+    config.setMaxEntityCount(Long.MAX_VALUE);
+    return factory;
   }
 
-  static StoreException translateError(SAXException error, RdfSource source) {
-    long line = error instanceof SAXParseException located ? located.getLineNumber() : 0;
-    long column = error instanceof SAXParseException located ? located.getColumnNumber() : 0;
-    String message = String.valueOf(error.getMessage());
-    return message.startsWith(JDK_LIMIT_PREFIX)
-        ? source.createLimitError(line, column, message)
-        : source.createSyntaxError(line, column, message);
+  /** Reports {@code error} at its own position or, if it has none, at the given one. */
+  static StoreException translateError(Throwable error, long line, long column, RdfSource source) {
+    Location location = error instanceof XMLStreamException located ? located.getLocation() : null;
+    long errorLine = location == null ? line : location.getLineNumber();
+    long errorColumn = location == null ? column : location.getColumnNumber();
+    String message = LOCATION_SUFFIX.matcher(String.valueOf(error.getMessage())).replaceFirst("");
+    return LIMIT_MESSAGE.matcher(message).matches()
+        ? source.createLimitError(errorLine, errorColumn, message)
+        : source.createSyntaxError(errorLine, errorColumn, message);
   }
 
   /** Returns the largest ratio of an entity's expansion to its reference, at least 1. */
-  static int checkProlog(byte[] prefix, RdfSource source) throws IOException {
+  static int checkProlog(byte[] prefix, RdfSource source) {
     XmlEntityGuard guard = new XmlEntityGuard(source);
-    guard.readDeclarations(prefix);
-    int ratio = 1;
-    for (String name : guard.values.keySet()) {
-      ratio = Math.max(ratio, guard.addExpandedLength(name, 0) / (name.length() + 2));
-    }
-    return ratio;
+    guard.readProlog(prefix);
+    return guard.expansionRatio;
   }
 
-  private void readDeclarations(byte[] prefix) throws IOException {
+  private void readProlog(byte[] prefix) {
+    WstxInputFactory factory = createFactory();
+    factory.getConfig().setMaxEntityCount(MAX_PROLOG_EXPANSION_COUNT);
+    // The prolog itself, and as much again from its entities.
+    factory.getConfig().setMaxCharacters(2L * MAX_PROLOG_BYTES);
     ByteArrayInputStream input = new ByteArrayInputStream(prefix);
     try {
-      createReader(this, MAX_PROLOG_EXPANSION_COUNT, MAX_PROLOG_BYTES)
-          .parse(new InputSource(input));
-    } catch (SAXException error) {
-      if (hasReachedRoot) {
-        return;
+      XMLStreamReader reader = factory.createXMLStreamReader(input, XmlTranscoder.ENCODING);
+      while (reader.next() != XMLStreamConstants.START_ELEMENT) {
+        if (reader.getEventType() == XMLStreamConstants.DTD
+            && reader.getProperty("javax.xml.stream.entities") instanceof List<?> entities) {
+          checkEntities(entities.stream().map(EntityDeclaration.class::cast).toList());
+        }
       }
+    } catch (XMLStreamException error) {
       throw prefix.length == MAX_PROLOG_BYTES && input.available() == 0
           ? source.createLimitError(
               0,
               0,
               "the XML before the root element exceeds the limit of %d bytes"
                   .formatted(MAX_PROLOG_BYTES))
-          : translateError(error, source);
-    } catch (UnsupportedEncodingException error) {
-      throw source.createSyntaxError(
-          1, 0, "the encoding '%s' is not supported".formatted(error.getMessage()));
+          : translateError(error, 0, 0, source);
+    }
+  }
+
+  private void checkEntities(List<EntityDeclaration> entities) {
+    for (EntityDeclaration entity : entities) {
+      if (entity.getSystemId() == null) {
+        values.put(entity.getName(), entity.getReplacementText());
+      } else if (entity.getNotationName() == null) {
+        throw source.createSyntaxError(
+            entity.getLocation().getLineNumber(),
+            entity.getLocation().getColumnNumber(),
+            "the external entity '%s' is not read; put its text in the document"
+                .formatted(entity.getName()));
+      }
+    }
+    for (String name : values.keySet()) {
+      expansionRatio = Math.max(expansionRatio, addExpandedLength(name, 0) / (name.length() + 2));
     }
   }
 
@@ -127,37 +140,5 @@ final class XmlEntityGuard extends DefaultHandler2 {
       totalLength = addExpandedLength(reference.group(1), totalLength);
     }
     return totalLength;
-  }
-
-  @Override
-  public void internalEntityDecl(String name, String value) {
-    values.putIfAbsent(name, value);
-  }
-
-  /**
-   * With an external subset, the parser drops each reference to an entity that is declared there.
-   */
-  @Override
-  public void startDTD(String name, String publicId, @Nullable String systemId)
-      throws SAXException {
-    if (systemId != null) {
-      throw new SAXException(
-          "the external DTD '%s' is not read; put its declarations in the document"
-              .formatted(systemId));
-    }
-  }
-
-  @Override
-  public void externalEntityDecl(String name, String publicId, String systemId)
-      throws SAXException {
-    throw new SAXException(
-        "the external entity '%s' is not read; put its text in the document".formatted(name));
-  }
-
-  @Override
-  public void startElement(String uri, String localName, String name, Attributes attributes)
-      throws SAXException {
-    hasReachedRoot = true;
-    throw new SAXException("the prolog has ended");
   }
 }

@@ -3,12 +3,26 @@ package org.nunatak.load.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
 import org.apache.jena.riot.Lang;
+import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.ParsedQuads;
+import org.nunatak.runtime.StoreException;
 
 class RdfXmlParserTest {
   private static final String BASE = "http://example.org/directory/file";
@@ -97,6 +111,138 @@ class RdfXmlParserTest {
     assertThatThrownBy(() -> ParsedQuads.parse(RdfFormat.RDF_XML, createDocument(content)))
         .hasMessageStartingWith("input, line 1, column ")
         .hasMessageContaining(message);
+  }
+
+  private static List<String> parseLiterals(String prolog, List<String> contents) {
+    String properties =
+        contents.stream().map("<u:p>%s</u:p>"::formatted).collect(Collectors.joining());
+    String document =
+        prolog + createDocument("<rdf:Description>" + properties + "</rdf:Description>");
+    return parseBytes(document.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0", "1.1"})
+  void keepsBracketsAndSupplementaryCharactersAtEveryBufferOffset(String version) {
+    Random random = new Random(1);
+    List<String> pieces = List.of("C", "]", "[C@H]", "[O-]", "𝛼", "é", "\n");
+    List<String> values =
+        Stream.generate(() ->
+                random
+                    .ints(random.nextInt(1, 30), 0, pieces.size())
+                    .mapToObj(pieces::get)
+                    .collect(Collectors.joining()))
+            .limit(20_000)
+            .toList();
+    String prolog = "<?xml version='%s'?>".formatted(version);
+    assertThat(parseLiterals(prolog, values)).isEqualTo(values);
+    assertThat(parseLiterals(prolog, values.stream().map("<![CDATA[%s]]>"::formatted).toList()))
+        .isEqualTo(values);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0", "1.1"})
+  void expandsEntitiesWithSupplementaryCharacters(String version) {
+    ParsedQuads.assertParsesAs(
+        RdfFormat.RDF_XML,
+        BASE,
+        "<?xml version='%s'?><!DOCTYPE r [<!ENTITY a '𝛼'><!ENTITY b '&a;&#x1D6FD;'>]>"
+                .formatted(version)
+            + createDocument("<u:C rdf:about='u:&b;'><u:p>TNF-&b;</u:p></u:C>"),
+        "<u:𝛼𝛽> a <u:C>; <u:p> 'TNF-𝛼𝛽' .");
+  }
+
+  private static List<String> parseBytes(byte[] document) {
+    return ParsedQuads.parse(RdfSource.of("input", RdfFormat.RDF_XML, null, null), document)
+        .stream()
+        .map(Quad::getObject)
+        .filter(Node::isLiteral)
+        .map(Node::getLiteralLexicalForm)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-8, E9",
+    "utf8, E9",
+    "US-ASCII, E9",
+    "windows-1252, 81",
+    "Shift_JIS, 85",
+    "EUC-JP, A4",
+    "GB2312, E9"
+  })
+  void refusesAByteThatTheEncodingDoesNotDefine(String encoding, String hexByte) {
+    String template =
+        "<?xml version='1.0' encoding='%s'?>".formatted(encoding)
+            + createDocument("<u:C/>\n".repeat(5000) + "<u:C><u:p>caf%c end</u:p></u:C>");
+    parseBytes(template.formatted('e').getBytes(StandardCharsets.ISO_8859_1));
+    byte[] document =
+        template.formatted(Integer.parseInt(hexByte, 16)).getBytes(StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> parseBytes(document))
+        .hasMessageStartingWith("input, line 5001, column 14: expected ")
+        .hasMessageEndingWith("found byte 0x" + hexByte);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "ISO-8859-1", "windows-1252", "IBM037"})
+  void readsOtherEncodings(String charsetName) {
+    String document =
+        "<?xml version='1.0' encoding='%s'?>".formatted(charsetName.replaceAll("x-|LE-BOM", ""))
+            + createDocument("<rdf:Description><u:p>café</u:p></rdf:Description>");
+    assertThat(parseBytes(document.getBytes(Charset.forName(charsetName)))).containsExactly("café");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.0, UTF-8", "1.0, UTF-16", "1.1, UTF-8", "1.1, UTF-16", "1.1, GB18030"})
+  void normalizesTheLineEndsOfEachVersion(String version, String encoding) {
+    String document =
+        "<?xml version='%s' encoding='%s'?>".formatted(version, encoding)
+            + createDocument(
+                "<rdf:Description><u:p>a\r\nb\u0085c\u2028d&#x85;</u:p></rdf:Description>");
+    assertThat(parseBytes(document.getBytes(Charset.forName(encoding))))
+        .containsExactly(version.equals("1.0") ? "a\nb\u0085c\u2028d\u0085" : "a\nb\nc\nd\u0085");
+  }
+
+  @Test
+  void namesAnUnknownEncoding() {
+    assertThatThrownBy(() -> parseLiterals("<?xml version='1.0' encoding='x-none'?>", List.of()))
+        .hasMessage("input, line 1: Unsupported encoding: x-none");
+  }
+
+  @Test
+  void acceptsALongAttributeAndAppliesDeclaredDefaults() {
+    String value = "x".repeat(600_000);
+    ParsedQuads.assertParsesAs(
+        RdfFormat.RDF_XML,
+        BASE,
+        "<!DOCTYPE r [<!ATTLIST u:C u:d CDATA 'default'>]>"
+            + createDocument("<u:C u:a='%s'/>".formatted(value)),
+        "[] a <u:C>; <u:a> '%s'; <u:d> 'default' .".formatted(value));
+  }
+
+  @Test
+  void limitsTheExpansionOfParameterEntities() {
+    String declarations =
+        IntStream.range(0, 30)
+            .mapToObj(level ->
+                "<!ENTITY %% e%d '&#37;e%d;&#37;e%d;'>".formatted(level, level + 1, level + 1))
+            .collect(Collectors.joining());
+    String prolog = "<!DOCTYPE r [" + declarations + "<!ENTITY % e30 ' '> %e0;]>";
+    assertThatThrownBy(() -> parseLiterals(prolog, List.of()))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            error -> assertThat(error.getCode()).isEqualTo(StoreException.Code.LIMIT_EXCEEDED));
+  }
+
+  @Test
+  void refusesExternalParameterEntitiesAndUndeclaredEntities(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("entities.dtd"), "<!ENTITY e 'text'>");
+    String prolog = "<!DOCTYPE r [<!ENTITY %% p SYSTEM '%s'> %%p;]>".formatted(file.toUri());
+    assertThatThrownBy(() -> parseLiterals(prolog, List.of("&e;")))
+        .hasMessageContaining("external entity");
+    assertThatThrownBy(() -> parseLiterals("<!DOCTYPE r [%p;]>", List.of("&e;")))
+        .isInstanceOf(StoreException.class);
   }
 
   @Test
