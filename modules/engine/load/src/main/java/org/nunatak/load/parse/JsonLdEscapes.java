@@ -1,6 +1,7 @@
 package org.nunatak.load.parse;
 
 import com.apicatalog.jsonld.json.JsonProvider;
+import com.google.common.base.CharMatcher;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonArrayBuilder;
 import jakarta.json.JsonObject;
@@ -8,6 +9,7 @@ import jakarta.json.JsonObjectBuilder;
 import jakarta.json.JsonString;
 import jakarta.json.JsonValue;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * Hides characters from the JSON-LD processor, which resolves references with {@link java.net.URI}:
@@ -24,14 +26,56 @@ final class JsonLdEscapes {
 
   private static final String REJECTED_ASCII = "%\"<>\\^`{|}[]";
 
+  // Letters are never hidden, so these markers of escapeBase stand for no character.
+  private static final char NO_AUTHORITY = ASCII_OFFSET + 'A';
+  private static final char NO_SEGMENT = ASCII_OFFSET + 'S';
+  private static final char FRAGMENT_BOUND = ASCII_OFFSET + 'F';
+
+  /** Precedes a rootless path. Several segments keep it rootless after a few {@code ../}. */
+  private static final String NO_ROOT = ("/" + NO_SEGMENT).repeat(8) + "/";
+
+  private static final CharMatcher MARKERS =
+      CharMatcher.anyOf(new String(new char[] {NO_AUTHORITY, NO_SEGMENT, FRAGMENT_BOUND}));
+  private static final CharMatcher DELIMITERS = CharMatcher.anyOf(":/?#");
+  private static final Pattern MARKED_COMPONENTS =
+      Pattern.compile("//%1$c(?:(?:/%2$c)++/)?+|/%2$c".formatted(NO_AUTHORITY, NO_SEGMENT));
+  private static final Pattern MARKED_FRAGMENT =
+      Pattern.compile("#%1$c([^%1$c]*+)%1$c".formatted(FRAGMENT_BOUND));
+  private static final Pattern AUTHORITY_WITHOUT_PATH =
+      Pattern.compile("^(?:[^:/?]++:)?+//[^/?]*+(?!/)");
+  private static final Pattern SCHEME_WITHOUT_AUTHORITY = Pattern.compile("^[^:/?]++:(?!//)");
+
   private JsonLdEscapes() {}
+
+  /**
+   * Escapes a base IRI. The processor departs from RFC 3986 if a base lacks an authority or a path,
+   * has a fragment, or ends with a colon. The result has markers in place of the missing
+   * components, and ends with a marked fragment; {@link #restoreText} removes both.
+   */
+  static String escapeBase(String baseIri) {
+    String escaped = escapeText(baseIri);
+    int fragmentIndex = escaped.contains("#") ? escaped.indexOf('#') : escaped.length();
+    String start = escaped.substring(0, fragmentIndex);
+    start = AUTHORITY_WITHOUT_PATH.matcher(start).replaceFirst("$0/" + NO_SEGMENT);
+    start =
+        SCHEME_WITHOUT_AUTHORITY
+            .matcher(start)
+            .replaceFirst(scheme ->
+                "$0//" + NO_AUTHORITY + (escaped.startsWith("/", scheme.end()) ? "" : NO_ROOT));
+    String fragment = escaped.substring(fragmentIndex).replace('#', (char) (ASCII_OFFSET + '#'));
+    return start + '#' + FRAGMENT_BOUND + fragment + FRAGMENT_BOUND;
+  }
 
   static String escapeText(String text) {
     StringBuilder escaped = null;
     int fragmentIndex = text.indexOf('#');
+    // The processor takes any text with a colon for absolute, also the reference a/b:c.
+    boolean hidesColons = startsWithPathSegment(text);
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
-      if (isHidden(character) || (character == '#' && index > fragmentIndex)) {
+      if (isHidden(character)
+          || (character == '#' && index > fragmentIndex)
+          || (character == ':' && hidesColons)) {
         escaped = escaped != null ? escaped : new StringBuilder().append(text, 0, index);
         if (character < 128) {
           escaped.append((char) (ASCII_OFFSET + character));
@@ -45,6 +89,11 @@ final class JsonLdEscapes {
     return escaped == null ? text : escaped.toString();
   }
 
+  private static boolean startsWithPathSegment(String text) {
+    int delimiterIndex = DELIMITERS.indexIn(text);
+    return delimiterIndex >= 0 && text.charAt(delimiterIndex) != ':';
+  }
+
   private static boolean isHidden(char character) {
     return Character.isISOControl(character)
         || Character.isSpaceChar(character)
@@ -53,6 +102,18 @@ final class JsonLdEscapes {
   }
 
   static String restoreText(String text) {
+    return restoreText(text, "");
+  }
+
+  /**
+   * Replaces the fragment of a base by {@code fragmentReplacement}, in which $1 is the original.
+   */
+  private static String restoreText(String escapedText, String fragmentReplacement) {
+    String text = escapedText;
+    if (MARKERS.matchesAnyOf(text)) {
+      text = MARKED_FRAGMENT.matcher(text).replaceFirst(fragmentReplacement);
+      text = MARKED_COMPONENTS.matcher(text).replaceFirst("");
+    }
     StringBuilder restored = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); ) {
       char character = text.charAt(index++);
@@ -71,7 +132,7 @@ final class JsonLdEscapes {
   static JsonValue restoreValue(JsonValue value) {
     return switch (value) {
       case JsonString string ->
-          JsonProvider.instance().createValue(restoreText(string.getString()));
+          JsonProvider.instance().createValue(restoreText(string.getString(), "$1"));
       case JsonArray array -> {
         JsonArrayBuilder restored = JsonProvider.instance().createArrayBuilder();
         array.forEach(item -> restored.add(restoreValue(item)));

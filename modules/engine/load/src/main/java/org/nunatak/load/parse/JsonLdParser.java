@@ -71,7 +71,7 @@ final class JsonLdParser {
 
   private JsonValue expandDocument(JsonStructure document) {
     URI base =
-        source.baseIri() == null ? null : URI.create(JsonLdEscapes.escapeText(source.baseIri()));
+        source.baseIri() == null ? null : URI.create(JsonLdEscapes.escapeBase(source.baseIri()));
     try {
       return Expansion.with(
               new ActiveContext(base, base, new PollingRuntime()), document, null, base)

@@ -125,8 +125,10 @@ final class JsonReader {
     JsonObjectBuilder object = JsonProvider.instance().createObjectBuilder();
     Map<String, JsonValue> values = new HashMap<>();
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-      parser.nextToken();
-      JsonValue value = readValue(depth + 1);
+      JsonValue value =
+          parser.nextToken() == JsonToken.VALUE_STRING && key.equals("@base")
+              ? JsonProvider.instance().createValue(JsonLdEscapes.escapeBase(parser.getText()))
+              : readValue(depth + 1);
       JsonValue previousValue = values.put(key, value);
       if (previousValue != null && !previousValue.equals(value)) {
         throw createError(

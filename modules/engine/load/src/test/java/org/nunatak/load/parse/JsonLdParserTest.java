@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,6 +57,8 @@ class JsonLdParserTest {
           {'@id': 'c%2Fd|e#f#g', 'u:p': 1} → <http://example.org/a%20b/c%2Fd|e#f#g> <u:p> 1 .
           {'@context': {'@base': 'u:/x/'}, '@id': 'c%2F[d]', 'u:p': 1} → <u:/x/c%2F[d]> <u:p> 1 .
           {'@id': '#a:b', 'u:p': 1, 'u:p': 1} → <http://example.org/a%20b/file#a:b> <u:p> 1 .
+          {'@context': {'@base': 'u://h/o#', '@vocab': ''}, '@id': '', 'p': 1} → <u://h/o> <u://h/op> 1 .
+          {'u:p': {'@type': '@json', '@value': {'@base': 'u://h#f'}}} → [] <u:p> '{"@base":"u://h#f"}'^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#JSON> .
           {'u:p': [0.30000000000000004, -1e21]} → [] <u:p> 3.0000000000000004E-1, -1.0E21 .
           {'u:p': [1e999999999, 1e-999999999]} → [] <u:p> 1.0E999999999, 1.0E-999999999 .
           """)
@@ -85,6 +89,70 @@ class JsonLdParserTest {
   void refusesWhatWouldBeLost(String document, String message) {
     assertThatThrownBy(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, toJson(document)))
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "http://h/onto#",
+        "http://h/a/b?q#f",
+        "http://h",
+        "http://h:80?q",
+        "http://h#",
+        "http://h/",
+        "http://h//a//",
+        "http://h/a:",
+        "file:///a/b",
+        "file:/a/b",
+        "urn:x:",
+        "urn:a/b/c/d",
+        "urn:a/b/c/d?q/r"
+      })
+  void resolvesReferencesAsTheOtherFormatsDo(String baseIri) {
+    List<String> references =
+        List.of(
+            "",
+            "#",
+            "#f",
+            "#a:b",
+            "?",
+            "?q",
+            "?q:",
+            "x",
+            "x/",
+            "a/b:c",
+            "a/b:",
+            "a/../x",
+            "a/..",
+            ".",
+            "./",
+            "..",
+            "../x",
+            "/",
+            "/x/./y",
+            "//g",
+            "//g:1/x",
+            "a//b",
+            "x?y/../z#f/../g");
+    List<String> actualIris = new ArrayList<>();
+    List<String> expectedIris = new ArrayList<>();
+    for (String reference : references) {
+      String expectedIri = IriSyntax.resolveReference(baseIri, reference);
+      String nestedIri = IriSyntax.resolveReference(expectedIri, "#n");
+      expectedIris.addAll(List.of(expectedIri, expectedIri, nestedIri));
+      actualIris.add(parseSubject(baseIri, "[]", reference));
+      actualIris.add(parseSubject(null, "{'@base': '%s'}".formatted(baseIri), reference));
+      actualIris.add(parseSubject(baseIri, "{'@base': '%s'}".formatted(reference), "#n"));
+    }
+    assertThat(actualIris).containsExactlyElementsOf(expectedIris);
+  }
+
+  private static String parseSubject(String baseIri, String context, String reference) {
+    String document = "{'@context': %s, '@id': '%s', 'u:p': 1}".formatted(context, reference);
+    return ParsedQuads.parse(RdfFormat.JSON_LD, baseIri, toJson(document))
+        .getFirst()
+        .getSubject()
+        .getURI();
   }
 
   /** A node map compares each value with all earlier ones, which would take over an hour. */
