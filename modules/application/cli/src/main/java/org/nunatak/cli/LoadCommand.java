@@ -2,10 +2,8 @@ package org.nunatak.cli;
 
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,14 +127,8 @@ final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     BulkLoad.Result result;
-    boolean hadRejectFile = Files.exists(rejectFile);
-    try (OutputStream rejects =
-        skipsInvalidLines ? new FileOutputStream(rejectFile.toFile(), /* append= */ true) : null) {
+    try (OutputStream rejects = skipsInvalidLines ? new RejectFile(rejectFile) : null) {
       result = runLoad(createOptions(rejects));
-    } finally {
-      if (skipsInvalidLines && !hadRejectFile && rejectFile.toFile().length() == 0) {
-        Files.deleteIfExists(rejectFile);
-      }
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     // One write keeps the lines of loaders that share a terminal apart.

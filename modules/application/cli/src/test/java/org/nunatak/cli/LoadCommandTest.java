@@ -34,6 +34,28 @@ class LoadCommandTest {
   }
 
   @Test
+  void concurrentLoadsShareARejectFile() throws Exception {
+    // A write of more than a pipe's capacity returns only once its loader is reading.
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m
+        seq 20000 | sed 's/.*/<urn:s> <urn:p> <urn:o&> ./' > valid.nt
+        mkfifo first.nt second.nt
+        bin/nunatak load --skip-invalid first.nt & first_pid=$!
+        exec 3> first.nt; cat valid.nt >&3
+        bin/nunatak load --skip-invalid second.nt 3>&- & second_pid=$!
+        exec 4> second.nt; cat valid.nt >&4
+        exec 3>&-; wait $first_pid
+        test ! -e rejected-lines.txt
+        echo oops >&4; exec 4>&-; wait $second_pid
+        """);
+
+    assertThat(program.getDirectory().resolve("rejected-lines.txt")).content().endsWith("oops\n");
+    assertThat(program.runFailing("bin/nunatak load --skip-invalid --reject-file a/b valid.nt"))
+        .contains("--reject-file is 'a/b', which cannot be written");
+  }
+
+  @Test
   void replacesOnlyGraphsForWhichTheInputIsComplete() throws Exception {
     String listObjects = "bin/nunatak export | cut -d ' ' -f 3 | sort | xargs";
     program.runSuccessfully(
