@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
@@ -44,6 +45,8 @@ public final class TestCluster implements AutoCloseable {
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
   private final Set<Integer> partitionedNodes = ConcurrentHashMap.newKeySet();
   private volatile BiConsumer<Integer, String> requestListener = (_, _) -> {};
+
+  private volatile BiFunction<String, byte[], byte[]> requestFilter = (_, body) -> body;
 
   public TestCluster(Path directory, int nodeCount) {
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount);
@@ -80,6 +83,11 @@ public final class TestCluster implements AutoCloseable {
   /** Calls {@code listener} with the node index and method name after each handled request. */
   public void setRequestListener(BiConsumer<Integer, String> listener) {
     requestListener = listener;
+  }
+
+  /** Lets {@code filter} replace the body of each request, given its method name. */
+  public void setRequestFilter(BiFunction<String, byte[], byte[]> filter) {
+    requestFilter = filter;
   }
 
   public void stopNode(int index) {
@@ -163,10 +171,7 @@ public final class TestCluster implements AutoCloseable {
                       List.of(),
                       !partitionedNodes.contains(index)));
         }
-        ByteArrayOutputStream request = new ByteArrayOutputStream();
-        body.writeBody(request);
-        byte[] response =
-            handleInterruptibly(methodName, new ByteArrayInputStream(request.toByteArray()));
+        byte[] response = handleInterruptibly(methodName, body);
         requestListener.accept(index, methodName);
         checkRunning();
         return response;
@@ -175,9 +180,16 @@ public final class TestCluster implements AutoCloseable {
       }
     }
 
-    private byte[] handleInterruptibly(String methodName, InputStream body) throws IOException {
+    /** Like the HTTP client, it abandons the thread that writes the body on an interrupt. */
+    private byte[] handleInterruptibly(String methodName, BodyWriter body) throws IOException {
       FutureTask<byte[]> task =
-          new FutureTask<>(() -> services.get(index).handleRequest(methodName, body, "loader"));
+          new FutureTask<>(() -> {
+            ByteArrayOutputStream request = new ByteArrayOutputStream();
+            body.writeBody(request);
+            InputStream input =
+                new ByteArrayInputStream(requestFilter.apply(methodName, request.toByteArray()));
+            return services.get(index).handleRequest(methodName, input, "loader");
+          });
       Thread.startVirtualThread(task);
       try {
         return task.get();

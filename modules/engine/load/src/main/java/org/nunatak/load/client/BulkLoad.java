@@ -205,6 +205,7 @@ public final class BulkLoad implements AutoCloseable {
       long stagedLoadId = loadId;
       runOnSessions(session -> session.stage(stagedLoadId));
       if (isComplete()) {
+        senders.forEach(DocumentSender::checkCoverage);
         return collectStagedData();
       }
     }
@@ -327,7 +328,8 @@ public final class BulkLoad implements AutoCloseable {
               () -> sendDocuments(incompleteSenders, graphs),
               task -> Thread.ofPlatform().name("load-read").daemon().start(task)));
     }
-    Futures.await(Futures.collect(readers));
+    // A reader that waits for an idle pipe must not delay the failure of the load.
+    Futures.await(CompletableFuture.anyOf(Futures.collect(readers), sessions.getCancellation()));
     sessions.awaitParts();
     for (DocumentSender sender : senders) {
       StoreException failure = sender.getFailure();

@@ -1,10 +1,12 @@
 package org.nunatak.load.client;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.DocumentPart;
@@ -12,9 +14,13 @@ import org.nunatak.load.parse.DocumentSplitter;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
+import org.nunatak.load.protocol.TextDigest;
 import org.nunatak.runtime.StoreException;
 
-/** Sends the parts of one document and remembers which session has each. */
+/**
+ * Sends the parts of one document and remembers which session has each. Only the thread that calls
+ * {@link #sendMissingParts} reads the document.
+ */
 final class DocumentSender {
   private static final int COPY_BUFFER_BYTES = 64 << 10;
 
@@ -23,7 +29,7 @@ final class DocumentSender {
   private final SessionPool sessions;
   private final SendTotals totals;
   private final List<RemoteSession> partSessions = new ArrayList<>();
-  private final BitSet countedParts = new BitSet();
+  private final InputCoverage coverage;
   private boolean wasReadToEnd;
   private long failedPartIndex = Long.MAX_VALUE;
   private @Nullable StoreException failure;
@@ -34,6 +40,7 @@ final class DocumentSender {
     this.options = options;
     this.sessions = sessions;
     this.totals = totals;
+    coverage = new InputCoverage(document.getName());
   }
 
   /** Returns whether, once no part is in flight, every part is in a session that is not lost. */
@@ -46,12 +53,35 @@ final class DocumentSender {
     return failure;
   }
 
+  /** Throws unless the staged sessions have parsed exactly the document. */
+  void checkCoverage() {
+    coverage.checkParsedParts();
+    for (int partIndex = 0; partIndex < partSessions.size(); partIndex++) {
+      if (partSessions.get(partIndex).getStagedData() == null) {
+        throw coverage.createCoverageError("part %d is not staged".formatted(partIndex));
+      }
+    }
+  }
+
   /** Starts a request for each part that no session has. Errors go to {@link #getFailure}. */
   void sendMissingParts(InputGraphs graphs) throws InterruptedException {
-    try (InputStream input = document.openStream()) {
-      sendParts(
-          DocumentSplitter.create(input, document.getSource(), options.partByteCount()), graphs);
-      wasReadToEnd = true;
+    try (CountingInputStream input = new CountingInputStream(document.openStream())) {
+      DocumentSplitter splitter =
+          DocumentSplitter.create(input, document.getSource(), options.partByteCount());
+      for (int partIndex = 0; !totals.hasFailed(); partIndex++) {
+        DocumentPart part = splitter.readPart(totals.pollBuffer());
+        if (part == null) {
+          ByteStreams.exhaust(input);
+          document.checkFullyRead();
+          coverage.finishPass(partIndex, input.getCount() + splitter.getAddedByteCount());
+          wasReadToEnd = true;
+          return;
+        }
+        TextDigest digest = sendPartIfMissing(partIndex, part, graphs);
+        if (!totals.hasFailed()) {
+          coverage.recordReadPart(partIndex, digest);
+        }
+      }
     } catch (IOException error) {
       recordFailure(Integer.MAX_VALUE, document.createReadError(error));
     } catch (RuntimeException error) {
@@ -59,50 +89,61 @@ final class DocumentSender {
     }
   }
 
-  private void sendParts(DocumentSplitter splitter, InputGraphs graphs)
-      throws IOException, InterruptedException {
-    for (int partIndex = 0; !totals.hasFailed(); partIndex++) {
-      DocumentPart part = splitter.readPart(totals.pollBuffer());
-      if (part == null) {
-        return;
+  /** Reads the whole part, also if no request needs it, and returns its digest. */
+  private TextDigest sendPartIfMissing(int partIndex, DocumentPart part, InputGraphs graphs)
+      throws InterruptedException {
+    TextDigest.Builder digest = new TextDigest.Builder();
+    digest.data(part.data(), 0, part.length());
+    ChunkPipe pipe = new ChunkPipe();
+    Thread request = null;
+    if (partIndex < partSessions.size() && !partSessions.get(partIndex).isLost()) {
+      totals.offerBuffer(part.data());
+      pipe.close();
+    } else {
+      request = startPart(partIndex, part, pipe, graphs);
+    }
+    if (part.continuation() != null) {
+      try {
+        copyContinuation(digest.observeInput(part.continuation()), pipe);
+      } catch (IOException error) {
+        StoreException readError = document.createReadError(error);
+        pipe.abort(readError);
+        throw readError;
+      } catch (RuntimeException | Error | InterruptedException error) {
+        pipe.abort(StoreException.from(error));
+        throw error;
       }
-      if (partIndex < partSessions.size() && !partSessions.get(partIndex).isLost()) {
-        totals.offerBuffer(part.data());
-      } else {
-        Thread request = startPart(part, graphs);
-        if (part.continuation() != null) {
-          request.join();
+      if (request != null) {
+        request.join();
+      }
+    }
+    return digest.build();
+  }
+
+  private void copyContinuation(InputStream input, ChunkPipe pipe)
+      throws IOException, InterruptedException {
+    byte[] buffer = new byte[COPY_BUFFER_BYTES];
+    for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+      if (!pipe.putChunk(Arrays.copyOf(buffer, count))) {
+        sessions.checkUsable();
+        if (totals.hasFailed()) {
+          return;
         }
       }
     }
+    pipe.putEnd();
   }
 
-  private void writePart(DocumentPart part, OutputStream output) throws IOException {
+  private static void writePart(DocumentPart part, ChunkPipe pipe, OutputStream output)
+      throws IOException {
     output.write(part.data(), 0, part.length());
     if (part.continuation() != null) {
-      copyDocument(part.continuation(), output);
+      pipe.writeChunks(output);
     }
   }
 
-  /** Distinguishes a failure of the input from one of the connection. */
-  private void copyDocument(InputStream input, OutputStream output) throws IOException {
-    byte[] buffer = new byte[COPY_BUFFER_BYTES];
-    while (true) {
-      int count;
-      try {
-        count = input.read(buffer);
-      } catch (IOException error) {
-        throw document.createReadError(error);
-      }
-      if (count < 0) {
-        return;
-      }
-      output.write(buffer, 0, count);
-    }
-  }
-
-  private Thread startPart(DocumentPart part, InputGraphs graphs) throws InterruptedException {
-    int partIndex = part.source().partIndex();
+  private Thread startPart(int partIndex, DocumentPart part, ChunkPipe pipe, InputGraphs graphs)
+      throws InterruptedException {
     int weight = Math.max(1, part.length() / options.partByteCount());
     RemoteSession session = sessions.acquireSession(weight);
     if (partIndex == partSessions.size()) {
@@ -115,24 +156,22 @@ final class DocumentSender {
     return Thread.startVirtualThread(() -> {
       try {
         PartResult result =
-            session.call(LoadMethods.SEND_PART, request, output -> writePart(part, output));
-        if (result != null && markCounted(partIndex)) {
-          totals.addResult(result);
-          graphs.addGraphs(result.graphIds());
+            session.call(LoadMethods.SEND_PART, request, output -> writePart(part, pipe, output));
+        if (result != null) {
+          // Without a response, an abandoned thread may still be sending the buffer.
+          totals.offerBuffer(part.data());
+          if (coverage.recordParsedPart(partIndex, result.parsedText())) {
+            totals.addResult(result);
+            graphs.addGraphs(result.graphIds());
+          }
         }
       } catch (RuntimeException | Error error) {
         recordFailure(partIndex, StoreException.from(error));
       } finally {
-        totals.offerBuffer(part.data());
+        pipe.close();
         sessions.releaseSession(session, weight);
       }
     });
-  }
-
-  private synchronized boolean markCounted(int partIndex) {
-    boolean wasCounted = countedParts.get(partIndex);
-    countedParts.set(partIndex);
-    return !wasCounted;
   }
 
   private synchronized void recordFailure(int partIndex, StoreException error) {

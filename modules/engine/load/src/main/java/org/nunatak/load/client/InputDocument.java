@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.Decompression;
 import org.nunatak.load.parse.ForeignFormats;
@@ -55,6 +56,10 @@ final class InputDocument implements AutoCloseable {
         name, options, null, null, new InputSpool(input, options.spoolDirectory()));
   }
 
+  String getName() {
+    return name;
+  }
+
   /** Returns the size before decompression, or -1 for a pipe. */
   long getByteCount() {
     return attributes == null ? -1 : attributes.size();
@@ -95,8 +100,17 @@ final class InputDocument implements AutoCloseable {
     }
   }
 
-  StoreException createReadError(IOException failure) {
+  /** Throws unless the stream, which has ended, had the size that its file had at the start. */
+  void checkFullyRead() throws IOException {
+    // Some file systems give the size 0 to files whose contents they generate.
+    if (getByteCount() > 0 && readByteCount.get() != getByteCount()) {
+      throw new IOException(
+          "the file changed during the load: read %d bytes, expected %d"
+              .formatted(readByteCount.get(), getByteCount()));
+    }
+  }
 
+  StoreException createReadError(IOException failure) {
     return new StoreException(
         StoreException.Code.INVALID_INPUT,
         "cannot read %s: %s".formatted(name, Throwables.getRootCause(failure).getMessage()));
@@ -126,16 +140,19 @@ final class InputDocument implements AutoCloseable {
     }
   }
 
-  private final class CountingStream extends FilterInputStream {
+  private final class CountingStream extends ProxyInputStream {
     CountingStream(InputStream input) {
       super(input);
     }
 
     @Override
-    public int read(byte[] bytes, int offset, int length) throws IOException {
-      int count = in.read(bytes, offset, length);
+    protected void afterRead(int count) {
       readByteCount.addAndGet(Math.max(0, count));
-      return count;
+    }
+
+    @Override
+    public long skip(long count) throws IOException {
+      return IOUtils.skip(this, count);
     }
   }
 }

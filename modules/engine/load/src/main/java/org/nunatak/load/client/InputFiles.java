@@ -2,6 +2,7 @@ package org.nunatak.load.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -62,7 +63,7 @@ final class InputFiles {
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       filesByKnownExtension =
           paths
-              .filter(path -> Files.isRegularFile(path) && !isHidden(directory.relativize(path)))
+              .filter(path -> !Files.isDirectory(path) && !isHidden(directory.relativize(path)))
               .sorted()
               .collect(
                   Collectors.partitioningBy(
@@ -72,6 +73,23 @@ final class InputFiles {
     }
     List<Path> files = requireNonNull(filesByKnownExtension.get(true));
     List<Path> skippedFiles = requireNonNull(filesByKnownExtension.get(false));
+    // A link without a target may stand for a directory, so its name does not matter.
+    for (Path path : Iterables.concat(files, skippedFiles)) {
+      if (!Files.exists(path)) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "cannot read %s: it is a symbolic link whose target is missing or inaccessible"
+                .formatted(path));
+      }
+    }
+    for (Path file : files) {
+      if (!Files.isRegularFile(file)) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "%s is not a regular file; give a named pipe as an argument of its own"
+                .formatted(file));
+      }
+    }
     if (files.isEmpty()) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.runtime.Empty;
@@ -52,7 +52,7 @@ final class SessionPool implements AutoCloseable {
   private final Consumer<RemoteSession> sessionStager;
   private int stagingSessionCount;
   private String lastFailure = "";
-  private @Nullable StoreException cancellation;
+  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
   /**
    * Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. {@code
@@ -141,8 +141,8 @@ final class SessionPool implements AutoCloseable {
   }
 
   synchronized void checkUsable() {
-    if (cancellation != null) {
-      throw cancellation;
+    if (cancellation.isDone()) {
+      throw StoreException.from(cancellation.exceptionNow());
     }
     if (losses.hasStalled()) {
       throw new StoreException(
@@ -150,6 +150,11 @@ final class SessionPool implements AutoCloseable {
           "giving up after %d node failures without progress; the last: %s"
               .formatted(SessionLosses.MAX_CONSECUTIVE_LOSS_COUNT, lastFailure));
     }
+  }
+
+  /** Returns a future that fails with the cause of the first {@link #cancel}. */
+  CompletableFuture<Void> getCancellation() {
+    return cancellation;
   }
 
   private int getPartCount(RemoteSession session) {
@@ -245,7 +250,7 @@ final class SessionPool implements AutoCloseable {
 
   private synchronized boolean addSession(RemoteSession session) {
     partCounts.put(session, 0);
-    return cancellation == null;
+    return !cancellation.isDone();
   }
 
   private synchronized void recordFailure(LoadConnection node, StoreException failure) {
@@ -255,7 +260,7 @@ final class SessionPool implements AutoCloseable {
 
   private synchronized void recordLoss(RemoteSession session, StoreException cause) {
     recordFailure(session.getConnection(), cause);
-    if (session.isLost() && cancellation == null) {
+    if (session.isLost() && !cancellation.isDone()) {
       losses.recordLoss(session);
       warningListener.accept("sending the parts of a failed node again; " + lastFailure);
     }
@@ -266,9 +271,7 @@ final class SessionPool implements AutoCloseable {
   void cancel(StoreException cause) {
     List<RemoteSession> sessions;
     synchronized (this) {
-      if (cancellation == null) {
-        cancellation = cause;
-      }
+      cancellation.completeExceptionally(cause);
       sessions = List.copyOf(partCounts.keySet());
       notifyAll();
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.CompressorException;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -20,6 +21,11 @@ import org.nunatak.runtime.StoreException;
  * damaged stream, or anything else after the last one, is an {@code INVALID_INPUT} error.
  */
 public final class Decompression {
+  static final Pattern EXTENSION = Pattern.compile("(?i)\\.(gz|bz2|zst|xz)$");
+
+  /** The length of the longest signature, that of xz. */
+  private static final int SIGNATURE_BYTES = 6;
+
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int PEEK_BYTES = 8 << 10;
   private static final Set<String> COMPRESSIONS =
@@ -35,7 +41,14 @@ public final class Decompression {
   public static BufferedInputStream decompress(InputStream rawInput, String name)
       throws IOException {
     BufferedInputStream input = new BufferedInputStream(rawInput, BUFFER_BYTES);
-    String compression = detectCompression(peekBytes(input));
+    byte[] start = peekBytes(input);
+    if (start.length < SIGNATURE_BYTES && EXTENSION.matcher(name).find()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "%s is not a valid compressed file: it is truncated to %d bytes"
+              .formatted(name, start.length));
+    }
+    String compression = detectCompression(start);
     return compression == null
         ? input
         : new BufferedInputStream(new DecodedStream(input, compression, name), BUFFER_BYTES);

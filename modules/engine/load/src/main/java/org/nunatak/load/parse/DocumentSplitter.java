@@ -35,4 +35,9 @@ public interface DocumentSplitter {
    * @param spareBuffer the data of an earlier part, which may be overwritten
    */
   @Nullable DocumentPart readPart(byte @Nullable [] spareBuffer) throws IOException;
+
+  /** Returns how many bytes of the parts so far are not in the document, such as directives. */
+  default long getAddedByteCount() {
+    return 0;
+  }
 }

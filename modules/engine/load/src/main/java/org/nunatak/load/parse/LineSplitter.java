@@ -35,7 +35,7 @@ final class LineSplitter implements DocumentSplitter {
   public @Nullable DocumentPart readPart(byte @Nullable [] spareBuffer) throws IOException {
     int length = remainder.length;
     byte[] data =
-        spareBuffer != null && spareBuffer.length >= length + PADDING
+        spareBuffer != null && spareBuffer.length >= length + INITIAL_BYTE_COUNT
             ? spareBuffer
             : new byte[length + INITIAL_BYTE_COUNT];
     System.arraycopy(remainder, 0, data, 0, length);

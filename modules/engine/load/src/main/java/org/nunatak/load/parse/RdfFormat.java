@@ -43,7 +43,7 @@ public enum RdfFormat {
 
   /** Uses the extension before any extension of a compression format. */
   public static @Nullable RdfFormat findByFileName(String fileName) {
-    String stem = fileName.replaceFirst("(?i)\\.(gz|bz2|zst|xz)$", "");
+    String stem = Decompression.EXTENSION.matcher(fileName).replaceFirst("");
     int dotIndex = stem.lastIndexOf('.');
     return dotIndex < 0 ? null : findByName(stem.substring(dotIndex + 1));
   }

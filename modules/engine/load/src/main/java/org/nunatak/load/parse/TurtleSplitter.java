@@ -27,6 +27,7 @@ final class TurtleSplitter implements DocumentSplitter {
   private int offset;
   private int end;
   private int partCount;
+  private long addedByteCount;
   private boolean isAtEnd;
   private InputStream currentBody = InputStream.nullInputStream();
 
@@ -46,6 +47,7 @@ final class TurtleSplitter implements DocumentSplitter {
     RdfSource partSource =
         source.forPart(
             partCount++, scanner.getLineNumber() - CharMatcher.is('\n').countIn(prologue));
+    addedByteCount += prologue.length();
     currentBody = new PartBody();
     InputStream text =
         new SequenceInputStream(
@@ -53,6 +55,11 @@ final class TurtleSplitter implements DocumentSplitter {
     int limit = targetLength + MAX_EXCESS_BYTES;
     byte[] data = text.readNBytes(limit);
     return new DocumentPart(partSource, data, data.length, data.length < limit ? null : text);
+  }
+
+  @Override
+  public long getAddedByteCount() {
+    return addedByteCount;
   }
 
   private boolean fillBuffer() throws IOException {
@@ -90,7 +97,9 @@ final class TurtleSplitter implements DocumentSplitter {
       int minBoundary = offset + Math.clamp(targetLength - byteCount, 0, BUFFER_BYTES + 1);
       int boundary = scanner.findBoundary(buffer, offset, scanEnd, minBoundary);
       if (boundary >= 0) {
-        epilogue = new ByteArrayInputStream(scanner.isInGraph() ? new byte[] {'}'} : new byte[0]);
+        byte[] closingBrace = scanner.isInGraph() ? new byte[] {'}'} : new byte[0];
+        addedByteCount += closingBrace.length;
+        epilogue = new ByteArrayInputStream(closingBrace);
       }
       int count = (boundary >= 0 ? boundary : scanEnd) - offset;
       System.arraycopy(buffer, offset, target, targetOffset, count);

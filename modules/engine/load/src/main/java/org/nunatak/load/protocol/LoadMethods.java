@@ -91,11 +91,13 @@ public final class LoadMethods {
   /**
    * The outcome of parsing a part.
    *
+   * @param parsedText describes the bytes that the parser has read
    * @param graphIds the graphs in which it has statements
    * @param invalidLines each skipped line after a comment with its error
    * @param warning describes other input that was ignored
    */
   public record PartResult(
+      TextDigest parsedText,
       long quadCount,
       long[] graphIds,
       long invalidLineCount,

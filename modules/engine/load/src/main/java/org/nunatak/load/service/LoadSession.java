@@ -16,6 +16,7 @@ import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.TextDigest;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
@@ -72,9 +73,10 @@ final class LoadSession implements AutoCloseable {
           invalidLines.write(data, start, end - start);
           invalidLines.write('\n');
         };
+    TextDigest.Builder digest = new TextDigest.Builder();
     String warning =
         encoder.encodePart(
-            input,
+            digest.observeInput(input),
             part.source(),
             part.skipsInvalidLines() ? skipLine : null,
             quads -> {
@@ -85,6 +87,7 @@ final class LoadSession implements AutoCloseable {
               quadCount.add(count);
             });
     return new PartResult(
+        digest.build(),
         partQuadCount.sum(),
         graphIds.toLongArray(),
         invalidLineCount.sum(),

@@ -16,6 +16,13 @@ class DecompressionTest {
   private static final String TEXT = "<u:s> <u:p> <u:o> .\n".repeat(50);
 
   @ParameterizedTest
+  @ValueSource(strings = {"a.nt.gz", "a.nt.bz2", "a.ttl.zst", "a.NQ.XZ"})
+  void refusesAnEmptyFileWithTheExtensionOfACompression(String name) {
+    assertThatThrownBy(() -> Decompression.decompress(new ByteArrayInputStream(new byte[0]), name))
+        .hasMessageContainingAll(name, "truncated to 0 bytes");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"gz", "bzip2", "zstd", "xz"})
   void detectsEveryTruncationOfTheSecondStreamAndDamageToItsStart(String compression)
       throws IOException {

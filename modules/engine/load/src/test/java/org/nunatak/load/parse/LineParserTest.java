@@ -6,6 +6,7 @@ import static org.nunatak.load.ParsedQuads.parse;
 
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.apache.jena.riot.system.StreamRDFBase;
 import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.load.ParsedQuads;
@@ -102,6 +104,18 @@ class LineParserTest {
     assertThatThrownBy(() -> ParsedQuads.parseParts(SOURCE, invalid, targetLength))
         .hasMessageStartingWith(
             "input, line %d,", new String(invalid, StandardCharsets.UTF_8).lines().count());
+  }
+
+  @Test
+  @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void acceptsASpareBufferOfAnyLength() throws IOException {
+    byte[] document = "<u:s> <u:p> <u:o> .\n".getBytes(StandardCharsets.UTF_8);
+    for (int length = 0; length < 64; length++) {
+      DocumentPart part =
+          DocumentSplitter.create(new ByteArrayInputStream(document), SOURCE, 1024)
+              .readPart(new byte[length]);
+      assertThat(part.openStream()).hasBinaryContent(document);
+    }
   }
 
   @Test

@@ -1,0 +1,149 @@
+package org.nunatak.load.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.load.TestCluster;
+import org.nunatak.load.parse.RdfFormat;
+
+/** A load stores all of its input or fails, whatever happens to the input. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class InputFaultTest {
+  private static final String GRAPH = "urn:graph";
+  private static final int STATEMENT_COUNT = 50_000;
+  private static final String LINE = "<urn:s> <urn:p> \"%020d\" .\n";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private final CountDownLatch sessionLoss = new CountDownLatch(1);
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new TestCluster(directory, 3);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private static String formatLines(String template, int count) {
+    return IntStream.range(0, count).mapToObj(template::formatted).collect(Collectors.joining());
+  }
+
+  private BulkLoad.Result runLoad(RdfFormat format, InputStream standardInput, String argument)
+      throws IOException, InterruptedException {
+    LoadOptions options =
+        new LoadOptions(
+            format, GRAPH, null, List.of(), false, false, null, null, directory, 32 << 10);
+    try (BulkLoad load =
+        new BulkLoad(
+            cluster.connect(0),
+            List.of(argument),
+            standardInput,
+            options,
+            _ -> sessionLoss.countDown())) {
+      return load.run();
+    }
+  }
+
+  /** Has no position at which it can be cut, so it is streamed to one node. */
+  private static String createStreamedDocument(RdfFormat format) {
+    return switch (format) {
+      case RDF_XML ->
+          "<r:Description xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns:u='urn:' r:about='urn:s'>\n%s</r:Description>"
+              .formatted(formatLines("<u:p>%020d</u:p>\n", STATEMENT_COUNT));
+      case JSON_LD ->
+          "{\"@id\": \"urn:s\", \"urn:p\": [\n%snull]}"
+              .formatted(formatLines("\"%020d\",\n", STATEMENT_COUNT));
+      default -> formatLines(LINE.replace('\n', ' '), STATEMENT_COUNT) + "\n";
+    };
+  }
+
+  /** A pipe that is idle before its last lines, until the loader has lost the node of the part. */
+  private final class StallingPipe extends InputStream {
+    private final ByteArrayInputStream start;
+    private final ByteArrayInputStream remainder;
+    private final AtomicBoolean hasStalled = new AtomicBoolean();
+
+    StallingPipe(String text) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      int stallOffset = bytes.length - 1000;
+      start = new ByteArrayInputStream(bytes, 0, stallOffset);
+      remainder = new ByteArrayInputStream(bytes, stallOffset, bytes.length);
+    }
+
+    @Override
+    public int read() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) {
+      if (start.available() > 0) {
+        return start.read(bytes, offset, length);
+      }
+      int count = remainder.read(bytes, offset, Math.min(length, 100));
+      if (!hasStalled.getAndSet(true)) {
+        cluster.stopNode(0);
+        Uninterruptibles.awaitUninterruptibly(sessionLoss);
+        // A second thread that reads the input would overtake this one now.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+      }
+      return count;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RDF_XML", "JSON_LD", "TRIG"})
+  void storesAllOfAPipeWhoseNodeDiesDuringARead(RdfFormat format) throws Exception {
+    runLoad(format, new StallingPipe(createStreamedDocument(format)), "-");
+    assertThat(cluster.readGraph(1, GRAPH).stream().sorted().map(line -> line + " .\n").toList())
+        .isEqualTo(IntStream.range(0, STATEMENT_COUNT).mapToObj(LINE::formatted).toList());
+  }
+
+  @Test
+  void failsIfANodeHasParsedLessThanAPart() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.nt"), formatLines(LINE, 10));
+    cluster.setRequestFilter((methodName, body) ->
+        methodName.equals("part")
+            ? Arrays.copyOf(body, body.length - LINE.formatted(0).length())
+            : body);
+    assertThatThrownBy(() -> runLoad(null, InputStream.nullInputStream(), file.toString()))
+        .hasMessageContainingAll("does not cover " + file, "part 0 was parsed as");
+    assertThat(cluster.readGraph(0, GRAPH)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b.nt", "subdirectory"})
+  void failsForALinkWithoutATarget(String linkName) throws IOException {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    Files.writeString(input.resolve("a.nt"), formatLines(LINE, 10));
+    Files.createSymbolicLink(input.resolve(".hidden.nt"), directory.resolve("absent"));
+    Path link = Files.createSymbolicLink(input.resolve(linkName), directory.resolve("absent"));
+    assertThatThrownBy(() -> runLoad(null, InputStream.nullInputStream(), input.toString()))
+        .hasMessageContainingAll("cannot read " + link, "target is missing");
+  }
+}
