@@ -1,7 +1,6 @@
 package org.nunatak.server;
 
 import com.google.common.io.CountingOutputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -34,8 +33,7 @@ record AdminRoutes(
     UndoService undoService,
     GraphExporter graphExporter,
     SnapshotTimeResolver timeResolver,
-    RunningRequests runningRequests,
-    int bodyByteLimit) {
+    RunningRequests runningRequests) {
   private static final List<String> SNAPSHOT_PARAMETERS = List.of("after", "to", "snapshot");
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
@@ -47,6 +45,9 @@ record AdminRoutes(
 
   /** One read of versions, the terms of a batch, and the smallest buffer of changes. */
   private static final int CHANGE_READ_BYTES = 3 << 20;
+
+  /** A segment hash takes about 20 compressed bytes, and is held as a string of two manifests. */
+  private static final int HELD_BYTES_PER_BASE_BYTE = 12;
 
   @FunctionalInterface
   private interface Operation {
@@ -79,7 +80,7 @@ record AdminRoutes(
         "POST",
         "/restore",
         Role.ADMIN,
-        createHandler("restore", BULK_OPERATION_BYTES, (exchange, _) -> restoreBackup(exchange)),
+        createHandler("restore", BULK_OPERATION_BYTES, this::restoreBackup),
         "graph",
         "default");
     routes.add(
@@ -159,7 +160,7 @@ record AdminRoutes(
 
   private void sendBackup(HttpExchange exchange) throws IOException {
     BackupManifest base =
-        service.readBase(new ByteArrayInputStream(exchange.readBytes(bodyByteLimit)));
+        service.readBase(exchange.openRequestBody(HELD_BYTES_PER_BASE_BYTE, Long.MAX_VALUE));
     try (Snapshot snapshot = openSnapshot(exchange)) {
       Attribution attribution =
           new Attribution(System.currentTimeMillis(), exchange.getPrincipal().name());
@@ -184,13 +185,13 @@ record AdminRoutes(
     exchange.setStatus(204);
   }
 
-  private void restoreBackup(HttpExchange exchange) throws IOException {
+  private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {
     GraphSelection graphs = findGraphSelection(exchange);
     String user = exchange.getPrincipal().name();
     RestoreReport report =
         graphs == null
-            ? service.restoreBackup(exchange.openRequestBody(), user)
-            : undoService.restoreGraphs(graphs, exchange.openRequestBody(), user);
+            ? service.restoreBackup(exchange.openRequestBody(), user, deadline)
+            : undoService.restoreGraphs(graphs, exchange.openRequestBody(), user, deadline);
     startAuditEvent(exchange, "restore", report.timestamp())
         .addKeyValue("statements", report.statementCount())
         .addKeyValue("graphs", formatGraphs(graphs))
@@ -211,7 +212,7 @@ record AdminRoutes(
     long targetSnapshot = exchange.getParameters().getRequiredLong("to");
     UndoReport report =
         undoService.revertToSnapshot(
-            targetSnapshot, graphs, exchange.getPrincipal().name(), deadline::checkActive);
+            targetSnapshot, graphs, exchange.getPrincipal().name(), deadline);
     startAuditEvent(exchange, "revert", report.timestamp())
         .addKeyValue("to", targetSnapshot)
         .addKeyValue("added", report.addedCount())

@@ -128,8 +128,7 @@ final class DataServices implements AutoCloseable {
             adminService.createUndoService(graphScanner),
             new GraphExporter(gateway.getDictionary(), graphScanner),
             timeResolver,
-            runningRequests,
-            bodyByteLimit);
+            runningRequests);
     adminRoutes.addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),

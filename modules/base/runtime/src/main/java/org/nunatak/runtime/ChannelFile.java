@@ -27,10 +27,8 @@ final class ChannelFile implements DiskFile {
   private final Path path;
   private final AsynchronousFileChannel channel;
 
-  ChannelFile(Path path) {
+  ChannelFile(Path path, Set<StandardOpenOption> options) {
     this.path = path;
-    Set<StandardOpenOption> options =
-        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     channel =
         IoOperation.run(() ->
             AsynchronousFileChannel.open(path, options, MoreExecutors.newDirectExecutorService()));

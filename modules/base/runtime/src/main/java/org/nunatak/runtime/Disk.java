@@ -15,6 +15,11 @@ public interface Disk {
   /** Opens the file {@code name} for reading and writing, creating it if it is absent. */
   DiskFile openFile(String name);
 
+  /** Opens the existing file {@code name} without needing the permission to write it. */
+  default DiskFile openFileForReading(String name) {
+    return openFile(name);
+  }
+
   /** Maps the current length of the file {@code name} read-only. */
   MappedFile mapFile(String name);
 

@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +59,14 @@ public final class FileDisk implements Disk {
 
   @Override
   public DiskFile openFile(String name) {
-    return new ChannelFile(resolveName(name));
+    return new ChannelFile(
+        resolveName(name),
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public DiskFile openFileForReading(String name) {
+    return new ChannelFile(resolveName(name), Set.of(StandardOpenOption.READ));
   }
 
   @Override

@@ -66,7 +66,7 @@ public record FileFormat(String name, int version) {
       return null;
     }
     byte[] contents;
-    try (DiskFile file = disk.openFile(fileName)) {
+    try (DiskFile file = disk.openFileForReading(fileName)) {
       contents = new byte[Math.toIntExact(file.getSize())];
       try {
         file.read(0, ByteBuffer.wrap(contents));

@@ -34,6 +34,7 @@ final class AdminReads implements AutoCloseable {
   static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int CORES_PER_THREAD = 4;
+  private static final int MAX_PARALLELISM = 16;
 
   private final Gateway gateway;
   private final ExecutorService scanExecutor = createExecutor("admin-scan-");
@@ -65,6 +66,11 @@ final class AdminReads implements AutoCloseable {
         timestamp.isPresent()
             ? gateway.openSnapshotAt(timestamp.getAsLong(), READ_TIMEOUT)
             : gateway.openSnapshot(READ_TIMEOUT));
+  }
+
+  /** Returns the number of concurrent reads that keeps all nodes busy. */
+  int getParallelism() {
+    return Math.min(gateway.getClusterState().getNodes().size() + 1, MAX_PARALLELISM);
   }
 
   List<Span> getRangeSpans(Keyspace keyspace) {

@@ -15,6 +15,7 @@ import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
 
@@ -80,15 +81,15 @@ public final class AdminService implements AutoCloseable {
     writer.flush();
   }
 
-  /** Decodes the base that {@link BackupDirectory#addBackup} sends, and checks its cluster. */
+  /**
+   * Decodes the base that {@link BackupDirectory#addBackup} sends, and checks that it is of this
+   * cluster and its lexicon.
+   */
   public BackupManifest readBase(InputStream input) throws IOException {
     try {
-      if (!(BackupStream.readFrame(input, "the base").frame()
-          instanceof BackupFrame.End(BackupManifest base))) {
-        throw new CorruptDataException("the base is not a manifest");
-      }
+      BackupContents base = BackupContents.readRequest(input);
       backupWriter.checkBase(base);
-      return base;
+      return base.manifest();
     } catch (CorruptDataException failure) {
       throw createInputError(failure);
     }
@@ -106,9 +107,11 @@ public final class AdminService implements AutoCloseable {
   }
 
   /** Restores a stream of {@link BackupDirectory#writeRestoreStream}, all or nothing. */
-  public RestoreReport restoreBackup(InputStream input, String user) throws IOException {
+  public RestoreReport restoreBackup(InputStream input, String user, Deadline deadline)
+      throws IOException {
     try (BulkWriter writer = bulkWriters.createWriter()) {
-      return new BackupRestorer(reads, statementReader).restoreBackup(input, writer, user);
+      return new BackupRestorer(reads, statementReader)
+          .restoreBackup(input, writer, user, deadline);
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw createInputError(failure);
     }

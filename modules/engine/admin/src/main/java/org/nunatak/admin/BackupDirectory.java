@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import com.google.common.io.CountingOutputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -90,7 +92,10 @@ public final class BackupDirectory {
         attribution == null ? null : ATTRIBUTION_CODEC.decode(attribution));
   }
 
-  /** Verifies and stores the next backup. A failure leaves the earlier ones intact. */
+  /**
+   * Verifies all earlier backups, and then verifies and stores the next one. A failure leaves the
+   * earlier ones intact.
+   */
   public Backup addBackup(BackupSource source, LongConsumer byteCountListener) throws IOException {
     try (FileChannel lockFile =
             FileChannel.open(
@@ -100,13 +105,11 @@ public final class BackupDirectory {
         throw new IOException("another backup is writing to " + path);
       }
       int number = getBackupCount() + 1;
-      BackupManifest base = BackupManifest.EMPTY;
-      for (int earlier = 1; earlier < number; earlier++) {
-        base = readManifest(earlier);
-      }
-      OpenedBackup opened = source.openBackup(BackupStream.encodeFrame(new BackupFrame.End(base)));
+      BackupVerifier verifier = new BackupVerifier();
+      OpenedBackup opened = source.openBackup(verifyChain(number - 1, verifier).encodeRequest());
       try (InputStream input = opened.content()) {
-        BackupManifest manifest = copyStream(input, getDataPath(number), byteCountListener);
+        BackupManifest manifest =
+            copyStream(input, getDataPath(number), verifier, byteCountListener);
         disk.syncDirectory();
         ATTRIBUTION_FORMAT.writeFile(
             disk, number + ATTRIBUTION_SUFFIX, ATTRIBUTION_CODEC.encode(opened.attribution()));
@@ -116,31 +119,61 @@ public final class BackupDirectory {
     }
   }
 
+  /** Reads backups 1 to {@code lastNumber} completely, as a restore of any later one would. */
+  private BackupContents verifyChain(int lastNumber, BackupVerifier verifier) throws IOException {
+    BackupManifest manifest = BackupManifest.EMPTY;
+    try {
+      for (int number = 1; number <= lastNumber; number++) {
+        manifest = readManifest(number);
+        String name = getDataPath(number).toString();
+        BackupManifest streamManifest =
+            readDataFile(number, encoded -> verifier.verifyFrame(encoded.frame(), name));
+        if (!Arrays.equals(
+            MANIFEST_CODEC.encode(streamManifest), MANIFEST_CODEC.encode(manifest))) {
+          throw new CorruptDataException(
+              "%s does not belong to %d%s".formatted(name, number, MANIFEST_SUFFIX));
+        }
+      }
+    } catch (CorruptDataException failure) {
+      throw new CorruptDataException(
+          "%s; a backup that extends this chain could not be restored, so use another directory"
+              .formatted(failure.getMessage()),
+          failure);
+    }
+    return new BackupContents(manifest, verifier.getTermDigests());
+  }
+
   /** Writes one stream with exactly the contents of backup {@code number}. */
   public void writeRestoreStream(int number, OutputStream output, LongConsumer byteCountListener)
       throws IOException {
     BackupManifest manifest = readManifest(number);
     Set<String> missingHashes = new HashSet<>(manifest.segmentHashes());
     BackupStream.writeHeader(output);
-    long byteCount = 0;
+    CountingOutputStream countedOutput = new CountingOutputStream(output);
     for (int earlier = 1; earlier <= number; earlier++) {
-      String name = getDataPath(earlier).toString();
-      try (InputStream input =
-          new BufferedInputStream(Files.newInputStream(getDataPath(earlier)))) {
-        BackupStream.readHeader(input, name);
-        for (BackupStream.EncodedFrame encoded = BackupStream.readFrame(input, name);
-            !(encoded.frame() instanceof BackupFrame.End);
-            encoded = BackupStream.readFrame(input, name)) {
-          if (!(encoded.frame() instanceof BackupFrame.Statements statements)
-              || missingHashes.remove(statements.computeHash())) {
-            output.write(encoded.bytes());
-            byteCount += encoded.bytes().length;
-            byteCountListener.accept(byteCount);
-          }
-        }
-      }
+      readDataFile(
+          earlier,
+          encoded -> {
+            boolean isNeeded =
+                switch (encoded.frame()) {
+                  case BackupFrame.Terms _ -> true;
+                  case BackupFrame.Statements frame -> missingHashes.remove(frame.computeHash());
+                  case BackupFrame.End _ -> false;
+                };
+            if (isNeeded) {
+              countedOutput.write(encoded.bytes());
+              byteCountListener.accept(countedOutput.getCount());
+            }
+          });
     }
     output.write(BackupStream.encodeFrame(new BackupFrame.End(manifest)));
+  }
+
+  private BackupManifest readDataFile(int number, BackupStream.FrameConsumer consumer)
+      throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(getDataPath(number)))) {
+      return BackupStream.readFrames(input, getDataPath(number).toString(), consumer);
+    }
   }
 
   private Path getDataPath(int number) {
@@ -148,9 +181,9 @@ public final class BackupDirectory {
   }
 
   private static BackupManifest copyStream(
-      InputStream input, Path target, LongConsumer byteCountListener) throws IOException {
+      InputStream input, Path target, BackupVerifier verifier, LongConsumer byteCountListener)
+      throws IOException {
     String name = "the backup stream";
-    BackupStream.readHeader(input, name);
     try (FileChannel file =
         FileChannel.open(
             target,
@@ -159,15 +192,17 @@ public final class BackupDirectory {
             StandardOpenOption.WRITE)) {
       OutputStream output = Channels.newOutputStream(file);
       BackupStream.writeHeader(output);
-      while (true) {
-        BackupStream.EncodedFrame encoded = BackupStream.readFrame(input, name);
-        output.write(encoded.bytes());
-        byteCountListener.accept(file.position());
-        if (encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)) {
-          file.force(true);
-          return manifest;
-        }
-      }
+      BackupManifest manifest =
+          BackupStream.readFrames(
+              input,
+              name,
+              encoded -> {
+                verifier.verifyFrame(encoded.frame(), name);
+                output.write(encoded.bytes());
+                byteCountListener.accept(file.position());
+              });
+      file.force(true);
+      return manifest;
     }
   }
 }

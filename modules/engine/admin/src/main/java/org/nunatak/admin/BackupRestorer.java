@@ -13,6 +13,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
@@ -31,14 +32,20 @@ final class BackupRestorer {
   private static final int BATCH_BYTE_LIMIT = 256 << 10;
   private static final int PENDING_FRAME_LIMIT = 32;
 
+  /** A term is copied several times while it is minted. A larger frame is minted by itself. */
+  private static final long PENDING_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 64;
+
+  private record PendingMint(CompletableFuture<Void> result, int byteCount) {}
+
   private final AdminReads reads;
   private final StatementReader statementReader;
 
   private final List<CompletableFuture<Void>> lastMintByShard =
       new ArrayList<>(
           Collections.nCopies(TermIds.SHARD_COUNT, CompletableFuture.completedFuture(null)));
-  private final Queue<CompletableFuture<Void>> pendingMints = new ArrayDeque<>();
+  private final Queue<PendingMint> pendingMints = new ArrayDeque<>();
 
+  private long pendingByteCount;
   private long statementCount;
 
   BackupRestorer(AdminReads reads, StatementReader statementReader) {
@@ -46,10 +53,10 @@ final class BackupRestorer {
     this.statementReader = statementReader;
   }
 
-  RestoreReport restoreBackup(InputStream input, BulkWriter writer, String user)
+  RestoreReport restoreBackup(InputStream input, BulkWriter writer, String user, Deadline deadline)
       throws IOException {
     long baseSnapshot = checkEmpty();
-    BackupManifest manifest =
+    BackupContents contents =
         RestoreStream.readContents(
             input,
             this::mintTerms,
@@ -57,10 +64,12 @@ final class BackupRestorer {
               writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
               statementCount += quads.length / IndexOrder.COLUMN_COUNT;
             });
-    pendingMints.forEach(AdminReads::waitFor);
+    pendingMints.forEach(mint -> AdminReads.waitFor(mint.result()));
     checkEmpty();
     return new RestoreReport(
-        writer.commit(baseSnapshot, null, user), statementCount, manifest.getTermCount());
+        writer.commit(baseSnapshot, null, user, deadline),
+        statementCount,
+        contents.manifest().getTermCount());
   }
 
   /** Returns the current snapshot, or fails if it has statements. */
@@ -82,6 +91,14 @@ final class BackupRestorer {
     int shard = frame.shard();
 
     TermBatch terms = frame.terms();
+    int byteCount = terms.getStart(terms.getCount());
+    while (!pendingMints.isEmpty()
+        && (pendingMints.size() >= PENDING_FRAME_LIMIT
+            || pendingByteCount + byteCount > PENDING_BYTE_LIMIT)) {
+      PendingMint oldest = pendingMints.remove();
+      AdminReads.waitFor(oldest.result());
+      pendingByteCount -= oldest.byteCount();
+    }
     CompletableFuture<Void> result = lastMintByShard.get(shard);
     TermBatchBuilder builder = new TermBatchBuilder();
     for (int i = 0; i < terms.getCount(); i++) {
@@ -98,14 +115,13 @@ final class BackupRestorer {
       }
     }
     lastMintByShard.set(shard, result);
-    pendingMints.add(result);
-    if (pendingMints.size() > PENDING_FRAME_LIMIT) {
-      AdminReads.waitFor(pendingMints.remove());
-    }
+    pendingMints.add(new PendingMint(result, byteCount));
+    pendingByteCount += byteCount;
   }
 
   private void mintBatch(int shard, long firstIndex, TermBatch terms) {
-    long[] ids = reads.getGateway().getDictionary().internTerms(terms);
+    // Encoding a whole IRI would mint its template, at another index than the backup gives it.
+    long[] ids = AdminReads.waitFor(reads.getGateway().getTermResolver().internMintedTerms(terms));
     for (int i = 0; i < ids.length; i++) {
       if (ids[i]
           != TermIds.createMintedId(terms.data()[terms.getStart(i)], firstIndex + i, shard)) {

@@ -30,14 +30,29 @@ final class BackupStream {
   /** A frame and its stored form. */
   record EncodedFrame(BackupFrame frame, byte[] bytes) {}
 
+  /** Receives the frames of a stream in order. */
+  @FunctionalInterface
+  interface FrameConsumer {
+    void acceptFrame(EncodedFrame encoded) throws IOException;
+  }
+
   private BackupStream() {}
 
   static void writeHeader(OutputStream output) throws IOException {
     output.write(FORMAT.createHeader());
   }
 
-  static void readHeader(InputStream input, String name) throws IOException {
+  /** Reads the header and all frames, the last one included, and returns the manifest. */
+  static BackupManifest readFrames(InputStream input, String name, FrameConsumer consumer)
+      throws IOException {
     FORMAT.checkHeader(input.readNBytes(FileFormat.HEADER_BYTES), name);
+    while (true) {
+      EncodedFrame encoded = readFrame(input, name);
+      consumer.acceptFrame(encoded);
+      if (encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)) {
+        return manifest;
+      }
+    }
   }
 
   static byte[] encodeFrame(BackupFrame frame) {

@@ -14,12 +14,9 @@ import java.util.stream.IntStream;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermIds;
 
 /** Streams what one snapshot holds beyond an earlier backup. */
 final class BackupWriter {
-  private static final int MAX_PARALLELISM = 16;
-
   private final AdminReads reads;
   private final StatementReader statementReader;
   private final TermReader termReader;
@@ -31,35 +28,39 @@ final class BackupWriter {
   }
 
   /** Fails unless a backup of this cluster can extend {@code base}. */
-  void checkBase(BackupManifest base) {
+  void checkBase(BackupContents base) {
     long clusterId = reads.getGateway().getClusterId();
-    if (base.termCounts().length != TermIds.SHARD_COUNT
-        || (base.clusterId() != clusterId
-            && base.clusterId() != BackupManifest.EMPTY.clusterId())) {
+    long baseClusterId = base.manifest().clusterId();
+    if (baseClusterId != clusterId && baseClusterId != BackupManifest.EMPTY.clusterId()) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "the earlier backup is of cluster %d, but this is cluster %d; use another directory"
-              .formatted(base.clusterId(), clusterId));
+              .formatted(baseClusterId, clusterId));
+    }
+    if (!termReader.hasPrefixes(base.termDigests())) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the earlier backup has terms that this cluster lacks or stores under other IDs, as after"
+              + " a recovery or a start from copied data directories; use another directory");
     }
   }
 
   void writeBackup(long snapshot, BackupManifest base, OutputStream output) throws IOException {
     BackupStream.writeHeader(output);
     Consumer<BackupFrame> sink = frame -> writeFrame(frame, output);
-    int parallelism =
-        Math.min(reads.getGateway().getClusterState().getNodes().size() + 1, MAX_PARALLELISM);
+    int parallelism = reads.getParallelism();
 
     long[] termCounts = termReader.countTerms(snapshot);
     // A replica that is behind the base's source still holds every term of this snapshot.
     Arrays.setAll(termCounts, shard -> Math.max(termCounts[shard], base.termCounts()[shard]));
+    // A term may take 1/32 of the heap, so only one worker at a time holds a long one.
+    Object longTermLock = new Object();
     AdminReads.runInParallel(
         IntStream.range(0, termCounts.length).boxed().toList(),
         parallelism,
         shard -> {
           for (long index = base.termCounts()[shard]; index < termCounts[shard]; ) {
-            TermBatch terms = termReader.readTerms(snapshot, shard, index, termCounts[shard]);
-            sink.accept(new BackupFrame.Terms(shard, index, terms));
-            index += terms.getCount();
+            index += writeTerms(snapshot, shard, index, termCounts[shard], longTermLock, sink);
           }
         });
 
@@ -84,6 +85,28 @@ final class BackupWriter {
         new BackupFrame.End(
             new BackupManifest(
                 reads.getGateway().getClusterId(), snapshot, termCounts, List.copyOf(hashes))));
+  }
+
+  /** Writes a non-empty prefix of the terms [firstIndex, endIndex), and returns its length. */
+  private int writeTerms(
+      long snapshot,
+      int shard,
+      long firstIndex,
+      long endIndex,
+      Object longTermLock,
+      Consumer<BackupFrame> sink) {
+    TermBatch terms =
+        termReader.readTerms(snapshot, shard, new TermReader.Request(firstIndex, endIndex, false));
+    if (terms.getCount() > 0) {
+      sink.accept(new BackupFrame.Terms(shard, firstIndex, terms));
+      return terms.getCount();
+    }
+    synchronized (longTermLock) {
+      TermBatch longTerm =
+          termReader.readTerms(snapshot, shard, new TermReader.Request(firstIndex, endIndex, true));
+      sink.accept(new BackupFrame.Terms(shard, firstIndex, longTerm));
+      return longTerm.getCount();
+    }
   }
 
   private static void writeFrame(BackupFrame frame, OutputStream output) {

@@ -10,6 +10,7 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.SegmentReader;
@@ -40,17 +41,13 @@ final class SnapshotReverter {
 
   /** Both snapshots must be pinned. Commits nothing if they do not differ. */
   UndoReport revertStatements(
-      Request request,
-      long baseSnapshot,
-      BulkWriter writer,
-      String user,
-      Runnable cancellationCheck) {
+      Request request, long baseSnapshot, BulkWriter writer, String user, Deadline deadline) {
     LongAdder addCount = new LongAdder();
     LongAdder retractionCount = new LongAdder();
     AdminReads.scanSpan(
         Span.ofAll(Keyspace.SPO),
         remainder -> {
-          cancellationCheck.run();
+          deadline.checkActive();
           Difference difference =
               reads.readFirstRange(differenceRead, baseSnapshot, remainder, request);
           writer.addQuads(difference.adds(), difference.adds().length / WIDTH);
@@ -61,7 +58,7 @@ final class SnapshotReverter {
         });
     boolean isUnchanged = addCount.sum() + retractionCount.sum() == 0;
     return new UndoReport(
-        isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null, user),
+        isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null, user, deadline),
         addCount.sum(),
         retractionCount.sum());
   }

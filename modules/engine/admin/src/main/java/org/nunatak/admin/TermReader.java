@@ -2,8 +2,13 @@ package org.nunatak.admin;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
@@ -16,11 +21,17 @@ import org.nunatak.term.TermIds;
 final class TermReader {
   private static final int READ_BYTE_LIMIT = 1 << 20;
 
-  record Request(long firstIndex, long endIndex) {}
+  /**
+   * Selects the terms [firstIndex, endIndex) of a shard.
+   *
+   * @param allowsLongTerm whether the response may take more than twice {@link #READ_BYTE_LIMIT}
+   */
+  record Request(long firstIndex, long endIndex, boolean allowsLongTerm) {}
 
   private final AdminReads reads;
   private final RangeReader.Operation<Empty, long[]> countRead;
   private final RangeReader.Operation<Request, TermBatch> termRead;
+  private final RangeReader.Operation<Long, ShardDigest> digestRead;
 
   TermReader(AdminReads reads) {
     this.reads = reads;
@@ -36,12 +47,40 @@ final class TermReader {
         reads.registerScan(
             RpcMethod.ofBulk("admin.readTerms", Request.class, TermBatch.class),
             (read, spans, request) ->
-                readTerms(
-                    read.getLexicon(),
-                    spans.getFirst().getFirstShard(),
-                    request.firstIndex(),
-                    request.endIndex(),
-                    READ_BYTE_LIMIT));
+                readRequestedTerms(read.getLexicon(), spans.getFirst().getFirstShard(), request));
+    digestRead =
+        reads.registerScan(
+            RpcMethod.ofBulk("admin.computeShardDigest", Long.class, ShardDigest.class),
+            (read, spans, termCount) ->
+                read.getLexicon().computeDigest(spans.getFirst().getFirstShard(), termCount));
+  }
+
+  /** Returns whether each shard starts with the terms of its digest in {@code digestByShard}. */
+  boolean hasPrefixes(List<ShardDigest> digestByShard) {
+    AtomicBoolean hasMismatch = new AtomicBoolean();
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+      // A backup may hold terms that were minted after the newest snapshot.
+      long position =
+          Math.max(
+              snapshot.getTimestamp(),
+              reads.getGateway().getLeaderTracker().getCommittedPosition());
+      AdminReads.runInParallel(
+          IntStream.range(0, TermIds.SHARD_COUNT)
+              .filter(shard -> digestByShard.get(shard).termCount() > 0)
+              .boxed()
+              .toList(),
+          reads.getParallelism(),
+          shard -> {
+            ShardDigest expected = digestByShard.get(shard);
+            if (!hasMismatch.get()
+                && !expected.equals(
+                    reads.readFirstRange(
+                        digestRead, position, Span.ofShard(shard), expected.termCount()))) {
+              hasMismatch.set(true);
+            }
+          });
+    }
+    return !hasMismatch.get();
   }
 
   /** Returns the length of each shard at some position from {@code snapshot} on. */
@@ -59,10 +98,18 @@ final class TermReader {
     return termCounts;
   }
 
-  /** Returns a non-empty prefix of the terms [firstIndex, endIndex) of {@code shard}. */
-  TermBatch readTerms(long snapshot, int shard, long firstIndex, long endIndex) {
-    return reads.readFirstRange(
-        termRead, snapshot, Span.ofShard(shard), new Request(firstIndex, endIndex));
+  /** Returns a prefix of the requested terms, which is empty only before a disallowed long term. */
+  TermBatch readTerms(long snapshot, int shard, Request request) {
+    return reads.readFirstRange(termRead, snapshot, Span.ofShard(shard), request);
+  }
+
+  private static TermBatch readRequestedTerms(Lexicon lexicon, int shard, Request request) {
+    TermBatch terms =
+        readTerms(lexicon, shard, request.firstIndex(), request.endIndex(), READ_BYTE_LIMIT);
+    // Only the last term can take the batch past the limit.
+    return request.allowsLongTerm() || terms.getStart(terms.getCount()) <= 2 * READ_BYTE_LIMIT
+        ? terms
+        : copyPrefix(terms, terms.getCount() - 1);
   }
 
   /** Reads from a local shard, or fails over if that has not reached {@code endIndex} yet. */
@@ -75,7 +122,10 @@ final class TermReader {
           "lexicon shard %d has %d terms, expected %d".formatted(shard, termCount, endIndex));
     }
     TermBatch terms = lexicon.readTerms(shard, firstIndex, byteLimit);
-    int count = (int) Math.min(terms.getCount(), endIndex - firstIndex);
+    return copyPrefix(terms, (int) Math.min(terms.getCount(), endIndex - firstIndex));
+  }
+
+  private static TermBatch copyPrefix(TermBatch terms, int count) {
     return new TermBatch(
         Arrays.copyOf(terms.data(), terms.getStart(count)),
         Arrays.copyOf(terms.offsets(), count + 1));

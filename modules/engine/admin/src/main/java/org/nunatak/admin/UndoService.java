@@ -11,6 +11,7 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
 
@@ -31,9 +32,9 @@ public final class UndoService {
     reverter = new SnapshotReverter(reads);
   }
 
-  /** A null {@code graphs} selects all. {@code cancellationCheck} throws to end the work. */
+  /** A null {@code graphs} selects all. */
   public UndoReport revertToSnapshot(
-      long timestamp, @Nullable GraphSelection graphs, String user, Runnable cancellationCheck) {
+      long timestamp, @Nullable GraphSelection graphs, String user, Deadline deadline) {
     try (Snapshot target = reads.openSnapshot(OptionalLong.of(timestamp));
         Snapshot base = reads.openSnapshot(OptionalLong.empty());
         BulkWriter writer = bulkWriters.createWriter()) {
@@ -44,7 +45,7 @@ public final class UndoService {
           base.getTimestamp(),
           writer,
           user,
-          cancellationCheck);
+          deadline);
     }
   }
 
@@ -56,12 +57,12 @@ public final class UndoService {
   }
 
   /** Replaces {@code graphs} from a stream of {@link BackupDirectory#writeRestoreStream}. */
-  public RestoreReport restoreGraphs(GraphSelection graphs, InputStream input, String user)
-      throws IOException {
+  public RestoreReport restoreGraphs(
+      GraphSelection graphs, InputStream input, String user, Deadline deadline) throws IOException {
     try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty());
         BulkWriter writer = bulkWriters.createWriter()) {
-      return new GraphRestorer(reads, termReader, graphs, writer, snapshot.getTimestamp())
-          .restoreGraphs(input, scanner, user);
+      return new GraphRestorer(reads, termReader, graphs, writer, findGraphIds(graphs, snapshot))
+          .restoreGraphs(input, scanner, user, deadline);
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw AdminService.createInputError(failure);
     } catch (StoreException refusal) {

@@ -3,15 +3,27 @@ package org.nunatak.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.term.IriTemplates;
+import org.nunatak.term.TermBatch;
 
 class BackupTest {
   @TempDir Path directory;
@@ -39,18 +51,26 @@ class BackupTest {
       AdminService service = target.getService();
       assertThatThrownBy(() ->
               service.restoreBackup(
-                  new ByteArrayInputStream(stream, 0, stream.length - 1), "admin"))
+                  new ByteArrayInputStream(stream, 0, stream.length - 1),
+                  "admin",
+                  Deadline.createUnlimited()))
           .hasMessageContaining("truncated");
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
 
-      assertThat(service.restoreBackup(new ByteArrayInputStream(stream), "admin").statementCount())
+      assertThat(
+              service
+                  .restoreBackup(
+                      new ByteArrayInputStream(stream), "admin", Deadline.createUnlimited())
+                  .statementCount())
           .isEqualTo(4 * 20_007);
       assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
           .isEqualTo(AdminCluster.parseQuads(expectedText));
       assertThat(target.internQuads(expectedText)).isEqualTo(expectedIds);
       assertThat(target.checkConsistency().problems()).isEmpty();
 
-      assertThatThrownBy(() -> service.restoreBackup(new ByteArrayInputStream(stream), "admin"))
+      assertThatThrownBy(() ->
+              service.restoreBackup(
+                  new ByteArrayInputStream(stream), "admin", Deadline.createUnlimited()))
           .hasMessageContaining("has statements");
       assertThatThrownBy(() -> target.addBackup(backups)).hasMessageContaining("another directory");
       assertThat(backups.getBackupCount()).isEqualTo(3);
@@ -71,7 +91,10 @@ class BackupTest {
       assertThatThrownBy(() ->
               target
                   .getService()
-                  .restoreBackup(new ByteArrayInputStream(output.toByteArray()), "admin"))
+                  .restoreBackup(
+                      new ByteArrayInputStream(output.toByteArray()),
+                      "admin",
+                      Deadline.createUnlimited()))
           .hasMessageContaining("other terms");
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
     }
@@ -82,5 +105,137 @@ class BackupTest {
     Files.write(dataFile, bytes);
     assertThatThrownBy(() -> backups.writeRestoreStream(1, output, _ -> {}))
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void restoresIrisWhoseTemplatesExceedTheLimit() throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    List<Node> iris =
+        IntStream.range(0, IriTemplates.MAX_TEMPLATE_COUNT + 2000)
+            .mapToObj(BackupTest::createIriWithOwnTemplate)
+            .toList();
+    String expectedText =
+        iris.subList(iris.size() - 4000, iris.size()).stream()
+            .map(iri -> "<%s> <urn:p> <urn:o> .\n".formatted(iri.getURI()))
+            .collect(Collectors.joining());
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      Lists.partition(iris, 16_384)
+          .forEach(
+              part -> source.getGateway().getDictionary().internTerms(TermBatch.fromNodes(part)));
+      assertThat(source.getGateway().getLocalLexicon().getTermCount(0)).isEqualTo(iris.size());
+      source.commitText(expectedText, "");
+      source.addBackup(backups);
+    }
+    assertRestores(backups, expectedText);
+  }
+
+  @Test
+  void restoresTermsThatExceedTheReadLimit() throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      String longText = "<urn:s> <urn:p> \"%s\" .\n".formatted("ACGT".repeat(1 << 20));
+      source.commitText(AdminCluster.generateQuads(0, 1000), "");
+      source.commitText(longText, "");
+      source.commitText(AdminCluster.generateQuads(1000, 2000), "");
+      source.addBackup(backups);
+      assertRestores(backups, AdminCluster.generateQuads(0, 2000) + longText);
+    }
+  }
+
+  @Test
+  void refusesToExtendTheBackupOfADiscardedHistory() throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText(AdminCluster.generateQuads(0, 10), "");
+    }
+    copyDirectory(directory.resolve("source"), directory.resolve("copy"));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText(AdminCluster.generateQuads(10, 20), "");
+      source.addBackup(backups);
+    }
+    try (AdminCluster copy = new AdminCluster(directory.resolve("copy"), 1)) {
+      assertThatThrownBy(() -> copy.addBackup(backups)).hasMessageContaining("under other IDs");
+      // Now each shard is longer than in the backup, and the snapshot is later.
+      copy.commitText(AdminCluster.generateQuads(20, 3000), "");
+      assertThatThrownBy(() -> copy.addBackup(backups)).hasMessageContaining("under other IDs");
+    }
+    assertThat(backups.getBackupCount()).isOne();
+  }
+
+  @Test
+  void refusesToExtendADamagedChain() throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText(AdminCluster.generateQuads(0, 500), "");
+      source.addBackup(backups);
+      source.commitText(AdminCluster.generateQuads(500, 510), "");
+      source.addBackup(backups);
+      source.addBackup(new BackupDirectory(directory.resolve("other")));
+
+      Path dataFile = directory.resolve("backups/1.data");
+      byte[] intact = Files.readAllBytes(dataFile);
+      byte[] flipped = intact.clone();
+      flipped[flipped.length / 2] ^= 1;
+      for (byte[] damaged :
+          List.of(
+              new byte[0],
+              Arrays.copyOf(intact, intact.length - 1),
+              flipped,
+              Files.readAllBytes(directory.resolve("other/1.data")))) {
+        Files.write(dataFile, damaged);
+        assertThatThrownBy(() -> source.addBackup(backups))
+            .isInstanceOf(CorruptDataException.class)
+            .hasMessageContainingAll("1.data", "use another directory");
+      }
+      Files.write(dataFile, intact);
+      assertThat(source.addBackup(backups).number()).isEqualTo(3);
+    }
+    assertRestores(backups, AdminCluster.generateQuads(0, 510));
+  }
+
+  @Test
+  void acceptsARequestWithoutDigestsOnlyForAFullBackup() throws IOException {
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText(AdminCluster.generateQuads(0, 10), "");
+      BackupManifest base =
+          source.addBackup(new BackupDirectory(directory.resolve("backups"))).manifest();
+      AdminService service = source.getService();
+      assertThat(service.readBase(openEndFrame(BackupManifest.EMPTY)).getTermCount()).isZero();
+      assertThatThrownBy(() -> service.readBase(openEndFrame(base)))
+          .hasMessageContaining("release 0.3.0");
+    }
+  }
+
+  private static InputStream openEndFrame(BackupManifest manifest) {
+    return new ByteArrayInputStream(BackupStream.encodeFrame(new BackupFrame.End(manifest)));
+  }
+
+  private void assertRestores(BackupDirectory backups, String expectedText) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    backups.writeRestoreStream(backups.getBackupCount(), output, _ -> {});
+    try (AdminCluster target = new AdminCluster(directory.resolve("target"), 1)) {
+      target
+          .getService()
+          .restoreBackup(
+              new ByteArrayInputStream(output.toByteArray()), "admin", Deadline.createUnlimited());
+      assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
+          .isEqualTo(AdminCluster.parseQuads(expectedText));
+      assertThat(target.checkConsistency().problems()).isEmpty();
+    }
+  }
+
+  /** Spells {@code number} in the letters g to p, since a template has no digits. */
+  private static Node createIriWithOwnTemplate(int number) {
+    StringBuilder iri = new StringBuilder("http://example.org/gene/");
+    Integer.toString(number).chars().forEach(digit -> iri.append((char) (digit - '0' + 'g')));
+    return NodeFactory.createURI(iri + "1");
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
   }
 }

@@ -64,6 +64,11 @@ public final class ClusterTermResolver implements TermResolver {
   }
 
   @Override
+  public CompletableFuture<long[]> internMintedTerms(TermBatch terms) {
+    return encoder.internMintedTerms(terms);
+  }
+
+  @Override
   public CompletableFuture<TermBatch> getTerms(long[] ids, int count) {
     return decoder.getTerms(ids, count);
   }

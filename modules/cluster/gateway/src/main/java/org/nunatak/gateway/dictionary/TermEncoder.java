@@ -125,7 +125,7 @@ public final class TermEncoder {
         });
   }
 
-  private CompletableFuture<long[]> internMintedTerms(TermBatch terms) {
+  CompletableFuture<long[]> internMintedTerms(TermBatch terms) {
     PartialEncoding distinct = PartialEncoding.addPlaceholders(terms, new long[terms.getCount()]);
     return internDistinctTerms(distinct.unknownTerms(), RangeReader.ANY_SNAPSHOT, SearchStarts.NONE)
         .thenApply(ids -> Placeholders.resolve(distinct.ids(), ids));

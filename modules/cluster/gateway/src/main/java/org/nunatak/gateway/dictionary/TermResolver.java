@@ -14,6 +14,12 @@ public interface TermResolver {
 
   CompletableFuture<long[]> internTerms(TermBatch terms);
 
+  /**
+   * Interns terms as a lexicon stores them, templates included, and mints no other term. Unlike
+   * {@link #internTerms}, it neither inlines a literal nor splits an IRI.
+   */
+  CompletableFuture<long[]> internMintedTerms(TermBatch terms);
+
   CompletableFuture<TermBatch> getTerms(long[] ids, int count);
 
   RowTerms getRowTerms();
