@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DurableFiles;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SettingValues;
 import org.nunatak.server.settings.SharedSettings;
@@ -81,7 +81,7 @@ final class ClusterCommand {
       if (basePort != null) {
         values.put("port", basePort.toString());
       }
-      ProcessCluster cluster = new ProcessCluster(Files.createDirectories(directory));
+      ProcessCluster cluster = new ProcessCluster(DurableFiles.createDirectories(directory));
       int existingCount = cluster.listNodes(0).size();
       List<String> urls =
           cluster.startNodes(

@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DurableFiles;
 import org.nunatak.server.http.HttpExchange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,7 +67,7 @@ final class ExportCommand implements Callable<Integer> {
               isCompressed ? new GZIPOutputStream(fileOutput, 1 << 16) : fileOutput) {
         response.getBody().transferTo(output);
       }
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.replaceFile(partialFile, file);
     } finally {
       Files.deleteIfExists(partialFile);
     }

@@ -2,6 +2,11 @@ package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -56,6 +61,35 @@ class AdminCommandsTest {
     // The restored cluster has the term IDs of the backup.
     assertThat(program.runSuccessfully("bin/nunatak restore backups --backup 1 --graph urn:g"))
         .contains("Restored backup 1: 1 statements");
+  }
+
+  @Test
+  void syncsEachFileThatItReportsAsWritten() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m
+        mkdir exports
+        """);
+    assertThat(listSyncedNames("export --output exports/all.nq"))
+        .satisfiesExactly(
+            name -> assertThat(name).startsWith("all.nq."),
+            name -> assertThat(name).isEqualTo("exports"));
+    assertThat(listSyncedNames("generate --triples 1000 --output exports/generated.nt"))
+        .containsExactly("generated.nt", "exports");
+    assertThat(listSyncedNames("credentials create secrets")).contains("secrets", "node");
+  }
+
+  /** Runs a command, and returns the names of the files and directories that it syncs, in order. */
+  private List<String> listSyncedNames(String arguments) throws Exception {
+    program.runSuccessfully(
+        "JAVA_TOOL_OPTIONS=-XX:StartFlightRecording:filename=syncs.jfr,+jdk.FileForce#threshold=0ms"
+            + " bin/nunatak "
+            + arguments);
+    return RecordingFile.readAllEvents(program.getDirectory().resolve("syncs.jfr")).stream()
+        .filter(event -> event.getEventType().getName().equals("jdk.FileForce"))
+        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+        .map(event -> Path.of(event.getString("path")).getFileName().toString())
+        .toList();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.graph.LifeScienceGraph;
 import org.nunatak.bench.graph.ReleaseWriter;
 import org.nunatak.bench.graph.Shard;
+import org.nunatak.runtime.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -100,7 +101,7 @@ public final class GenerateCommand implements Callable<Integer> {
       throw new ParameterException(requireNonNull(specification).commandLine(), e.getMessage(), e);
     }
     if (outputDirectory != null) {
-      Files.createDirectories(outputDirectory);
+      DurableFiles.createDirectories(outputDirectory);
       for (int index = 0; index < fileCount; index++) {
         Shard part = selectedShard.subdivide(index, fileCount);
         writeFile(
@@ -143,6 +144,7 @@ public final class GenerateCommand implements Callable<Integer> {
             }
           });
     }
+    DurableFiles.syncFile(file);
     if (showsProgress) {
       System.err.println();
     }

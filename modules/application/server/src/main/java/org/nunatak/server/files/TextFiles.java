@@ -8,8 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import org.nunatak.runtime.DurableFiles;
 
 /** Small UTF-8 files that users edit. */
 public final class TextFiles {
@@ -33,12 +32,12 @@ public final class TextFiles {
     }
   }
 
-  /** Atomically replaces {@code file} with one that only its owner can read. */
+  /** Atomically and durably replaces {@code file} with one that only its owner can read. */
   public static void writePrivateText(Path file, String text) throws IOException {
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    Files.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     Path temporaryFile = Files.createTempFile(directory, ".nunatak", ".tmp");
-    Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.writeString(temporaryFile, text);
+    DurableFiles.replaceFile(temporaryFile, file);
   }
 }

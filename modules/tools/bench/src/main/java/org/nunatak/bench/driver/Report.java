@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DurableFiles;
 
 /** The figures of one run. Latencies are in milliseconds, from the scheduled send time. */
 public record Report(
@@ -75,6 +76,7 @@ public record Report(
 
   public void writeJson(Path file) throws IOException {
     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
+    DurableFiles.syncFile(file);
   }
 
   public void printText(PrintWriter output, boolean includesShapes) {
