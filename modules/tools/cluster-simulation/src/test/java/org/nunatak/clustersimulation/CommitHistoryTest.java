@@ -19,7 +19,7 @@ import org.nunatak.simulatedruntime.Simulation;
 final class CommitHistoryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void findsTheSnapshotBeforeTheFirstLaterRecord(long seed) {
+  void findsTheSnapshotBeforeTheFirstLaterCommit(long seed) {
     SettledCluster settled =
         SettledCluster.startCluster(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS));
     RunContext context = settled.context();
@@ -29,8 +29,11 @@ final class CommitHistoryTest {
     for (int count = 1; count <= 200; count++) {
       simulation.await(workload.getWriters().runPlainTransaction(session));
       if (count % 50 == 25) {
-        context.cluster().listSessions().forEach(other -> other.getNode().prepareShutdown());
-        simulation.runFor(Duration.ofSeconds(20));
+        // The first of these two leaders appends a checkpoint, but no commit.
+        for (int seconds : new int[] {60, 20}) {
+          context.cluster().listSessions().forEach(other -> other.getNode().prepareShutdown());
+          simulation.runFor(Duration.ofSeconds(seconds));
+        }
       }
     }
 
@@ -43,9 +46,9 @@ final class CommitHistoryTest {
       entries.addAll(page.entries());
       position = page.lastPosition();
     }
-    assertThat(entries)
-        .filteredOn(entry -> entry.attribution().user().equals("writer"))
-        .hasSize(200);
+    List<HistoryEntry> commits =
+        entries.stream().filter(entry -> entry.attribution().user().equals("writer")).toList();
+    assertThat(commits).hasSize(200);
     assertThat(
             entries.stream()
                 .map(entry -> getTime(entry) / Duration.ofHours(1).toMillis())
@@ -54,18 +57,21 @@ final class CommitHistoryTest {
 
     for (HistoryEntry entry : entries) {
       long epochMillis = getTime(entry);
+      long expectedSnapshot =
+          commits.stream()
+              .filter(commit -> getTime(commit) > epochMillis)
+              .map(commit -> commit.position() - 1)
+              .findFirst()
+              .orElse(snapshot);
       Object expected;
       if (epochMillis > getTime(entries.getLast())) {
         expected = StoreException.Code.INVALID_INPUT;
-      } else if (epochMillis < getTime(entries.getFirst())) {
+      } else if (entries.stream()
+          .noneMatch(
+              other -> other.position() <= expectedSnapshot && getTime(other) <= epochMillis)) {
         expected = StoreException.Code.SNAPSHOT_COLLECTED;
       } else {
-        expected =
-            entries.stream()
-                .filter(other -> getTime(other) > epochMillis)
-                .map(other -> other.position() - 1)
-                .findFirst()
-                .orElse(snapshot);
+        expected = expectedSnapshot;
       }
       Object actual =
           simulation.await(

@@ -1,11 +1,12 @@
 package org.nunatak.sequencer.committed;
 
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.LeaderMethods;
@@ -20,6 +21,10 @@ import org.nunatak.runtime.StoreException;
  * on the log's event loop; reads the log on another thread.
  */
 public final class HistoryServer {
+  /** The attributed records of the log up to {@code lastPosition}. */
+  private record RecordPage(
+      SequencedMap<Long, LogPayload.AttributedRecord> recordsByPosition, long lastPosition) {}
+
   private final Environment environment;
   private final ReplicatedLog log;
   private final CommittedLog committedLog;
@@ -47,49 +52,79 @@ public final class HistoryServer {
               .formatted(
                   Instant.ofEpochMilli(query.epochMillis()), Instant.ofEpochMilli(nowMillis)));
     }
-    OptionalLong blockStart = committedLog.getTimes().findBlockAfter(query.epochMillis());
-    if (blockStart.isEmpty()) {
+    TimeIndex times = committedLog.getTimes();
+    OptionalLong blockStart = times.findBlockAfter(query.epochMillis());
+    boolean hasEarlierTime =
+        times.hasTimeUpTo(query.epochMillis(), blockStart.orElse(Long.MAX_VALUE));
+    if (blockStart.isEmpty() && hasEarlierTime) {
       return CompletableFuture.completedFuture(query.currentSnapshot());
     }
-    long firstPosition = committedLog.getTimes().getFirstPosition();
+    long firstPosition = times.getFirstPosition();
     return CompletableFuture.supplyAsync(
         () -> {
-          HistoryEntry next = findEntryAfter(query.epochMillis(), blockStart.getAsLong());
-          // Without an earlier time in the log, a released commit may be later than the query.
-          if (next == null || next.position() == firstPosition) {
-            throw new StoreException(
-                StoreException.Code.SNAPSHOT_COLLECTED,
-                "the time %s is before the retained history%s"
-                    .formatted(
-                        Instant.ofEpochMilli(query.epochMillis()),
-                        next == null
-                            ? ""
-                            : ", which starts at " + next.attribution().formatTime()));
+          long commitPosition =
+              blockStart.isEmpty()
+                  ? 0
+                  : findCommitAfter(query.epochMillis(), blockStart.getAsLong(), hasEarlierTime);
+          if (commitPosition == 0) {
+            throw createCollectedFailure(query.epochMillis(), firstPosition);
           }
-          return Math.min(next.position() - 1, query.currentSnapshot());
+          return Math.min(commitPosition - 1, query.currentSnapshot());
         },
         environment.getIoExecutor());
   }
 
-  /** Returns the block's first entry with a later time, or null if the block has been released. */
-  private @Nullable HistoryEntry findEntryAfter(long epochMillis, long blockStart) {
+  /**
+   * Returns the position of the block's first commit after {@code epochMillis}. Returns 0 if a
+   * released commit may be later too: if the block has been released, or if no retained record
+   * before that commit has a time up to {@code epochMillis}.
+   *
+   * @param hasEarlierTime whether an earlier block has such a record
+   */
+  private long findCommitAfter(long epochMillis, long blockStart, boolean hasEarlierTime) {
+    boolean isCovered = hasEarlierTime;
     long headPosition = committedLog.getHead().position();
     for (long position = blockStart - 1; position < headPosition; ) {
-      HistoryPage page = readPage(position, headPosition);
+      RecordPage page = readRecords(position, headPosition);
       if (log.getFirstPosition() > blockStart) {
         break;
       }
-      for (HistoryEntry entry : page.entries()) {
-        if (entry.attribution().epochMillis() > epochMillis) {
-          return entry;
+      for (Map.Entry<Long, LogPayload.AttributedRecord> entry :
+          page.recordsByPosition().entrySet()) {
+        if (entry.getValue().attribution().epochMillis() <= epochMillis) {
+          isCovered = true;
+        } else if (TimeIndex.isCommit(entry.getValue())) {
+          return isCovered ? entry.getKey() : 0;
         }
       }
       position = page.lastPosition();
     }
-    return null;
+    return 0;
+  }
+
+  private StoreException createCollectedFailure(long epochMillis, long firstPosition) {
+    List<HistoryEntry> entries =
+        firstPosition == 0 ? List.of() : readPage(firstPosition - 1, firstPosition).entries();
+    return new StoreException(
+        StoreException.Code.SNAPSHOT_COLLECTED,
+        "the time %s is before the retained history%s"
+            .formatted(
+                Instant.ofEpochMilli(epochMillis),
+                entries.isEmpty()
+                    ? ""
+                    : ", which starts at " + entries.getFirst().attribution().formatTime()));
   }
 
   private HistoryPage readPage(long afterPosition, long throughPosition) {
+    RecordPage page = readRecords(afterPosition, throughPosition);
+    return new HistoryPage(
+        page.recordsByPosition().entrySet().stream()
+            .map(entry -> new HistoryEntry(entry.getKey(), entry.getValue().attribution()))
+            .toList(),
+        page.lastPosition());
+  }
+
+  private RecordPage readRecords(long afterPosition, long throughPosition) {
     List<LogEntry> logEntries = log.read(afterPosition + 1, TimeIndex.BLOCK_BYTES);
     long lastPosition =
         logEntries.isEmpty() ? log.getFirstPosition() - 1 : logEntries.getLast().position();
@@ -98,16 +133,16 @@ public final class HistoryServer {
           StoreException.Code.UNAVAILABLE,
           "the leader cannot read log position " + (afterPosition + 1));
     }
-    List<HistoryEntry> entries = new ArrayList<>();
+    SequencedMap<Long, LogPayload.AttributedRecord> recordsByPosition = new LinkedHashMap<>();
     for (LogEntry entry : logEntries) {
       if (entry.position() <= throughPosition
           && entry.payload().length > 0
           && LogPayload.CODEC.decode(entry.payload())
               instanceof LogPayload.AttributedRecord attributed) {
-        entries.add(new HistoryEntry(entry.position(), attributed.attribution()));
+        recordsByPosition.put(entry.position(), attributed);
       }
     }
-    return new HistoryPage(entries, Math.min(lastPosition, throughPosition));
+    return new RecordPage(recordsByPosition, Math.min(lastPosition, throughPosition));
   }
 
   /** A deposed leader may lack a snapshot that its successor has issued. */

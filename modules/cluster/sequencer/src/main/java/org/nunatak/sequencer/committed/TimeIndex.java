@@ -17,7 +17,8 @@ public final class TimeIndex {
   private static final class Block {
     final long firstPosition;
     final long byteOffset;
-    long maximumEpochMillis = Long.MIN_VALUE;
+    long minimumEpochMillis = Long.MAX_VALUE;
+    long maximumCommitEpochMillis = Long.MIN_VALUE;
 
     Block(long firstPosition, long byteOffset) {
       this.firstPosition = firstPosition;
@@ -26,6 +27,7 @@ public final class TimeIndex {
   }
 
   private final Deque<Block> blocks = new ArrayDeque<>();
+  private long lastCommitEpochMillis = Long.MIN_VALUE;
 
   void addRecord(LogPayload.AttributedRecord attributed, long position, long byteOffset) {
     Block block = blocks.peekLast();
@@ -36,8 +38,22 @@ public final class TimeIndex {
       block = new Block(position, byteOffset);
       blocks.add(block);
     }
-    block.maximumEpochMillis =
-        Math.max(block.maximumEpochMillis, attributed.attribution().epochMillis());
+    long epochMillis = attributed.attribution().epochMillis();
+    block.minimumEpochMillis = Math.min(block.minimumEpochMillis, epochMillis);
+    if (isCommit(attributed)) {
+      block.maximumCommitEpochMillis = Math.max(block.maximumCommitEpochMillis, epochMillis);
+      lastCommitEpochMillis = epochMillis;
+    }
+  }
+
+  /** A checkpoint has a time too, but changes no statement. */
+  static boolean isCommit(LogPayload.AttributedRecord attributed) {
+    return !(attributed.record() instanceof LogRecord.Checkpoint);
+  }
+
+  /** Returns the time of the last commit or publication, or {@link Long#MIN_VALUE}. */
+  public long getLastCommitEpochMillis() {
+    return lastCommitEpochMillis;
   }
 
   void releaseBefore(long position) {
@@ -51,11 +67,18 @@ public final class TimeIndex {
     return blocks.isEmpty() ? 0 : blocks.getFirst().firstPosition;
   }
 
-  /** Returns the start of the first block with a time after {@code epochMillis}. */
+  /** Returns the start of the first block with a commit after {@code epochMillis}. */
   OptionalLong findBlockAfter(long epochMillis) {
     return blocks.stream()
-        .filter(block -> block.maximumEpochMillis > epochMillis)
+        .filter(block -> block.maximumCommitEpochMillis > epochMillis)
         .mapToLong(block -> block.firstPosition)
         .findFirst();
+  }
+
+  /** Returns whether a block before {@code position} has a time up to {@code epochMillis}. */
+  boolean hasTimeUpTo(long epochMillis, long position) {
+    return blocks.stream()
+        .anyMatch(
+            block -> block.firstPosition < position && block.minimumEpochMillis <= epochMillis);
   }
 }
