@@ -26,16 +26,20 @@ final class ChangesCommand implements Callable<Integer> {
       required = true,
       description =
           "The last timestamp that is already processed, or a time such as 2027-01-31T09:30:00Z.")
-  private String afterTimestamp = "";
+  private volatile String afterTimestamp = "";
 
   @Option(names = "--follow", description = "Keeps printing new commits.")
   private boolean follows;
+
+  private boolean isPositionPrinted;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeClient client = endpoint.createClient();
     // Unlike System.out, this stream reports a full disk or a closed pipe.
     OutputStream output = new FileOutputStream(FileDescriptor.out);
+    // A signal runs no finally block.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::printPosition));
     try {
       copyChanges(client, output);
       while (follows) {
@@ -43,9 +47,16 @@ final class ChangesCommand implements Callable<Integer> {
         copyChanges(client, output);
       }
     } finally {
-      System.err.println("Complete through timestamp " + afterTimestamp);
+      printPosition();
     }
     return 0;
+  }
+
+  private synchronized void printPosition() {
+    if (!isPositionPrinted) {
+      isPositionPrinted = true;
+      System.err.println("Complete through timestamp " + afterTimestamp);
+    }
   }
 
   private void copyChanges(NodeClient client, OutputStream output) throws IOException {
