@@ -1,6 +1,7 @@
 package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -20,7 +21,7 @@ class AdminCommandsTest {
   void exportsFollowsBacksUpAndRestores() throws Exception {
     program.runSuccessfully(
         """
-        bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m
+        bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m --max-request-size 1k
         bin/nunatak update 'INSERT DATA { _:a <urn:p> "α\\n" . GRAPH <urn:g> { <urn:s> <urn:p> 1 } }'
         bin/nunatak backup backups
         bin/nunatak export --output first.nq.gz 2> message
@@ -34,7 +35,22 @@ class AdminCommandsTest {
             "A <urn:s> <urn:p> \"b\" .\n",
             "D <urn:s> <urn:p> \"1\"^^<http://www.w3.org/2001/XMLSchema#integer> <urn:g> .\n")
         .doesNotContain("α");
+    assertThat(
+            program.runSuccessfully(
+                """
+                bin/nunatak changes --follow --after 0 > feed 2> position &
+                until grep -q '"b"' feed; do sleep 0.1; done
+                kill $!
+                wait $! || cat position
+                """))
+        .matches("Complete through timestamp [0-9]+\n");
     assertThat(program.runFailing("bin/nunatak restore backups")).contains("has statements");
+    assertThatThrownBy(() ->
+            NodeClient.create("127.0.0.1:" + program.getBasePort(), null, null)
+                .createRequest("POST", "/restore")
+                .setHeader("Idempotency-Key", "1")
+                .sendForText())
+        .hasMessageContaining("/restore takes no Idempotency-Key");
     assertThat(program.runFailing("bin/nunatak restore backups --backup 3"))
         .contains("backup 3 is missing");
     assertThat(program.runFailing("bin/nunatak restore absent")).contains("holds no backup");

@@ -187,6 +187,7 @@ record AdminRoutes(
 
   private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {
     GraphSelection graphs = findGraphSelection(exchange);
+    refuseIdempotencyKey(exchange);
     String user = exchange.getPrincipal().name();
     RestoreReport report =
         graphs == null
@@ -206,9 +207,7 @@ record AdminRoutes(
     if (exchange.getParameters().getFlag("all") != (graphs == null)) {
       throw new HttpException(400, "expected either ?all, or ?graph=IRI or ?default");
     }
-    if (exchange.getIdempotencyKey() != null) {
-      throw new HttpException(400, "/revert takes no Idempotency-Key");
-    }
+    refuseIdempotencyKey(exchange);
     long targetSnapshot = exchange.getParameters().getRequiredLong("to");
     UndoReport report =
         undoService.revertToSnapshot(
@@ -221,6 +220,12 @@ record AdminRoutes(
         .log();
     exchange.setSnapshot(report.timestamp());
     exchange.sendJson(report);
+  }
+
+  private static void refuseIdempotencyKey(HttpExchange exchange) {
+    if (exchange.getIdempotencyKey() != null) {
+      throw new HttpException(400, exchange.getPath() + " takes no Idempotency-Key");
+    }
   }
 
   private void sendChanges(HttpExchange exchange) {

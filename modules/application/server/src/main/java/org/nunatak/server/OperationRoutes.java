@@ -68,7 +68,10 @@ record OperationRoutes(
     long requestId = exchange.getParameters().getRequiredLong("id");
     if (!statusService.cancelRequest(requestId, exchange.getPrincipal())) {
       throw new HttpException(
-          404, "no running request with ID " + requestId + " that you may cancel");
+          404,
+          "no running request with ID "
+              + requestId
+              + " that you may cancel, or it is already committing");
     }
     AuditLog.startEvent("cancel", exchange.getPrincipal().name())
         .addKeyValue("request", Long.toString(requestId))

@@ -14,6 +14,9 @@ public final class Deadline {
   private volatile boolean isCancelled;
   private volatile boolean isLongRequest;
 
+  /** Guarded by this. */
+  private boolean isCommitting;
+
   /** Starts a deadline on the system's clock. Code that the simulation runs must pass its own. */
   public Deadline(Duration timeout) {
     this(timeout, System::nanoTime);
@@ -46,6 +49,29 @@ public final class Deadline {
     isCancelled = true;
   }
 
+  /** Cancels the request and returns true, unless it has called {@link #beginCommit}. */
+  public synchronized boolean tryCancel() {
+    if (!isCommitting) {
+      cancel();
+    }
+    return !isCommitting;
+  }
+
+  /**
+   * Like {@link #checkActive}, before a step that cannot be undone. Either this call or a
+   * concurrent {@link #tryCancel} fails.
+   */
+  public void beginCommit() {
+    if (parent != null) {
+      parent.beginCommit();
+    }
+    checkActive();
+    synchronized (this) {
+      checkNotCancelled();
+      isCommitting = true;
+    }
+  }
+
   public boolean isCancelled() {
     return isCancelled || (parent != null && parent.isCancelled());
   }
@@ -73,14 +99,18 @@ public final class Deadline {
 
   /** Throws a {@code CANCELLED} or {@code TIMEOUT} exception if the request must stop. */
   public void checkActive() {
-    if (isCancelled()) {
-      throw new StoreException(StoreException.Code.CANCELLED, "the request was cancelled");
-    }
+    checkNotCancelled();
     if (hasPassed()) {
       throw new StoreException(
           StoreException.Code.TIMEOUT,
           "the request exceeded its timeout of %d ms"
               .formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    }
+  }
+
+  private void checkNotCancelled() {
+    if (isCancelled()) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the request was cancelled");
     }
   }
 

@@ -90,13 +90,17 @@ public final class RunningRequests {
         .toList();
   }
 
-  /** Returns false if no such request runs here, or if {@code principal} may not cancel it. */
+  /**
+   * Returns false if no such request runs here, if {@code principal} may not cancel it, or if it is
+   * publishing a staged commit.
+   */
   boolean cancelRequest(long requestId, Principal principal) {
     Registration request = registrations.get(requestId);
-    if (request == null || !principal.canManageRequestsOf(request.exchange.getPrincipal().name())) {
+    if (request == null
+        || !principal.canManageRequestsOf(request.exchange.getPrincipal().name())
+        || !request.deadline.tryCancel()) {
       return false;
     }
-    request.deadline.cancel();
     request.exchange.abortIfStreaming();
     return true;
   }

@@ -126,7 +126,7 @@ public final class BulkWriter implements AutoCloseable {
     List<Receipt> receipts;
     try {
       receipts = stage(Futures.await(commit.getLoadId(), deadline), deadline);
-      deadline.checkActive();
+      deadline.beginCommit();
     } catch (RuntimeException | Error failure) {
       commit.abortLoad(StoreException.from(failure));
       throw failure;
