@@ -1,13 +1,11 @@
 package org.nunatak.replica;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.nunatak.lexicon.Lexicon;
-import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.StoreException;
@@ -19,8 +17,6 @@ import org.nunatak.term.TermBatch;
 final class CopyServer {
   /** The receiver interns each batch of a chunk in one task of its apply loop. */
   private static final int TERM_BATCH_BYTES = 32 << 10;
-
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   private final ReplicaContext context;
 
@@ -52,22 +48,61 @@ final class CopyServer {
   }
 
   private <T> CompletableFuture<T> runAtPosition(long position, Supplier<T> read) {
-    return Futures.waitAtMost(
-            context.loop(), context.writer().waitForApplied(position), CATCH_UP_TIMEOUT)
+    return context
+        .waitBrieflyForApplied(position)
         .thenApplyAsync(_ -> read.get(), context.environment().getBackgroundExecutor());
   }
 
   private ReplicaMethods.CopiedVersions readVersions(ReplicaMethods.VersionCopy copy) {
-    Gap gap = copy.gap();
     ReplicaContext.ConsistentView opened = context.openView();
     try (StoreView view = opened.view()) {
-      checkSource(opened.state(), gap.span(), gap.throughPosition());
-      TransferChunk chunk = gap.exportChunk(view, copy.limit().byteCount());
+      AppliedState state = opened.state();
+      Gap gap = copy.gap().withSpan(state.coverage().findUniformPrefix(copy.gap().span()));
+      Span span = gap.span();
+      long collectedTimestamp = view.getCollectedTimestamp();
+      boolean isFullCopy = !hasEveryVersion(state, gap, collectedTimestamp);
+      long afterTimestamp = gap.afterTimestamp();
+      long throughTimestamp = gap.throughPosition();
+      if (isFullCopy) {
+        // Compaction may have merged older versions into ones as new as the collected timestamp.
+        checkSource(state, span, Math.max(copy.lastMissingPosition(), collectedTimestamp));
+        afterTimestamp = 0;
+        throughTimestamp =
+            state.coverage().findGaps(span).stream()
+                .mapToLong(Gap::afterTimestamp)
+                .min()
+                .orElse(Long.MAX_VALUE);
+      }
+      TransferChunk chunk =
+          view.exportRemainingVersions(
+              span.keyspace().getOrder(),
+              span.interval(),
+              afterTimestamp,
+              throughTimestamp,
+              copy.limit().byteCount());
       return new ReplicaMethods.CopiedVersions(
-          chunk,
-          context.getState().cluster().getWatermark(),
-          chargeBytes(copy.limit(), chunk.getByteCount()));
+          chunk, isFullCopy, collectedTimestamp, chargeBytes(copy.limit(), chunk.getByteCount()));
     }
+  }
+
+  /**
+   * Returns whether this node has each single version that {@code gap} lacks, whatever else it
+   * lacks itself. No local gap may start or end inside the span.
+   */
+  private static boolean hasEveryVersion(AppliedState state, Gap gap, long collectedTimestamp) {
+    if (gap.afterTimestamp() == 0
+        || state.position() < gap.throughPosition()
+        || !state.coverage().stored().contains(gap.span())) {
+      return false;
+    }
+    List<Gap> earlierGaps =
+        state.coverage().findGaps(gap.span()).stream()
+            .filter(local -> local.afterTimestamp() < gap.throughPosition())
+            .toList();
+    // Nothing after an open gap is collected, although imports raise the collected timestamp.
+    return earlierGaps.isEmpty()
+        ? collectedTimestamp <= gap.afterTimestamp()
+        : earlierGaps.stream().allMatch(local -> local.throughPosition() <= gap.afterTimestamp());
   }
 
   private ReplicaMethods.CopiedTerms readTerms(ReplicaMethods.TermCopy copy) {

@@ -1,13 +1,16 @@
 package org.nunatak.replica;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
 import org.nunatak.storage.row.VersionBatch;
 
 /**
@@ -63,6 +66,21 @@ public record Coverage(SpanSet stored, List<Gap> gaps, SpanSet served) {
             gap.hasSameCause(part)
                 && gap.span().overlaps(part.span())
                 && gap.span().interval().encloses(part.span().interval()));
+  }
+
+  List<Gap> findGaps(Span span) {
+    return gaps.stream().filter(gap -> gap.span().overlaps(span)).toList();
+  }
+
+  /** Returns the longest prefix of {@code span} in which no gap starts or ends. */
+  Span findUniformPrefix(Span span) {
+    Key end =
+        findGaps(span).stream()
+            .flatMap(gap -> Stream.of(gap.span().getStart(), gap.span().getEnd()))
+            .filter(key -> key.compareTo(span.getStart()) > 0 && span.interval().contains(key))
+            .min(Comparator.naturalOrder())
+            .orElse(span.getEnd());
+    return Span.of(span.keyspace(), span.getStart(), end);
   }
 
   /** Returns whether the node has everything in {@code span} up to {@code position}. */

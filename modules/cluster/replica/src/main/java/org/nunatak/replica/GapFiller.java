@@ -54,10 +54,13 @@ final class GapFiller {
     copies.forEach(RangeCopy::cancel);
   }
 
-  /** Returns whether each range in {@code span} has a peer that it could be copied from now. */
-  boolean hasSources(Span span) {
-    return context.getState().cluster().getRangeMap().findRanges(span).stream()
-        .noneMatch(range -> listSources(range).isEmpty());
+  /** Returns the reachable peers that store a part of {@code spans}. */
+  List<Peer> listSources(List<Span> spans) {
+    return spans.stream()
+        .flatMap(span -> context.getState().cluster().getRangeMap().findRanges(span).stream())
+        .flatMap(range -> listSources(range).stream())
+        .distinct()
+        .toList();
   }
 
   private void advanceCopies() {

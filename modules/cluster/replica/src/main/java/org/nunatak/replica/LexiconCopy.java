@@ -105,8 +105,7 @@ final class LexiconCopy extends RangeCopy {
     isFetchedCompletely = false;
     List<TermBatch> laterBatches = applier.stopTermRecording();
     if (laterBatches != null && isOpen()) {
-      applier.closeLexiconGap(part.span(), laterBatches);
-      context.writer().addUnsavedGap(part);
+      context.writer().addUnsavedGaps(applier.closeLexiconGaps(part.span(), laterBatches));
     }
   }
 }

@@ -88,12 +88,7 @@ final class RecordApplier {
         }
         flushVersions();
       }
-      case LogFetch.Reset reset -> {
-        changeStoredSpans(SpanSet.EMPTY, reset.position());
-        publish(ClusterState.of(reset.metadata()), state.coverage());
-        changeStoredSpans(getAssignedSpans(), reset.position());
-        discardEndedLoads(reset.position());
-      }
+      case LogFetch.Reset reset -> applyReset(reset);
     }
     state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
   }
@@ -113,16 +108,16 @@ final class RecordApplier {
     store.discardLoads(loadId -> loadId > position || cluster.isLoadOpen(loadId));
   }
 
-  /** Marks a part of a statement gap as copied. */
-  void closeStatementGap(Gap part) {
-    publish(state.cluster(), state.coverage().removeGaps(part.span(), part::hasSameCause));
+  /** Closes the parts of gaps whose keys and timestamps lie in {@code copied}, and returns them. */
+  List<Gap> closeStatementGaps(Gap copied) {
+    List<Gap> closedParts =
+        closeGaps(
+            copied.span(),
+            gap ->
+                gap.afterTimestamp() >= copied.afterTimestamp()
+                    && gap.throughPosition() <= copied.throughPosition());
     updateWatermark();
-  }
-
-  /** Discards the statements of {@code span}, so that they are copied from the beginning. */
-  void restartStatementGap(Span span) {
-    reopenGaps(SpanSet.of(List.of(span)));
-    dropStatements(List.of(span));
+    return closedParts;
   }
 
   /** Stops serving the stored part of {@code spans} until it has been copied from the beginning. */
@@ -147,11 +142,35 @@ final class RecordApplier {
     return batches;
   }
 
-  /** Serves a lexicon span that lacks at most the terms of {@code laterBatches}. */
-  void closeLexiconGap(Span span, List<TermBatch> laterBatches) {
+  /**
+   * Serves a lexicon span that lacks at most the terms of {@code laterBatches}, and returns the
+   * closed parts of gaps.
+   */
+  List<Gap> closeLexiconGaps(Span span, List<TermBatch> laterBatches) {
     SpanSet shards = SpanSet.of(List.of(span));
     laterBatches.forEach(terms -> lexicon.intern(TermShards.filter(terms, shards::containsShard)));
-    publish(state.cluster(), state.coverage().removeGaps(span, _ -> true));
+    return closeGaps(span, _ -> true);
+  }
+
+  private List<Gap> closeGaps(Span span, Predicate<Gap> isCopied) {
+    List<Gap> closedParts =
+        state.coverage().findGaps(span).stream()
+            .filter(isCopied)
+            .map(gap -> gap.withSpan(gap.span().intersect(span)))
+            .toList();
+    publish(state.cluster(), state.coverage().removeGaps(span, isCopied));
+    return closedParts;
+  }
+
+  /** Skips a part of the log. The data of the spans that remain assigned is kept. */
+  private void applyReset(LogFetch.Reset reset) {
+    publish(ClusterState.of(reset.metadata()), state.coverage());
+    SpanSet assigned = getAssignedSpans();
+    recordedTerms = null;
+    openGaps(assigned.intersect(state.coverage().stored()), state.position(), reset.position());
+    changeStoredSpans(assigned, reset.position());
+    updateWatermark();
+    discardEndedLoads(reset.position());
   }
 
   private void applyRecord(LogRecord record, long position) {

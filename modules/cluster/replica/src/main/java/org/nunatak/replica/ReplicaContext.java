@@ -1,5 +1,8 @@
 package org.nunatak.replica;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -17,8 +20,15 @@ record ReplicaContext(
     ReplicaStorage storage,
     ReplicaWriter writer) {
 
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
+
   AppliedState getState() {
     return storage.applier.getState();
+  }
+
+  /** Completes once {@code position}, which a peer asks for, is applied or a timeout has passed. */
+  CompletableFuture<Void> waitBrieflyForApplied(long position) {
+    return Futures.waitAtMost(loop, writer.waitForApplied(position), CATCH_UP_TIMEOUT);
   }
 
   /** A view, and a state whose coverage held from before the view was opened until after. */

@@ -17,13 +17,15 @@ record ReplicaDirectory(Disk disk) {
 
   private static final String QUARANTINE_SUFFIX = ".damaged";
 
-  /** Durably empties {@code names}. An earlier quarantined directory has more data, so it stays. */
+  /** Durably empties {@code names}. A directory that is quarantined again gets a number. */
   void quarantine(List<String> names) {
     for (String name : names) {
-      if (disk.exists(name + QUARANTINE_SUFFIX)) {
-        disk.delete(name);
-      } else if (disk.exists(name)) {
-        disk.rename(name, name + QUARANTINE_SUFFIX);
+      if (disk.exists(name)) {
+        String newName = name + QUARANTINE_SUFFIX;
+        for (int number = 2; disk.exists(newName); number++) {
+          newName = name + "." + number + QUARANTINE_SUFFIX;
+        }
+        disk.rename(name, newName);
       }
       disk.syncDirectory();
     }

@@ -49,11 +49,19 @@ public final class ReplicaMethods {
     long delayNanos();
   }
 
-  /** Asks for the versions at the start of {@code gap}. */
-  record VersionCopy(Gap gap, ChunkLimit limit) {}
+  /**
+   * Asks for the versions at the start of {@code gap}.
+   *
+   * @param lastMissingPosition the position through which a full copy must be complete
+   */
+  record VersionCopy(Gap gap, long lastMissingPosition, ChunkLimit limit) {}
 
-  /** The versions that fill the start of a gap, which are exact from {@code watermark} on. */
-  record CopiedVersions(TransferChunk chunk, long watermark, long delayNanos)
+  /**
+   * The versions that fill the start of a gap, which are exact from {@code watermark} on.
+   *
+   * @param isFullCopy whether the chunk has all versions of its keys, and not only those of the gap
+   */
+  record CopiedVersions(TransferChunk chunk, boolean isFullCopy, long watermark, long delayNanos)
       implements CopiedChunk {
     @Override
     public long getByteCount() {
@@ -84,6 +92,8 @@ public final class ReplicaMethods {
     }
   }
 
+  record IntactSpans(List<Span> spans) {}
+
   public static final RpcMethod<Segment, Empty> STAGE_SEGMENT =
       RpcMethod.ofBulk("replica.stageSegment", Segment.class, Empty.class);
 
@@ -112,6 +122,10 @@ public final class ReplicaMethods {
 
   static final RpcMethod<TermCopy, CopiedTerms> COPY_TERMS =
       RpcMethod.ofBulk("replica.copyTerms", TermCopy.class, CopiedTerms.class);
+
+  /** Returns the keys that the receiver has durably and intact through the given position. */
+  static final RpcMethod<Long, IntactSpans> LIST_INTACT_SPANS =
+      RpcMethod.of("replica.listIntactSpans", Long.class, IntactSpans.class);
 
   private ReplicaMethods() {}
 }

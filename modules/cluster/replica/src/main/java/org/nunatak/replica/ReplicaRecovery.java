@@ -11,12 +11,17 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StatementStore;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.storage.read.StoreView;
 import org.nunatak.term.TermIds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
+  private static final int SCAN_ROW_COUNT = 4096;
 
   private final Environment environment;
   private final ReplicaDirectory directory;
@@ -186,23 +192,47 @@ final class ReplicaRecovery {
     applier.reopenGaps(SpanSet.of(shortShards));
   }
 
-  /** Every statement has a term in the lexicon, if only the template of its predicate. */
+  /**
+   * Fails if the lexicon has lost files. A lexicon whose shards have no terms yet has no files
+   * either, so only a statement that needs one of those shards shows the loss of all of them.
+   */
   private static void checkLexiconWithoutCounts(
       StatementStore store, Lexicon lexicon, AppliedState state) {
-    int[] shards =
-        IntStream.range(0, TermIds.SHARD_COUNT)
-            .filter(state.coverage().served()::containsShard)
-            .toArray();
+    SpanSet served = state.coverage().served();
+    int[] shards = IntStream.range(0, TermIds.SHARD_COUNT).filter(served::containsShard).toArray();
     boolean isEmpty =
         shards.length > 0
             && Arrays.stream(shards).allMatch(shard -> lexicon.getTermCount(shard) == 0);
-    // With a replication factor of 1, a node may hold only shards that have no terms yet.
-    boolean expectsTerms =
-        store.getStatistics().currentBytes() > 0
-            && (shards.length == TermIds.SHARD_COUNT || state.cluster().getReplicationFactor() > 1);
-    if (lexicon.hasLostSegments() || (isEmpty && expectsTerms)) {
+    if (lexicon.hasLostSegments() || (isEmpty && refersToShards(store, state.position(), served))) {
       throw new CorruptDataException("the lexicon lacks its manifest or a segment");
     }
+  }
+
+  /** Returns whether a statement at {@code position} has a term of a shard in {@code spans}. */
+  private static boolean refersToShards(StatementStore store, long position, SpanSet spans) {
+    long[][] columns = new long[IndexOrder.COLUMN_COUNT][SCAN_ROW_COUNT];
+    try (StoreView view = store.openView()) {
+      for (IndexOrder order : IndexOrder.values()) {
+        StatementCursor cursor =
+            view.openCursor(order, Math.max(position, view.getCollectedTimestamp()));
+        cursor.seek(Key.MIN.toArray(), Key.MAX.toArray());
+        int rowCount;
+        do {
+          rowCount = cursor.read(columns, 0, SCAN_ROW_COUNT);
+          for (long[] column : columns) {
+            if (Arrays.stream(column, 0, rowCount).anyMatch(id -> isInShards(id, spans))) {
+              return true;
+            }
+          }
+        } while (rowCount == SCAN_ROW_COUNT);
+      }
+    }
+    return false;
+  }
+
+  private static boolean isInShards(long id, SpanSet spans) {
+    int shard = TermShards.findShard(id);
+    return shard != TermShards.NONE && spans.containsShard(shard);
   }
 
   /** If the checkpoint names no other replica, the files are quarantined rather than cut. */

@@ -137,9 +137,9 @@ final class ReplicaWriter {
     return synced;
   }
 
-  /** Keeps reporting {@code gap}, which has just been copied, until a checkpoint saves the copy. */
-  void addUnsavedGap(Gap gap) {
-    unsavedGaps.add(gap);
+  /** Keeps reporting {@code gaps}, which have just been copied, until a checkpoint saves them. */
+  void addUnsavedGaps(List<Gap> gaps) {
+    unsavedGaps.addAll(gaps);
     startCheckpointIfNeeded();
   }
 
@@ -177,7 +177,9 @@ final class ReplicaWriter {
     progressListener.run();
   }
 
-  /** A reset drops all data. The log is kept for a sole replica, unless that has lost files. */
+  /**
+   * No peer could fill the gap of a sole replica, for which the log is kept unless it lost files.
+   */
   private void checkReplaceable(LogFetch.Reset reset) {
     AppliedState state = applier.getState();
     for (Range range : reset.metadata().ranges()) {

@@ -1,20 +1,33 @@
 package org.nunatak.replica;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
 /**
- * Copies statement versions. They are a set, so they can arrive in any order relative to the log.
+ * Copies statement versions. They are a set, so they can arrive in any order relative to the log. A
+ * copy only adds versions, so the node keeps everything that it had, whether or not the copy ends.
  */
 final class StatementCopy extends RangeCopy {
   private static final int MAX_IMPORT_COUNT = 2;
   private static final Duration WATERMARK_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The end of the last gap that overlapped the part when the copy began. */
+  private final long lastMissingPosition;
+
+  /** The keys and timestamps of the fetched chunks, whose gaps are not closed yet. */
+  private final List<Gap> fetchedParts = new ArrayList<>();
 
   private Key nextKey;
   private long sourceWatermark;
@@ -23,6 +36,11 @@ final class StatementCopy extends RangeCopy {
   StatementCopy(Shared shared, Gap part, Peer source) {
     super(shared, part, source);
     nextKey = part.span().getStart();
+    lastMissingPosition =
+        applier.getState().coverage().findGaps(part.span()).stream()
+            .mapToLong(Gap::throughPosition)
+            .max()
+            .orElseThrow();
   }
 
   @Override
@@ -32,7 +50,7 @@ final class StatementCopy extends RangeCopy {
         new ReplicaMethods.ChunkLimit(shared.limits().versionChunkBytes(), priority);
     callSource(
         ReplicaMethods.COPY_VERSIONS,
-        new ReplicaMethods.VersionCopy(part.withSpan(remainder), limit),
+        new ReplicaMethods.VersionCopy(part.withSpan(remainder), lastMissingPosition, limit),
         limit,
         this::importVersions);
   }
@@ -49,16 +67,13 @@ final class StatementCopy extends RangeCopy {
 
   @Override
   boolean isStoring() {
-    return importCount > 0;
+    return importCount > 0 || (!fetchedParts.isEmpty() && isOpen());
   }
 
+  /** Another source may have only the remaining keys, so the copied ones leave the gap. */
   @Override
   void handleFailure(StoreException failure) {
-    // The source may have collected retractions that the local versions still need.
-    if (failure.getCode() == StoreException.Code.SNAPSHOT_COLLECTED && isOpen()) {
-      applier.restartStatementGap(part.span());
-      context.writer().publishProgress();
-    }
+    closeFetchedParts();
   }
 
   private boolean isFetchedCompletely() {
@@ -67,34 +82,65 @@ final class StatementCopy extends RangeCopy {
 
   /** If the span is dropped while an import runs, the store discards that import's versions. */
   private void importVersions(ReplicaMethods.CopiedVersions copied) {
-    nextKey = copied.chunk().end();
+    Span span = Span.of(part.span().keyspace(), nextKey, copied.chunk().end());
+    addFetchedPart(
+        copied.isFullCopy() ? new Gap(span, 0, lastMissingPosition) : part.withSpan(span));
+    nextKey = span.getEnd();
     sourceWatermark = Math.max(sourceWatermark, copied.watermark());
     importCount++;
-    IndexOrder order = part.span().keyspace().getOrder();
+    IndexOrder order = span.keyspace().getOrder();
+    StatementStore store = context.storage().store;
+    CompletableFuture<Void> imported =
+        copied.isFullCopy()
+            ? store.reconcileVersions(order, span.getStart(), copied.chunk())
+            : store.importVersions(order, copied.chunk());
     Futures.onCompletion(
-        context.storage().store.importVersions(order, copied.chunk()),
+        imported,
         context.loop(),
         _ -> {
-          if (--importCount == 0 && isFetchedCompletely()) {
-            closeGap();
-          }
+          importCount--;
+          closeFetchedParts();
           shared.progressListener().run();
         },
-        context.environment()::halt);
+        this::handleImportFailure);
+  }
+
+  /** The store has recorded a damaged local file, whose repair reopens the gap. */
+  private void handleImportFailure(Throwable failure) {
+    if (Throwables.getCausalChain(failure).stream()
+        .anyMatch(DamagedReplicaException.class::isInstance)) {
+      importCount--;
+      cancel();
+    } else {
+      context.environment().halt(failure);
+    }
+  }
+
+  private void addFetchedPart(Gap fetched) {
+    if (!fetchedParts.isEmpty() && fetchedParts.getLast().hasSameCause(fetched)) {
+      Span previous = fetchedParts.removeLast().span();
+      fetchedParts.add(
+          fetched.withSpan(
+              Span.of(previous.keyspace(), previous.getStart(), fetched.span().getEnd())));
+    } else {
+      fetchedParts.add(fetched);
+    }
   }
 
   /**
    * The copy is exact only from the source's watermark on, so older reads must be refused first.
    */
-  private void closeGap() {
-    if (!isOpen()) {
+  private void closeFetchedParts() {
+    if (importCount > 0 || !(isFetchedCompletely() || hasFailed()) || !isStoring()) {
       return;
     }
     if (applier.getState().cluster().getWatermark() < sourceWatermark) {
-      context.loop().schedule(WATERMARK_POLL_INTERVAL, this::closeGap);
-    } else {
-      applier.closeStatementGap(part);
-      context.writer().addUnsavedGap(part);
+      context.loop().schedule(WATERMARK_POLL_INTERVAL, this::closeFetchedParts);
+      return;
     }
+    for (Gap fetched : fetchedParts) {
+      context.writer().addUnsavedGaps(applier.closeStatementGaps(fetched));
+    }
+    fetchedParts.clear();
   }
 }

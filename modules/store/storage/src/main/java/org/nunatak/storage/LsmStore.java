@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -20,6 +21,8 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.storage.compaction.Compactor;
+import org.nunatak.storage.compaction.RunWriter;
+import org.nunatak.storage.compaction.VersionReconciler;
 import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
@@ -65,6 +68,7 @@ public final class LsmStore implements StatementStore {
 
   private final long memtableByteLimit;
   private final long flushByteCount;
+  private final int segmentRowCount;
   private final SegmentDirectory directory;
   private final StateManager states;
   private final LoadStager loads;
@@ -97,6 +101,7 @@ public final class LsmStore implements StatementStore {
   private LsmStore(
       Environment environment, Disk disk, long memtableByteLimit, int segmentRowCount) {
     this.memtableByteLimit = memtableByteLimit;
+    this.segmentRowCount = segmentRowCount;
     flushByteCount = Math.clamp(memtableByteLimit / 6, 1, MAX_FLUSH_BYTES);
     directory = new SegmentDirectory(environment, disk);
     spiller = new MemtableSpiller(directory, memtableByteLimit / 4);
@@ -241,11 +246,22 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public CompletableFuture<Void> importVersions(IndexOrder order, TransferChunk chunk) {
-    StateManager.Task task = states.beginImport(order);
-    return directory
-        .runTask(() -> importChunk(task, chunk))
-        .whenComplete((_, _) -> states.endTask(task))
-        .thenRun(compactor::requestCompaction);
+    return importChunk(order, chunk, (slices, _) -> slices);
+  }
+
+  @Override
+  public CompletableFuture<Void> reconcileVersions(
+      IndexOrder order, Key start, TransferChunk chunk) {
+    KeyInterval interval = new KeyInterval(start, chunk.end());
+    return importChunk(
+        order,
+        chunk,
+        (slices, writer) -> {
+          try (LsmView view = openLsmView()) {
+            return new VersionReconciler(view, order, interval, slices, chunk.collectedTimestamp())
+                .reconcileVersions(writer);
+          }
+        });
   }
 
   @Override
@@ -418,13 +434,25 @@ public final class LsmStore implements StatementStore {
     return new LsmView(states.retainState(), spiller);
   }
 
-  private void importChunk(StateManager.Task task, TransferChunk chunk) {
-    List<Slice> slices = chunk.writeSlices(directory);
-    try {
-      states.installImport(task, slices, chunk.collectedTimestamp());
-    } finally {
-      slices.forEach(slice -> slice.file().release());
-    }
+  /** Adds the slices that {@code selector} takes from those of the chunk, or writes itself. */
+  private CompletableFuture<Void> importChunk(
+      IndexOrder order,
+      TransferChunk chunk,
+      BiFunction<List<Slice>, RunWriter, List<Slice>> selector) {
+    StateManager.Task task = states.beginImport(order);
+    return directory
+        .runTask(() -> {
+          List<Slice> slices = chunk.writeSlices(directory);
+          RunWriter writer = new RunWriter(directory, "imported", segmentRowCount, true);
+          try {
+            states.installImport(task, selector.apply(slices, writer), chunk.collectedTimestamp());
+          } finally {
+            slices.forEach(slice -> slice.file().release());
+            writer.finish().forEach(SegmentFile::release);
+          }
+        })
+        .whenComplete((_, _) -> states.endTask(task))
+        .thenRun(compactor::requestCompaction);
   }
 
   private long countMemtableBytes(boolean includesFrozen) {

@@ -86,6 +86,13 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    */
   CompletableFuture<Void> importVersions(IndexOrder order, TransferChunk chunk);
 
+  /**
+   * Like {@link #importVersions}, for a chunk with all versions of the keys from {@code start}.
+   * Local statements whose retraction the source has collected are retracted at the chunk's
+   * collected timestamp. No local version is removed.
+   */
+  CompletableFuture<Void> reconcileVersions(IndexOrder order, Key start, TransferChunk chunk);
+
   /** Stores a segment of a load, invisible to readers. Idempotent and thread-safe. */
   CompletableFuture<Void> stageSegment(long loadId, long segmentId, IndexOrder order, byte[] data);
 

@@ -9,7 +9,8 @@ record Checkers(
     RetractionConflicts retractionConflicts,
     MinorityRefusal minorityRefusal,
     NoInternalErrors noInternalErrors,
-    SafeReconfiguration safeReconfiguration) {
+    SafeReconfiguration safeReconfiguration,
+    RetainedData retainedData) {
   static Checkers create(RunContext context) {
     return new Checkers(
         new SnapshotContents(context),
@@ -19,7 +20,8 @@ record Checkers(
         new RetractionConflicts(context),
         new MinorityRefusal(context),
         new NoInternalErrors(context),
-        new SafeReconfiguration(context.recorder()));
+        new SafeReconfiguration(context.recorder()),
+        new RetainedData(context));
   }
 
   /** Creates these checkers, and starts those that watch the cluster by themselves. */
@@ -35,6 +37,7 @@ record Checkers(
     context.history().addChangeListener(checkers.truthfulOutcomes);
     context.history().addChangeListener(checkers.retractionConflicts);
     context.cluster().addSubmissionListener(checkers.retractionConflicts);
+    context.cluster().addSubmissionListener(checkers.retainedData);
     context.cluster().setHaltListener(checkers.noInternalErrors::checkHalt);
     return checkers;
   }

@@ -22,6 +22,7 @@ final class ClusterSimulation {
       Duration virtualTime) {}
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private ClusterSimulation() {}
 
@@ -36,7 +37,10 @@ final class ClusterSimulation {
     Recorder recorder = context.recorder();
     Checkers checkers = Checkers.start(context);
     Workload workload = new Workload(context, checkers);
-    FaultSchedule faults = new FaultSchedule(context, checkers.minorityRefusal());
+    Faults faults =
+        scenario.delaysCopies()
+            ? new CatchUpSchedule(context, checkers.minorityRefusal())
+            : new FaultSchedule(context, checkers.minorityRefusal());
     Recovery recovery = new Recovery(context, checkers, workload);
 
     traceConsumer.accept(scenario.toString());
@@ -47,7 +51,7 @@ final class ClusterSimulation {
     }
     workload.start();
     faults.start();
-    simulation.runFor(scenario.duration());
+    checkers.retainedData().runWithChecks(scenario.duration(), DISK_CHECK_INTERVAL);
     recorder.traceEvent("faults stopped", "position " + context.history().getPosition());
     faults.stop();
     workload.stop();

@@ -7,12 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.nunatak.log.LogEntry;
-import org.nunatak.log.StoredLog;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
-import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
@@ -21,14 +19,8 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.replica.LocalRead;
-import org.nunatak.replica.Replica;
-import org.nunatak.replica.ReplicaStorage;
-import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
-import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.simulatedruntime.SimulatedNode;
-import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermIds;
 
@@ -40,7 +32,6 @@ import org.nunatak.term.TermIds;
 final class DurableAcknowledgements implements TappedTransport.ResponseListener {
   private static final double SAMPLED_COMMIT_FRACTION = 0.04;
   private static final double SAMPLED_LOAD_FRACTION = 0.5;
-  private static final long RECOVERY_MEMORY_BYTES = 64L << 20;
 
   /** For this long the leader may rely on the report of a disk that has since lost data. */
   private static final Duration STALE_REPORT_TIME = Duration.ofSeconds(10);
@@ -160,54 +151,18 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
         || context.getNanoTime() - member.getDiskLossNanos() < STALE_REPORT_TIME.toNanos()) {
       return List.of();
     }
-    SimulatedNode machine = new Simulation(0).addNode("recovery");
-    machine.getDisk().restoreFrom(member.getMachine().getDisk().copyDurable());
-    Environment environment = machine.getEnvironment();
-    Disk directory = environment.getDisk().openDirectory("store-" + nodeId);
-    try (ReplicaStorage storage =
-        ReplicaStorage.open(
-            environment, directory, nodeId, true, RECOVERY_MEMORY_BYTES, RECOVERY_MEMORY_BYTES)) {
-      LeaderTracker tracker =
-          new LeaderTracker(environment.createEventLoop("control"), machine.getTransport());
-      Replica replica =
-          new Replica(
-              environment,
-              machine.getTransport(),
-              tracker,
-              machine.createPeer(nodeId),
-              storage,
-              () -> 0,
-              RECOVERY_MEMORY_BYTES,
-              context.scenario().settings());
-      try (LocalRead read = replica.openLatestRead()) {
-        boolean isReplayable =
-            isInLocalLog(directory.openDirectory("log"), read.getTimestamp(), id, timestamp);
-        SpanSet gaps =
-            replica.getClusterState().getNodes().isEmpty()
-                ? SpanSet.EMPTY
-                : replica
-                    .getClusterState()
-                    .getRangeMap()
-                    .getStoredSpans(nodeId)
-                    .subtract(read.getServedSpans());
-        return probes.stream()
-            .filter(probe -> !probe.isStored().test(read))
-            .filter(probe -> !isReplayable || gaps.contains(probe.keyspace(), probe.key()))
-            .toList();
-      }
+    try (RecoveredReplica recovered = RecoveredReplica.recoverReplica(member, context.scenario())) {
+      LocalRead read = recovered.read();
+      boolean isReplayable = recovered.isInLocalLog(read.getTimestamp() + 1, id, timestamp);
+      ClusterState state = recovered.replica().getClusterState();
+      SpanSet gaps =
+          state.getNodes().isEmpty()
+              ? SpanSet.EMPTY
+              : state.getRangeMap().getStoredSpans(nodeId).subtract(read.getServedSpans());
+      return probes.stream()
+          .filter(probe -> !probe.isStored().test(read))
+          .filter(probe -> !isReplayable || gaps.contains(probe.keyspace(), probe.key()))
+          .toList();
     }
-  }
-
-  /** Returns whether a log voter's own log leads from its replica's position to the change. */
-  private static boolean isInLocalLog(
-      Disk directory, long appliedPosition, TransactionId id, long timestamp) {
-    if (appliedPosition >= timestamp) {
-      return false;
-    }
-    List<LogEntry> entries = StoredLog.readEntries(directory, appliedPosition + 1, timestamp);
-    return entries.size() == timestamp - appliedPosition
-        && entries.getLast().payload().length > 0
-        && LogRecord.decode(entries.getLast().payload()) instanceof LogRecord.Outcome outcome
-        && outcome.id().equals(id);
   }
 }

@@ -22,7 +22,7 @@ import org.nunatak.replica.DamageStatistics;
  * Synced data is lost on a minority of each quorum, and again only after the cluster has repaired
  * it.
  */
-final class FaultSchedule {
+final class FaultSchedule implements Faults {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(300);
 
   /** The time without faults in which a rolled-back voter can reach the other voters. */
@@ -54,7 +54,8 @@ final class FaultSchedule {
     diskFaults = new DiskFaults(context, transientFaults);
   }
 
-  void start() {
+  @Override
+  public void start() {
     cluster.setReshaping(context.scenario().reshapesRanges());
     Choices.repeatRandomly(
         context.simulation(),
@@ -65,7 +66,8 @@ final class FaultSchedule {
   }
 
   /** Injects no further fault, and ends those of the network. */
-  void stop() {
+  @Override
+  public void stop() {
     isStopped = true;
     cluster.setReshaping(false);
     transientFaults.healNetworkAndDisks();

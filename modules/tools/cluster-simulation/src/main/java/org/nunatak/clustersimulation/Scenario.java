@@ -15,6 +15,7 @@ import org.nunatak.protocol.ClusterSettings;
  * @param loadInterval the mean time between bulk loads
  * @param reshapesRanges whether random splits, merges and moves are added to the balancer's
  * @param startsSettled whether the workload waits until the cluster has formed
+ * @param delaysCopies whether the faults are those of {@link CatchUpSchedule}
  */
 record Scenario(
     long seed,
@@ -28,7 +29,8 @@ record Scenario(
     Duration requestInterval,
     Duration loadInterval,
     boolean reshapesRanges,
-    boolean startsSettled) {
+    boolean startsSettled,
+    boolean delaysCopies) {
   private static final Duration LONG_RETENTION = Duration.ofDays(1);
   private static final long LARGE_LOG_BYTES = 1L << 30;
   private static final int SMALL_RELAY_THRESHOLD = 6;
@@ -65,7 +67,37 @@ record Scenario(
         Duration.ofMillis(60),
         Duration.ofMillis(random.nextInt(5) == 0 ? 700 : 3000),
         random.nextInt(5) > 0,
-        random.nextInt(4) > 0);
+        random.nextInt(4) > 0,
+        false);
+  }
+
+  /** Draws a cluster in which catching up outlasts the retention, across several loads. */
+  static Scenario createCatchUp(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            Duration.ofMillis(random.nextInt(400, 1200)),
+            Duration.ofSeconds(10),
+            random.nextBoolean() ? 64 << 10 : LARGE_LOG_BYTES,
+            Duration.ofSeconds(random.nextInt(4) == 0 ? 3 : 15),
+            Duration.ofSeconds(4),
+            1L << random.nextInt(12, 15),
+            true);
+    return new Scenario(
+        seed,
+        Choices.pick(random, List.of(3, 3, 3, 4, 5)),
+        0,
+        1,
+        settings,
+        1L << random.nextInt(15, 18),
+        Duration.ofSeconds(25),
+        Duration.ZERO,
+        Duration.ofMillis(120),
+        Duration.ofMillis(400),
+        random.nextInt(3) == 0,
+        true,
+        true);
   }
 
   /** Returns a cluster of {@code nodeCount} nodes in three zones. */
@@ -96,7 +128,8 @@ record Scenario(
         Duration.ofMillis(20),
         Duration.ofSeconds(1),
         true,
-        true);
+        true,
+        false);
   }
 
   /** Returns whether idempotency keys are remembered for the whole run. */

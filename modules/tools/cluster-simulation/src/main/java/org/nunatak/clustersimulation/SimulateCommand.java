@@ -43,6 +43,11 @@ public class SimulateCommand implements Callable<Integer> {
           "Runs the large-cluster scenario with N nodes. With 0, the seed chooses a small cluster.")
   private int nodeCount;
 
+  @Option(
+      names = "--catch-up",
+      description = "Runs the scenario in which catching up outlasts the retention.")
+  private boolean delaysCopies;
+
   @Option(names = "--threads", paramLabel = "COUNT", description = "The number of parallel runs.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -70,6 +75,10 @@ public class SimulateCommand implements Callable<Integer> {
           specification.commandLine(),
           "--seeds and --threads must be positive, and --nodes between 0 and " + MAX_NODE_COUNT);
     }
+    if (delaysCopies && nodeCount > 0) {
+      throw new CommandLine.ParameterException(
+          specification.commandLine(), "--catch-up and --nodes exclude each other");
+    }
     // Jena's classes deadlock if several threads initialize them at once.
     JenaSystem.init();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -89,13 +98,19 @@ public class SimulateCommand implements Callable<Integer> {
   }
 
   private void runSeed(long seed) {
-    Scenario scenario =
-        nodeCount == 0 ? Scenario.createSmall(seed) : Scenario.createLarge(seed, nodeCount);
+    Scenario scenario = createScenario(seed);
     try {
       addSummary(ClusterSimulation.run(scenario, isTracing ? getOutput()::println : _ -> {}));
     } catch (RuntimeException | Error failure) {
       addFailure(seed, failure);
     }
+  }
+
+  private Scenario createScenario(long seed) {
+    if (delaysCopies) {
+      return Scenario.createCatchUp(seed);
+    }
+    return nodeCount == 0 ? Scenario.createSmall(seed) : Scenario.createLarge(seed, nodeCount);
   }
 
   private synchronized void addSummary(ClusterSimulation.Summary summary) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -26,10 +27,13 @@ final class TappedTransport implements Transport {
 
   private record Registration<Q, R>(Executor executor, Function<Q, CompletableFuture<R>> handler) {}
 
+  /** Starts the names of the methods that fetch the chunks of a gap. */
+  static final String COPY_PREFIX = "replica.copy";
+
   private final Transport transport;
   private final ResponseListener submissionListener;
   private final Map<String, Registration<?, ?>> registrationsByName = new HashMap<>();
-  private @Nullable Supplier<CompletableFuture<Void>> submissionDelay;
+  private final Map<String, Supplier<CompletableFuture<Void>>> delaysByPrefix = new TreeMap<>();
 
   TappedTransport(Transport transport, ResponseListener submissionListener) {
     this.transport = transport;
@@ -67,15 +71,25 @@ final class TappedTransport implements Transport {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    if (submissionDelay != null && method.name().startsWith(LeaderMethods.SUBMIT.name())) {
-      return submissionDelay.get().thenCompose(_ -> transport.call(peer, method, request, timeout));
+    for (Map.Entry<String, Supplier<CompletableFuture<Void>>> delay : delaysByPrefix.entrySet()) {
+      if (method.name().startsWith(delay.getKey())) {
+        return delay
+            .getValue()
+            .get()
+            .thenCompose(_ -> transport.call(peer, method, request, timeout));
+      }
     }
     return transport.call(peer, method, request, timeout);
   }
 
+  /** Like {@link #setSubmissionDelay}, for the methods whose names start with {@code prefix}. */
+  void setCallDelay(String prefix, @Nullable Supplier<CompletableFuture<Void>> delay) {
+    delaysByPrefix.compute(prefix, (_, _) -> delay);
+  }
+
   /** Delays each later submission of this node until its future from {@code delay} completes. */
   void setSubmissionDelay(@Nullable Supplier<CompletableFuture<Void>> delay) {
-    submissionDelay = delay;
+    setCallDelay(LeaderMethods.SUBMIT.name(), delay);
   }
 
   @Override

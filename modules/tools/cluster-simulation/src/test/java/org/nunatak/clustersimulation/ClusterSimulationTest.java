@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClusterSimulationTest {
   static LongStream listSeeds() {
@@ -20,6 +21,15 @@ final class ClusterSimulationTest {
     ClusterSimulation.Summary summary = ClusterSimulation.run(Scenario.createSmall(seed), _ -> {});
 
     assertThat(summary.counts()).containsKeys("transaction succeeded", "reads checked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void keepsAllDataWhileCatchingUpOutlastsTheRetention(long seed) {
+    ClusterSimulation.Summary summary =
+        ClusterSimulation.run(Scenario.createCatchUp(seed), _ -> {});
+
+    assertThat(summary.counts()).containsKeys("load succeeded", "checks of all disks");
   }
 
   @Test

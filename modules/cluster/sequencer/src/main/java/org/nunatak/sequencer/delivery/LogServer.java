@@ -80,10 +80,7 @@ public final class LogServer {
 
   private void answerFetch(Fetch fetch) {
     LogFetch request = fetch.request();
-    LogFetch.Response alternative = log.findAlternativeResponse(request);
-    if (alternative != null) {
-      fetch.future().complete(alternative);
-    } else if (log.getLastPosition() - request.afterPosition() <= ServedLog.RECENT_ENTRY_COUNT) {
+    if (log.getLastPosition() - request.afterPosition() <= ServedLog.RECENT_ENTRY_COUNT) {
       List<LogEntry> entries = readEntries(request);
       Executor executor =
           fetch.filter().isTrivial() || countBytes(entries) <= INLINE_BYTE_LIMIT
@@ -111,7 +108,6 @@ public final class LogServer {
     LogFetch request = fetch.request();
     List<LogEntry> previous = log.readEntries(request.afterPosition(), 0);
     if (previous.isEmpty()) {
-      // The entry may have been released since the first check.
       LogFetch.Response alternative = log.findAlternativeResponse(request);
       if (alternative != null) {
         return alternative;

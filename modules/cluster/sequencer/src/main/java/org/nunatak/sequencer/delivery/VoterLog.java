@@ -6,6 +6,7 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.committed.IndexedRecord;
 
@@ -33,9 +34,14 @@ public final class VoterLog implements ServedLog {
   @Override
   public LogFetch.@Nullable Response findAlternativeResponse(LogFetch request) {
     CommittedLog.Head head = committedLog.getHead();
-    return needsReset(request, head)
-        ? new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash())
-        : null;
+    // A new node has no use for the history, unless it is one of the replicas that must have it.
+    if (request.afterPosition() == 0
+        && head.position() >= log.getFirstPosition()
+        && head.state().getRangeMap().getRanges().stream()
+            .noneMatch(range -> range.voters().contains(request.nodeId()))) {
+      return new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash());
+    }
+    return request.afterPosition() + 1 < log.getFirstPosition() ? createReset() : null;
   }
 
   @Override
@@ -48,13 +54,17 @@ public final class VoterLog implements ServedLog {
     return committedLog.getRecord(entry);
   }
 
-  private boolean needsReset(LogFetch request, CommittedLog.Head head) {
-    if (request.afterPosition() + 1 < log.getFirstPosition()) {
-      return head.position() >= log.getFirstPosition();
+  /**
+   * Skips only the released entries, which a majority of each range has. A later record may publish
+   * a load or terms that count as durable because this node has staged them.
+   */
+  private LogFetch.Response createReset() {
+    for (LogEntry entry : log.read(log.getFirstPosition(), BATCH_BYTE_LIMIT)) {
+      if (entry.payload().length > 0
+          && LogRecord.decode(entry.payload()) instanceof LogRecord.Checkpoint checkpoint) {
+        return new LogFetch.Reset(checkpoint.metadata(), entry.position(), entry.hash());
+      }
     }
-    // A new node has no use for the history, unless it is one of the replicas that must have it.
-    return request.afterPosition() == 0
-        && head.state().getRangeMap().getRanges().stream()
-            .noneMatch(range -> range.voters().contains(request.nodeId()));
+    return new LogFetch.Unavailable();
   }
 }

@@ -110,11 +110,30 @@ public final class LsmView implements StoreView {
       long afterTimestamp,
       long throughTimestamp,
       int byteLimit) {
+    return exportChunk(
+        order, interval, createChangeFilter(afterTimestamp, throughTimestamp), byteLimit);
+  }
+
+  @Override
+  public TransferChunk exportRemainingVersions(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit) {
+    return exportChunk(
+        order, interval, new VersionFilter(afterTimestamp, throughTimestamp, false), byteLimit);
+  }
+
+  @Override
+  public long getCollectedTimestamp() {
+    return indexes.getCollectedTimestamp();
+  }
+
+  private TransferChunk exportChunk(
+      IndexOrder order, KeyInterval interval, VersionFilter filter, int byteLimit) {
     return new ChunkExporter(
-            getIndex(order),
-            memtablesByOrder.get(order.ordinal()),
-            createChangeFilter(afterTimestamp, throughTimestamp),
-            indexes.getCollectedTimestamp())
+            getIndex(order), memtablesByOrder.get(order.ordinal()), filter, getCollectedTimestamp())
         .exportChunk(interval, byteLimit);
   }
 
@@ -157,7 +176,8 @@ public final class LsmView implements StoreView {
     }
   }
 
-  private SourceSelector createSelector(IndexOrder order, VersionFilter filter) {
+  /** Selects the versions that pass {@code filter}, as far as they still exist. */
+  public SourceSelector createSelector(IndexOrder order, VersionFilter filter) {
     return new SourceSelector(getIndex(order), memtablesByOrder.get(order.ordinal()), filter);
   }
 

@@ -51,6 +51,20 @@ public interface StoreView extends AutoCloseable {
       int byteLimit);
 
   /**
+   * Like {@link #exportChunk}, but does not refuse timestamps below {@link #getCollectedTimestamp}.
+   * The caller must know that compaction has not removed versions that it needs.
+   */
+  TransferChunk exportRemainingVersions(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int byteLimit);
+
+  /** Returns the oldest snapshot that can be read for all keys. */
+  long getCollectedTimestamp();
+
+  /**
    * Estimates the number of statements in {@code interval} without scanning it. The result is exact
    * for compacted data, and 0 only if a snapshot of the newest versions has no statement there.
    */
