@@ -56,7 +56,22 @@ a new field in `state`, whose format is unchanged. A log from c011a3e has no `or
 once: a copy taken before an upgrade is the most likely old copy of all.
 
 Rolling back a block device, a file system snapshot or a virtual machine restores the stamps too. The
-disk then equals that of a node which was down since the snapshot, and that node must vote.
+disk then equals that of a node which was down since the snapshot, and that node must vote. Only its peers can
+tell the two apart.
+
+## What the peers know
+
+Each voter has a `DiskVersion`: a generation that counts its runs, a random token of the run, and a sequence number
+that advances twice a second. It announces a version only once that is on its disk, on every message. The leader's
+heartbeats and every status pass on what the sender knows of the others, and each voter saves its table with its own
+next version. An intact disk is therefore never behind what anybody knows of it, and one that is behind is unverified.
+
+A start has two rounds of statuses. The first collects that evidence. The voter then saves a generation above all
+reported ones, and asks again. A peer answers the second round only after it has saved that generation, and from
+then on ignores other processes with the node ID. A copy is unverified, so it needs the second answer of all
+voters: the original is shut out of every majority before the copy enters one, and the statuses that set the copy's
+vote floor are taken after the original's last acknowledgement. A process that is shut out starts over as an
+unverified voter. [Bug 07](bugs/07-two-processes-one-id.md) and [bug 08](bugs/08-rolled-back-voter.md) have the alternatives.
 
 ## Whom an unverified voter waits for
 

@@ -110,6 +110,11 @@ final class LogFiles implements AutoCloseable {
     return integrity.getUnverifiedReason();
   }
 
+  /** Durably undoes {@link #markVerified}. */
+  void markUnverified(String reason) {
+    integrity.markUnverified(reason);
+  }
+
   /** Durably records that the log has all that this member ever promised to keep. */
   void markVerified() {
     integrity.markVerified();

@@ -91,6 +91,11 @@ final class LogStore {
     return unverifiedReason == null;
   }
 
+  void markUnverified(String reason) {
+    unverifiedReason = reason;
+    writer.markUnverified(reason);
+  }
+
   /** Records that the entries and the state so far cover all that this member has promised. */
   void markVerified() {
     unverifiedReason = null;

@@ -79,6 +79,10 @@ final class LogWriter {
     queuedPosition = state.base().lastId().position();
   }
 
+  void markUnverified(String reason) {
+    queueWrite(() -> files.markUnverified(reason));
+  }
+
   void markVerified() {
     queueWrite(files::markVerified);
   }

@@ -1,13 +1,30 @@
 package org.nunatak.log;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 
 /** The one-way messages between members. Any of them may be lost, reordered or duplicated. */
 sealed interface Message {
-  /** A message with its sender, and the sender's term. */
-  record Envelope(Peer sender, long term, Message message) {}
+  /**
+   * A message with its sender, and the sender's term and announced version.
+   *
+   * @param knownVersions what the sender knows of other members, if {@link #carriesVersions}
+   */
+  record Envelope(
+      Peer sender,
+      long term,
+      DiskVersion version,
+      Map<Long, DiskVersion> knownVersions,
+      Message message) {}
+
+  /** Returns whether this kind of message spreads versions. Those of each commit do not. */
+  default boolean carriesVersions() {
+    return this instanceof Status
+        || this instanceof VersionNotice
+        || (this instanceof Heartbeat heartbeat && heartbeat.needsAcknowledgement());
+  }
 
   /**
    * Entries that follow {@code previousId}.
@@ -56,6 +73,9 @@ sealed interface Message {
   /** Tells the sender of an outdated message about the current term. */
   record TermNotice() implements Message {}
 
+  /** Tells the sender of an ignored message that another run has replaced it. */
+  record VersionNotice() implements Message {}
+
   /**
    * Asks what the receiver has seen. Handled at any time, and never changes a term.
    *
@@ -66,11 +86,13 @@ sealed interface Message {
   /**
    * Answers the request of {@code incarnation}.
    *
+   * @param claimToken the token in the request's version, which the sender has durably recorded
    * @param isVerified whether the sender's log has all that the sender ever acknowledged
    * @param hasConflict whether the sender's committed entries rule out the request's commit ID
    */
   record Status(
       long incarnation,
+      long claimToken,
       boolean isLeader,
       boolean isVerified,
       boolean hasConflict,

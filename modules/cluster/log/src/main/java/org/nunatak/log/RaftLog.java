@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class RaftLog implements ReplicatedLog {
   private final RandomGenerator random;
   private final Listener listener;
   private final LogStore store;
+  private final VersionTable versions;
   private final RaftTransport raftTransport;
   private final RaftMember member;
   private final Delivery delivery;
@@ -51,8 +53,15 @@ public final class RaftLog implements ReplicatedLog {
     this.listener = listener;
     random = environment.getRandom();
     store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
-    raftTransport = new RaftTransport(transport, self, store);
-    member = new RaftMember(store, raftTransport, loop, random, this::handleStepDown);
+    versions =
+        new VersionTable(
+            new VersionFiles(directory),
+            store.getOutline(),
+            environment.getIoExecutor(),
+            event -> loop.execute(() -> runEvent(event)),
+            self.nodeId());
+    raftTransport = new RaftTransport(transport, self, store, versions);
+    member = new RaftMember(store, versions, raftTransport, loop, random, this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);
   }
 
@@ -114,6 +123,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public long getTerm() {
     return member.isAdmitted() ? store.getTerm() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public Map<Long, Long> getGenerations() {
+    return versions.getGenerations();
   }
 
   @Override
@@ -213,6 +227,7 @@ public final class RaftLog implements ReplicatedLog {
       member.stepDown();
       delivery.stop();
       store.close();
+      versions.close();
     });
   }
 

@@ -17,6 +17,7 @@ final class RaftMember implements Election.Listener {
   private static final long NO_SUCCESSOR = Peer.ANY_NODE;
 
   private final LogStore store;
+  private final VersionTable versions;
   private final RaftTransport raftTransport;
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -27,31 +28,32 @@ final class RaftMember implements Election.Listener {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private long incarnation;
+  private long tickCount;
   private long leaderSilentTicks;
   private boolean hasLeaderResigned;
 
   RaftMember(
       LogStore store,
+      VersionTable versions,
       RaftTransport raftTransport,
       EventLoop loop,
       RandomGenerator random,
       Runnable stepDownListener) {
     this.store = store;
+    this.versions = versions;
     this.raftTransport = raftTransport;
     this.loop = loop;
     this.random = random;
     this.stepDownListener = stepDownListener;
     selfNodeId = raftTransport.getSelf().nodeId();
     incarnation = random.nextLong(1, Long.MAX_VALUE);
-    guard = new RollbackGuard(store, raftTransport, incarnation);
+    guard = new RollbackGuard(store, versions, raftTransport, random, incarnation);
     election = new Election(store, raftTransport, random, guard, this);
   }
 
   void start() {
     guard.requestStatuses();
-    if (store.getOutline().getVoters().getPeers().size() == 1) {
-      election.startElection();
-    } else {
+    if (store.getOutline().getVoters().getPeers().size() != 1) {
       election.postpone(Timing.ELECTION_RETRY_TICKS);
     }
   }
@@ -88,6 +90,11 @@ final class RaftMember implements Election.Listener {
 
   void handleTick() {
     guard.handleTick();
+    if (++tickCount % Timing.VERSION_PERIOD_TICKS == 0
+        && guard.isAdmitted()
+        && store.getOutline().getVoters().getPeers().size() > 1) {
+      versions.advanceVersion();
+    }
     if (leader == null) {
       election.handleTick();
       if (++leaderSilentTicks % Timing.REMOVAL_CHECK_TICKS == 0) {
@@ -113,8 +120,15 @@ final class RaftMember implements Election.Listener {
   void handleEnvelope(Message.Envelope envelope) {
     Peer sender = envelope.sender();
     Message message = envelope.message();
-    if (message instanceof Message.StatusRequest request) {
-      handleStatusRequest(sender, request);
+    envelope.knownVersions().forEach((nodeId, version) -> recordVersion(sender, nodeId, version));
+    versions.recordVersion(sender.nodeId(), envelope.version());
+    if (message instanceof Message.VersionNotice) {
+      return;
+    }
+    if (versions.isSuperseded(sender.nodeId(), envelope.version())) {
+      raftTransport.send(sender, new Message.VersionNotice());
+    } else if (message instanceof Message.StatusRequest request) {
+      handleStatusRequest(sender, envelope.version(), request);
     } else if (message instanceof Message.Status status) {
       handleStatus(sender, envelope.term(), status);
     } else if (!guard.isAdmitted()) {
@@ -169,6 +183,26 @@ final class RaftMember implements Election.Listener {
       leaderSilentTicks = Timing.ELECTION_TICKS;
       formerLeader.stop();
       stepDownListener.run();
+    }
+  }
+
+  private void recordVersion(Peer reporter, long nodeId, DiskVersion version) {
+    if (nodeId != selfNodeId) {
+      versions.recordVersion(nodeId, version);
+    } else if (versions.recordOwnVersion(version)) {
+      if (versions.hasClaim()) {
+        LOGGER.warn(
+            "Suspending this log member: {} has heard from another process with its node ID",
+            reporter);
+        incarnation = random.nextLong(1, Long.MAX_VALUE);
+        guard.restartPolling(incarnation);
+        follower = null;
+        election.abandonCandidacy();
+        stepDown();
+      }
+      guard.markUnverified(
+          "%s knows a later state of this node, which was rolled back or ran on a copy"
+              .formatted(reporter));
     }
   }
 
@@ -235,8 +269,18 @@ final class RaftMember implements Election.Listener {
     }
   }
 
-  private void handleStatusRequest(Peer sender, Message.StatusRequest request) {
-    if (leader != null) {
+  private void handleStatusRequest(
+      Peer sender, DiskVersion version, Message.StatusRequest request) {
+    if (version.equals(DiskVersion.NONE)) {
+      sendStatus(sender, version, request);
+    } else {
+      // The answer promises to ignore all other runs of the sender, also after a power loss.
+      versions.runAfterSave(sender.nodeId(), () -> sendStatus(sender, version, request));
+    }
+  }
+
+  private void sendStatus(Peer sender, DiskVersion version, Message.StatusRequest request) {
+    if (leader != null && !version.equals(DiskVersion.NONE)) {
       // The reported commit position must cover all that the sender's old acknowledgements commit.
       leader.handleIncarnation(sender.nodeId(), request.incarnation());
     }
@@ -246,6 +290,7 @@ final class RaftMember implements Election.Listener {
         sender,
         new Message.Status(
             request.incarnation(),
+            version.token(),
             leader != null,
             store.isVerified(),
             outline.contradictsId(request.commitId(), commitPosition),

@@ -1,6 +1,7 @@
 package org.nunatak.log;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nunatak.rpc.Peer;
@@ -21,8 +22,10 @@ final class RaftTransport {
   private final Transport transport;
   private final Peer self;
   private final LogStore store;
+  private final VersionTable versions;
 
-  RaftTransport(Transport transport, Peer self, LogStore store) {
+  RaftTransport(Transport transport, Peer self, LogStore store, VersionTable versions) {
+    this.versions = versions;
     this.transport = transport;
     this.self = self;
     this.store = store;
@@ -52,17 +55,26 @@ final class RaftTransport {
   }
 
   void send(Peer receiver, Message message) {
-    transport.send(receiver, MESSAGE, new Message.Envelope(self, store.getTerm(), message));
+    transport.send(receiver, MESSAGE, createEnvelope(receiver, message));
   }
 
   /** Sends {@code message} without delaying latency-sensitive traffic. */
   void sendBulk(Peer receiver, Message message) {
-    transport.send(receiver, BULK_MESSAGE, new Message.Envelope(self, store.getTerm(), message));
+    transport.send(receiver, BULK_MESSAGE, createEnvelope(receiver, message));
   }
 
   void sendToOthers(Voters voters, Message message) {
     voters.getPeers().stream()
         .filter(peer -> peer.nodeId() != self.nodeId())
         .forEach(peer -> send(peer, message));
+  }
+
+  private Message.Envelope createEnvelope(Peer receiver, Message message) {
+    return new Message.Envelope(
+        self,
+        store.getTerm(),
+        versions.getAnnouncedVersion(),
+        message.carriesVersions() ? versions.selectVersions(receiver.nodeId()) : Map.of(),
+        message);
   }
 }

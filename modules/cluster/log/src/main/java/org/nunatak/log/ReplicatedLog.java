@@ -2,6 +2,7 @@ package org.nunatak.log;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.rpc.Peer;
 
@@ -57,6 +58,13 @@ public interface ReplicatedLog extends AutoCloseable {
    * Long.MAX_VALUE} until a restarted node has ruled out a rollback. Thread-safe.
    */
   long getTerm();
+
+  /**
+   * Returns, by node ID, the latest generation that this node knows of each member, itself
+   * included. A process with an earlier one has been replaced, and no longer speaks for its ID.
+   * Thread-safe.
+   */
+  Map<Long, Long> getGenerations();
 
   /**
    * Returns the voters that are in effect, which may come from an uncommitted change. Of a joint

@@ -3,15 +3,18 @@ package org.nunatak.log;
 import com.google.common.collect.Comparators;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.nunatak.rpc.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restarted member from acting on a disk that was rolled back.
+ * Keeps a restarted member from acting on a disk that was rolled back, or beside a copy of it.
  *
  * <p>The member takes part in nothing until it has the status of all other voters. If its log is
- * verified (see {@link IntegrityFiles}), a majority suffices after a grace period. It then adopts
+ * verified (see {@link IntegrityFiles}), and no voter knows a later {@link DiskVersion} of it, a
+ * majority suffices after a grace period. It then claims a new generation and asks again: a voter
+ * that answers the claim ignores every other process with this node ID from then on. It then adopts
  * the highest term, without a vote in it. It supports no candidate, itself included, that lacks an
  * entry which it may once have acknowledged: one that any voter knows to be committed or, while
  * there is no leader to decide, any that a voter holds.
@@ -22,18 +25,29 @@ final class RollbackGuard {
   private record Report(long term, Message.Status status, long tick) {}
 
   private final LogStore store;
+  private final VersionTable versions;
   private final RaftTransport raftTransport;
+  private final RandomGenerator random;
   private final long selfNodeId;
-  private final long incarnation;
   private final Map<Long, Report> reports = new TreeMap<>();
   private Voters voters;
   private EntryId votersLastId;
+  private long incarnation;
   private long tickCount;
+  private long earliestClaimTick;
+  private boolean isMarkingUnverified;
   private volatile boolean isAdmitted;
   private boolean isCaughtUp;
 
-  RollbackGuard(LogStore store, RaftTransport raftTransport, long incarnation) {
+  RollbackGuard(
+      LogStore store,
+      VersionTable versions,
+      RaftTransport raftTransport,
+      RandomGenerator random,
+      long incarnation) {
     this.store = store;
+    this.versions = versions;
+    this.random = random;
     this.raftTransport = raftTransport;
     this.incarnation = incarnation;
     selfNodeId = raftTransport.getSelf().nodeId();
@@ -64,6 +78,30 @@ final class RollbackGuard {
     }
   }
 
+  /** Starts over as after a restart, because another process has claimed this node ID. */
+  void restartPolling(long newIncarnation) {
+    isAdmitted = false;
+    isCaughtUp = false;
+    versions.dropClaim();
+    incarnation = newIncarnation;
+    reports.clear();
+    voters = store.getOutline().getVoters();
+    votersLastId = store.getOutline().getLastId();
+    tickCount = 0;
+    // If both processes keep running, the delay lets a leader be elected, which stops one of them.
+    earliestClaimTick = Timing.STATUS_GRACE_TICKS;
+  }
+
+  /** Makes a member without a claim wait for all voters. */
+  void markUnverified(String reason) {
+    if (store.isVerified()) {
+      store.markUnverified(reason);
+      // The next claim hides the evidence, so it must not become durable first.
+      isMarkingUnverified = true;
+      store.runAfterSync(() -> isMarkingUnverified = false);
+    }
+  }
+
   /** Returns whether the member may support a candidate whose log ends at {@code lastId}. */
   boolean allowsCandidate(EntryId lastId) {
     return isAdmitted
@@ -78,7 +116,7 @@ final class RollbackGuard {
 
   /** Asks the sender of an ignored message, who may know voters that this member does not. */
   void requestStatus(Peer peer) {
-    if (!reports.containsKey(peer.nodeId())) {
+    if (!hasReported(peer.nodeId())) {
       raftTransport.send(peer, createRequest());
     }
   }
@@ -99,7 +137,7 @@ final class RollbackGuard {
   }
 
   void handleStatus(long nodeId, long term, Message.Status status) {
-    if (isCaughtUp) {
+    if (isCaughtUp || (hasReported(nodeId) && !answersClaim(status))) {
       return;
     }
     reports.put(nodeId, new Report(term, status, tickCount));
@@ -120,7 +158,13 @@ final class RollbackGuard {
   }
 
   private void updateState() {
-    if (!isAdmitted && hasRequiredReports()) {
+    if (!versions.hasClaim()) {
+      if (!isMarkingUnverified && tickCount >= earliestClaimTick && hasRequiredReports()) {
+        versions.claimGeneration(random.nextLong(1, Long.MAX_VALUE), this::requestStatuses);
+      }
+    } else if (!isAdmitted
+        && !versions.getAnnouncedVersion().equals(DiskVersion.NONE)
+        && hasRequiredReports()) {
       long term = findHighestTerm();
       if (term > store.getTerm()
           || (term == store.getTerm() && store.getState().votedNodeId() == DurableState.NO_VOTE)) {
@@ -162,12 +206,18 @@ final class RollbackGuard {
   }
 
   private boolean hasReported(long nodeId) {
-    return nodeId == selfNodeId || reports.containsKey(nodeId);
+    Report report = reports.get(nodeId);
+    return nodeId == selfNodeId || (report != null && answersClaim(report.status()));
+  }
+
+  /** Once there is a claim, only the answers to it count. */
+  private boolean answersClaim(Message.Status status) {
+    return !versions.hasClaim() || versions.isClaimedWith(status.claimToken());
   }
 
   private boolean hasVerifiedReport(long nodeId) {
     Report report = reports.get(nodeId);
-    return report != null && report.status().isVerified();
+    return report != null && answersClaim(report.status()) && report.status().isVerified();
   }
 
   private long findHighestTerm() {

@@ -42,6 +42,9 @@ final class Timing {
   /** Retry intervals double up to this one. */
   static final int MAX_RETRY_TICKS = 64;
 
+  /** A voter advances its {@link DiskVersion}, and saves those of the others, at this interval. */
+  static final int VERSION_PERIOD_TICKS = 10;
+
   static final int STATUS_PERIOD_TICKS = 2;
 
   /** A restarted member waits this long for all voters before it settles for a majority. */

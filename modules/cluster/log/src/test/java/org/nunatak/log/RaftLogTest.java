@@ -164,7 +164,8 @@ final class RaftLogTest {
     cluster.simulation.runFor(Duration.ofSeconds(3));
     assertThat(removed.log.getVoters()).isEmpty();
     assertThat(removed.machine.getDisk().getFileSizes())
-        .containsOnlyKeys("log/origin", "log/state", "log/synced");
+        .containsOnlyKeys(
+            "log/origin", "log/state", "log/synced", "log/versions-0", "log/versions-1");
 
     cluster.changeVoters(List.of(removed));
     cluster.commitEntries(5, List.of(removed));
