@@ -22,6 +22,9 @@ a forgotten process of an old cluster must not stop a real one. For that, discov
 cluster IDs. Not covered: a founder that was removed and is no voter's first seed, and a join list whose
 nodes are all emptied and cut off together.
 
+Listening was not enough. [Bug 09](bugs/09-second-cluster.md) added the marker outside the directory for peers on one
+machine, and requires a join list for all others.
+
 The first version passed a delay of `0s`, which the settings parser refuses. Only simulated tests had
 run, so `cluster start` was broken for eight minutes.
 

@@ -28,6 +28,8 @@ class StoredLayoutTest {
           "log.Entry",
           "log.LogFiles$StateFile",
           "node.NodeIdentity",
+          "node.NodeIdentity$FirstVersion",
+          "node.PeerFile$Contents",
           "replica.SavedCheckpoint",
           "replica.WalRecord",
           "storage.Manifest",

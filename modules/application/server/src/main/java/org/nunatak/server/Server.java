@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.node.Node;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
+import org.nunatak.node.PeerFile;
 import org.nunatak.rpc.NettyTransport;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
@@ -250,6 +251,7 @@ public final class Server implements AutoCloseable {
         addresses.httpUrl(),
         settings.shared.zone,
         addresses.seeds(),
+        PeerFile.locateBeside(settings.getDataDirectory(), addresses::isOnThisMachine),
         settings.foundingDelay,
         memtableBytes / 2,
         memtableBytes / 2,

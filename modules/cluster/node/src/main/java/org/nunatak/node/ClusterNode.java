@@ -11,6 +11,7 @@ import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.InitialReplication;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
@@ -52,6 +53,7 @@ final class ClusterNode implements Node {
   private final Replica replica;
   private final NodeGateway gateway;
   private final MembershipClient membership;
+  private final InitialReplication initialReplication;
 
   ClusterNode(
       Environment environment,
@@ -77,6 +79,8 @@ final class ClusterNode implements Node {
             hasPeers && !UnreplicatedMarker.isPresent(environment.getDisk()),
             settings.memtableBytes(),
             settings.lexiconBytes());
+    initialReplication = new InitialReplication(identity.initialNodeCount());
+    JoinList joinList = new JoinList(settings);
     PeerHealth peerHealth = new PeerHealth(loop::getNanoTime);
     transport.setIdentity(identity.clusterId(), identity.nodeId());
     try {
@@ -95,6 +99,8 @@ final class ClusterNode implements Node {
                       settings.cluster(),
                       placementFactory,
                       peerHealth,
+                      initialReplication,
+                      new NodeJoinGuard(identity, joinList, discovery),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();
@@ -142,11 +148,27 @@ final class ClusterNode implements Node {
                     settings.cluster(),
                     copyCacheBytes));
     discovery.setSuppliers(
-        () -> new Discovery.Announcement(identity.clusterId(), true, peer, tracker.getLeader()),
+        () ->
+            new Discovery.Announcement(
+                discovery.getProcessId(),
+                identity.clusterId(),
+                true,
+                peer,
+                tracker.getLeader(),
+                identity.initialNodeCount(),
+                hasPeers || replica.getClusterState().getNodes().size() > 1),
         replica::getClusterState);
     membership =
         new MembershipClient(
-            environment, loop, gateway, tracker, discovery, self, settings.seeds(), identity);
+            environment,
+            loop,
+            gateway,
+            tracker,
+            discovery,
+            self,
+            joinList,
+            identity,
+            initialReplication);
     loop.execute(membership::tick);
   }
 
@@ -201,6 +223,7 @@ final class ClusterNode implements Node {
     return leaderTracker.getLeader() != null
         && leaderTracker.getKnownSnapshot() > 0
         && replica.getClusterState().findNode(gateway.getNodeId()) != null
+        && initialReplication.isComplete(replica.getClusterState())
         && leaderTracker.getCommittedPosition() - replica.getAppliedPosition() < READY_LAG_LIMIT;
   }
 

@@ -29,12 +29,21 @@ final class Discovery {
   /**
    * What a node tells about itself.
    *
+   * @param processId a random number that tells two addresses of one process from two processes
    * @param clusterId 0 if the node has not joined a cluster
    * @param hasData whether the node has files of any identity
    * @param self present if the node has joined a cluster
+   * @param initialNodeCount see {@link NodeIdentity}
+   * @param hasPeers whether the node knows of other members of its cluster
    */
   record Announcement(
-      long clusterId, boolean hasData, @Nullable Peer self, @Nullable Peer leader) {}
+      long processId,
+      long clusterId,
+      boolean hasData,
+      @Nullable Peer self,
+      @Nullable Peer leader,
+      int initialNodeCount,
+      boolean hasPeers) {}
 
   /** An announcement, and voters and moved nodes that have announced themselves to its sender. */
   record Answer(Announcement announcement, List<Peer> discoveredPeers) {}
@@ -50,16 +59,22 @@ final class Discovery {
       RpcMethod.of("node.discover", Request.class, Answer.class);
 
   private final RedirectingTransport transport;
+  private final long processId;
   private final Map<Peer, String> resultsBySeed = new ConcurrentHashMap<>();
   private volatile Supplier<Announcement> announcementSupplier;
   private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
 
   private volatile Consumer<Request> requestListener = _ -> {};
 
-  Discovery(RedirectingTransport transport, boolean hasData) {
+  Discovery(RedirectingTransport transport, long processId, boolean hasData) {
     this.transport = transport;
-    announcementSupplier = () -> new Announcement(0, hasData, null, null);
+    this.processId = processId;
+    announcementSupplier = () -> new Announcement(processId, 0, hasData, null, null, 0, false);
     transport.register(DISCOVER, Runnable::run, this::answer);
+  }
+
+  long getProcessId() {
+    return processId;
   }
 
   void setSuppliers(Supplier<Announcement> announcement, Supplier<ClusterState> state) {
@@ -97,6 +112,31 @@ final class Discovery {
     }
     return Futures.collect(answers)
         .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+  }
+
+  /**
+   * Checks that a node that has a new address no longer runs at {@code formerAddress}, and fails
+   * with {@code CONFLICT} if it does. Copies of a cluster of one node never meet, and may all run.
+   *
+   * @param hasPeers whether the caller knows of other members of that node's cluster
+   */
+  CompletableFuture<Void> checkVacated(long clusterId, Peer formerAddress, boolean hasPeers) {
+    Request request = new Request(announcementSupplier.get(), false);
+    return transport
+        .call(formerAddress.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
+        .handle((answer, failure) -> {
+          if (failure == null
+              && answer.announcement().clusterId() == clusterId
+              && formerAddress.equals(answer.announcement().self())
+              && (hasPeers || answer.announcement().hasPeers())) {
+            throw new StoreException(
+                StoreException.Code.CONFLICT,
+                ("node %d is already running at %s:%d, on a copy of this data directory or on its"
+                        + " original. To add a node, start it with an empty directory")
+                    .formatted(formerAddress.nodeId(), formerAddress.host(), formerAddress.port()));
+          }
+          return null;
+        });
   }
 
   /** Says, for a node that has found no cluster, what the last call to each seed returned. */

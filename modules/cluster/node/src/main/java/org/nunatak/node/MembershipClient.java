@@ -1,12 +1,13 @@
 package org.nunatak.node;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.InitialReplication;
 import org.nunatak.protocol.JoinRequest;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
@@ -15,6 +16,8 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.JoinGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +30,10 @@ final class MembershipClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipClient.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(2);
-  private static final int KNOWN_PEER_LIMIT = 8;
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
+
+  /** Bounds the calls of one search for the leader, which all nodes may make at once. */
+  private static final int SEARCH_CALL_LIMIT = 2 * NodeIdentity.KNOWN_PEER_LIMIT;
 
   /** Long enough for a leader to record the addresses of all nodes that have moved. */
   private static final int ADDRESS_MEMORY_TICKS = 50;
@@ -38,11 +44,15 @@ final class MembershipClient {
   private final LeaderTracker leaderTracker;
   private final Discovery discovery;
   private final NodeInfo self;
-  private final List<Peer> seeds;
+  private final JoinList joinList;
+  private final InitialReplication initialReplication;
   private final JoinRequest joinRequest;
   private final CompletableFuture<Void> decommissionFuture = new CompletableFuture<>();
   private final AtomicBoolean hasReportedOtherCluster = new AtomicBoolean();
   private volatile NodeIdentity identity;
+  private volatile String joinRefusal = "";
+  private long lastWarningNanos;
+  private int nextSeedIndex;
   private long stableTickCount;
   private boolean areOldStoresDeleted;
   private boolean isMarkedUnreplicated;
@@ -54,21 +64,29 @@ final class MembershipClient {
       LeaderTracker leaderTracker,
       Discovery discovery,
       NodeInfo self,
-      List<Peer> seeds,
-      NodeIdentity identity) {
+      JoinList joinList,
+      NodeIdentity identity,
+      InitialReplication initialReplication) {
     this.environment = environment;
     this.loop = loop;
     this.gateway = gateway;
     this.leaderTracker = leaderTracker;
     this.discovery = discovery;
     this.self = self;
-    this.seeds = seeds;
+    this.joinList = joinList;
+    this.initialReplication = initialReplication;
+    lastWarningNanos = loop.getNanoTime();
     this.identity = identity;
     joinRequest = new JoinRequest(self, NodeIdentity.listStoredNodeIds(environment.getDisk()));
     discovery.setRequestListener(this::checkSender);
     loop.execute(
         new ClusterAnnouncer(
-                loop, discovery, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)
+                loop,
+                discovery,
+                leaderTracker,
+                gateway::getClusterState,
+                self.getNodeId(),
+                joinList.getSeeds())
             ::tick);
   }
 
@@ -95,6 +113,7 @@ final class MembershipClient {
     if (stableTickCount % ADDRESS_MEMORY_TICKS == ADDRESS_MEMORY_TICKS - 1) {
       discovery.forgetAddresses();
     }
+    reportWait(state, leader != null);
     CompletableFuture<?> step;
     if (leader == null) {
       step = findLeaderAndJoin();
@@ -106,12 +125,46 @@ final class MembershipClient {
     step.whenComplete((_, _) -> loop.schedule(TICK_INTERVAL, this::tick));
   }
 
+  /** Logs what the node waits for, once per {@link #WARNING_INTERVAL} in which it cannot serve. */
+  private void reportWait(ClusterState state, boolean hasLeader) {
+    boolean isReplicated = initialReplication.isComplete(state);
+    long nowNanos = loop.getNanoTime();
+    if (hasLeader && isReplicated) {
+      lastWarningNanos = nowNanos;
+    } else if (nowNanos - lastWarningNanos > WARNING_INTERVAL.toNanos()) {
+      lastWarningNanos = nowNanos;
+      if (hasLeader) {
+        LOGGER.warn("accepting no writes: {}", initialReplication.describeWait(state));
+      } else if (!joinRefusal.isEmpty()) {
+        LOGGER.warn("the leader refuses this node: {}", joinRefusal);
+      } else if (state.getNodes().isEmpty()) {
+        LOGGER.warn(
+            "finding no leader of cluster {} to join; if that cluster is gone, empty the data directory",
+            Long.toHexString(identity.clusterId()));
+      } else {
+        LOGGER.warn("finding no leader; the log voters were {}", state.getLogVoters());
+      }
+    }
+  }
+
+  /** Returns the known peers, and the next part of the join list. */
+  private List<Peer> selectSearchTargets() {
+    List<Peer> seeds = joinList.getSeeds();
+    List<Peer> targets = new ArrayList<>(identity.knownPeers());
+    int seedCount =
+        Math.min(
+            seeds.size(),
+            SEARCH_CALL_LIMIT - Math.min(targets.size(), NodeIdentity.KNOWN_PEER_LIMIT));
+    for (int count = 0; count < seedCount; count++) {
+      targets.add(seeds.get(nextSeedIndex));
+      nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
+    }
+    return targets;
+  }
+
   private CompletableFuture<Void> findLeaderAndJoin() {
     return discovery
-        .askPeers(
-            Stream.concat(seeds.stream(), identity.knownPeers().stream())
-                .limit(2L * KNOWN_PEER_LIMIT)
-                .toList())
+        .askPeers(selectSearchTargets())
         .thenCompose(answers -> {
           for (Discovery.Announcement answer : answers) {
             Peer leader = answer.leader();
@@ -138,12 +191,30 @@ final class MembershipClient {
     return gateway
         .getTransport()
         .call(leader, LeaderMethods.JOIN, joinRequest, JOIN_TIMEOUT)
-        .thenAccept(isMember -> {
+        .handle((isMember, failure) -> {
+          if (failure != null) {
+            handleJoinFailure(StoreException.from(failure));
+            return null;
+          }
+          joinRefusal = "";
           if (!isMember) {
             LOGGER.warn("this node was decommissioned while it was unreachable");
             decommissionFuture.complete(null);
           }
+          return null;
         });
+  }
+
+  /** See {@link JoinGuard#checkJoin}. */
+  private void handleJoinFailure(StoreException failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (failure.getCode() == StoreException.Code.CONFLICT) {
+      environment.halt(failure);
+    } else if (failure.getCode() == StoreException.Code.INVALID_INPUT
+        && !message.equals(joinRefusal)) {
+      joinRefusal = message;
+      LOGGER.error("the leader refuses this node: {}", message);
+    }
   }
 
   /**
@@ -165,13 +236,7 @@ final class MembershipClient {
   }
 
   private CompletableFuture<Void> maintainFiles(ClusterState state) {
-    List<Peer> peers =
-        state.getNodes().stream()
-            .filter(node -> node.state() == NodeInfo.State.ACTIVE && !node.equals(self))
-            .map(NodeInfo::peer)
-            .limit(KNOWN_PEER_LIMIT)
-            .toList();
-    NodeIdentity updated = identity.withKnownPeers(peers);
+    NodeIdentity updated = identity.withKnownPeers(identity.selectPeers(state));
     boolean isChanged = !updated.equals(identity);
     // The files of an earlier identity are kept until its replicas have all been replaced.
     boolean deletesOldStores =
@@ -192,6 +257,7 @@ final class MembershipClient {
           }
           if (isChanged) {
             updated.write(disk);
+            recordPeers(updated.knownPeers());
           }
           for (String name : NodeIdentity.listStoreDirectories(disk)) {
             if (deletesOldStores && !name.equals(updated.getStoreDirectoryName())) {
@@ -200,5 +266,14 @@ final class MembershipClient {
           }
         },
         environment.getIoExecutor());
+  }
+
+  /** Another node has admitted these peers, so this one can only refuse its next start. */
+  private void recordPeers(List<Peer> peers) {
+    try {
+      joinList.recordPeers(peers);
+    } catch (StoreException failure) {
+      LOGGER.error("this node will not start again with these settings: {}", failure.getMessage());
+    }
   }
 }

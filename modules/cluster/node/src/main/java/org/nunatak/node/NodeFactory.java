@@ -3,7 +3,9 @@ package org.nunatak.node;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ public final class NodeFactory {
   private final Disk disk;
   private final CompletableFuture<Node> future = new CompletableFuture<>();
   private final boolean hasData;
+  private final JoinList joinList;
   private final Discovery discovery;
   private final long startNanos;
   private long lastWarningNanos;
@@ -55,7 +59,8 @@ public final class NodeFactory {
     loop = transport.createControlLoop(environment::halt);
     disk = environment.getDisk();
     hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
-    discovery = new Discovery(this.transport, hasData);
+    joinList = new JoinList(settings);
+    discovery = new Discovery(this.transport, environment.getRandom().nextLong(), hasData);
     startNanos = loop.getNanoTime();
     lastWarningNanos = startNanos;
     discovery.setRequestListener(request -> {
@@ -88,7 +93,10 @@ public final class NodeFactory {
   private void runStep(Runnable step) {
     try {
       step.run();
-    } catch (CorruptDataException | DivergenceException | UnsupportedFormatException failure) {
+    } catch (CorruptDataException
+        | DivergenceException
+        | StoreException
+        | UnsupportedFormatException failure) {
       future.completeExceptionally(failure);
     }
   }
@@ -107,8 +115,25 @@ public final class NodeFactory {
       return;
     }
     if (identity == null) {
-      discoverCluster();
-    } else if (identity.isFounding() || disk.exists(identity.getStoreDirectoryName())) {
+      discoverCluster(joinList.readOtherSeeds());
+      return;
+    }
+    Peer lastAddress = identity.lastAddress();
+    if (lastAddress == null || lastAddress.equals(createPeer(identity.nodeId()))) {
+      resumeIdentity(identity);
+    } else {
+      Futures.onCompletion(
+          discovery.checkVacated(
+              identity.clusterId(), lastAddress, !identity.knownPeers().isEmpty()),
+          loop,
+          _ -> runStep(() -> resumeIdentity(identity)),
+          future::completeExceptionally);
+    }
+  }
+
+  private void resumeIdentity(NodeIdentity identity) {
+    joinList.recordPeers(identity.knownPeers());
+    if (identity.isFounding() || disk.exists(identity.getStoreDirectoryName())) {
       reopenNode(identity);
     } else {
       replaceIdentity(
@@ -119,8 +144,13 @@ public final class NodeFactory {
   }
 
   private void reopenNode(NodeIdentity identity) {
+    NodeIdentity updated = identity.withLastAddress(createPeer(identity.nodeId()));
+    if (!updated.equals(identity)) {
+      // Version 1 has no address, so this also keeps earlier releases from the converted files.
+      updated.write(disk);
+    }
     try {
-      openNode(identity);
+      openNode(updated);
     } catch (CorruptDataException failure) {
       if (!identity.knownPeers().isEmpty()) {
         // A member repairs its files in place, unless it has the only copy of their data.
@@ -133,7 +163,8 @@ public final class NodeFactory {
   /** Treats damaged files as a lost disk, provided that there are other nodes to copy from. */
   private void replaceIdentity(@Nullable NodeIdentity damaged, CorruptDataException failure) {
     boolean hasPeers = damaged != null && !damaged.knownPeers().isEmpty();
-    if (!hasPeers && getOtherSeeds().isEmpty()) {
+    List<Peer> otherSeeds = joinList.readOtherSeeds();
+    if (!hasPeers && otherSeeds.isEmpty()) {
       throw failure;
     }
     if (UnreplicatedMarker.isPresent(disk)) {
@@ -144,56 +175,75 @@ public final class NodeFactory {
     }
     LOGGER.error("the data directory is damaged; rejoining as a new node", failure);
     if (damaged == null) {
-      discoverCluster();
+      discoverCluster(otherSeeds);
     } else {
-      createNode(damaged.clusterId(), false, damaged.knownPeers());
+      createNode(damaged.clusterId(), false, damaged.knownPeers(), damaged.initialNodeCount());
     }
   }
 
-  private void discoverCluster() {
-    List<Peer> otherSeeds = getOtherSeeds();
+  private void discoverCluster(List<Peer> otherSeeds) {
     if (loop.getNanoTime() - lastWarningNanos > WARNING_INTERVAL.toNanos()) {
       lastWarningNanos = loop.getNanoTime();
       LOGGER.warn(
-          "waiting for a member of a cluster at the join addresses, which must all name HTTP ports or all internal ports: {}",
+          "waiting for a member of a cluster at {}: {}",
+          joinList.describeOtherSeeds(),
           discovery.describeSeeds(otherSeeds));
     }
     Futures.onCompletion(
         discovery.askPeers(otherSeeds),
         loop,
-        answers -> runStep(() -> handleAnswers(answers, otherSeeds.size())),
+        answers -> runStep(() -> handleAnswers(answers, otherSeeds)),
         environment::halt);
   }
 
-  private void handleAnswers(List<Discovery.Announcement> answers, int probedCount) {
+  private void handleAnswers(List<Discovery.Announcement> answers, List<Peer> otherSeeds) {
     for (Discovery.Announcement answer : answers) {
       if (answer.clusterId() != 0) {
-        createNode(answer.clusterId(), false, List.of(requireNonNull(answer.self())));
+        joinCluster(answer);
         return;
       }
     }
-    boolean isFirstSeed = settings.seeds().isEmpty() || isSelf(settings.seeds().getFirst());
+    boolean isFirstSeed = joinList.isFirstSeed();
     Discovery.Announcement announcement = receivedAnnouncement;
     if (isFirstSeed && announcement != null) {
-      Peer sender = requireNonNull(announcement.self());
-      LOGGER.warn("joining the cluster of {}, which expects a node at this address", sender);
-      createNode(announcement.clusterId(), false, List.of(sender));
+      LOGGER.warn(
+          "joining the cluster of {}, which expects a node at this address", announcement.self());
+      joinCluster(announcement);
     } else if (isFirstSeed
         && !hasData
         && loop.getNanoTime() - startNanos >= settings.foundingDelay().toNanos()
-        && answers.size() == probedCount
+        && answers.size() == otherSeeds.size()
         && answers.stream().noneMatch(Discovery.Announcement::hasData)) {
-      LOGGER.info("creating a new cluster");
-      createNode(NodeIdentity.createId(environment.getRandom()), true, List.of());
+      int nodeCount = countNodes(answers);
+      LOGGER.info("creating a new cluster of {} nodes", nodeCount);
+      createNode(NodeIdentity.createId(environment.getRandom()), true, List.of(), nodeCount);
     } else {
-      loop.schedule(DISCOVERY_INTERVAL, this::discoverCluster);
+      loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(otherSeeds));
     }
   }
 
-  private void createNode(long clusterId, boolean isFounding, List<Peer> knownPeers) {
+  /** Counts this node and those that have answered. A list may name a node more than once. */
+  private int countNodes(List<Discovery.Announcement> answers) {
+    Set<Long> processIds = new HashSet<>(List.of(discovery.getProcessId()));
+    answers.forEach(answer -> processIds.add(answer.processId()));
+    return processIds.size();
+  }
+
+  private void joinCluster(Discovery.Announcement member) {
+    createNode(
+        member.clusterId(),
+        false,
+        List.of(requireNonNull(member.self())),
+        member.initialNodeCount());
+  }
+
+  private void createNode(
+      long clusterId, boolean isFounding, List<Peer> knownPeers, int initialNodeCount) {
+    joinList.recordPeers(knownPeers);
+    long nodeId = NodeIdentity.createId(environment.getRandom());
     NodeIdentity identity =
         new NodeIdentity(
-            clusterId, NodeIdentity.createId(environment.getRandom()), isFounding, knownPeers);
+            clusterId, nodeId, isFounding, knownPeers, initialNodeCount, createPeer(nodeId));
 
     identity.write(disk);
 
@@ -206,11 +256,7 @@ public final class NodeFactory {
             environment, loop, transport, settings, identity, discovery, placementFactory));
   }
 
-  private List<Peer> getOtherSeeds() {
-    return settings.seeds().stream().filter(seed -> !isSelf(seed)).toList();
-  }
-
-  private boolean isSelf(Peer seed) {
-    return seed.host().equals(settings.host()) && seed.port() == settings.port();
+  private Peer createPeer(long nodeId) {
+    return new Peer(nodeId, settings.host(), settings.port());
   }
 }

@@ -1,39 +1,78 @@
 package org.nunatak.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.InitialReplication;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.UnsupportedFormatException;
 
 /**
  * Binds a data directory to a cluster and a node ID. The node's files are in a subdirectory that is
  * named after the ID, so a new identity starts empty without destroying the old files.
  *
+ * <p>Every release reads this file before any other. So its version is raised whenever an earlier
+ * release would misread another file, and a node writes it before it converts any.
+ *
  * @param isFounding whether the node has yet to create the log of a new cluster
  * @param knownPeers some members, through which the node can rejoin
+ * @param initialNodeCount see {@link InitialReplication}
+ * @param lastAddress where the node last started, if that is known
  */
-record NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> knownPeers) {
+record NodeIdentity(
+    long clusterId,
+    long nodeId,
+    boolean isFounding,
+    List<Peer> knownPeers,
+    int initialNodeCount,
+    @Nullable Peer lastAddress) {
+  /** The contents of version 1. */
+  private record FirstVersion(
+      long clusterId, long nodeId, boolean isFounding, List<Peer> knownPeers) {}
+
+  static final int KNOWN_PEER_LIMIT = 8;
+
   private static final String FILE_NAME = "identity";
   private static final String DIRECTORY_PREFIX = "store-";
-  private static final FileFormat FORMAT = new FileFormat("node-identity", 1);
+  private static final FileFormat FIRST_FORMAT = new FileFormat("node-identity", 1);
+  private static final FileFormat FORMAT = new FileFormat("node-identity", 2);
   private static final Codec<NodeIdentity> CODEC = Codecs.of(NodeIdentity.class);
 
   /** IDs stay below 2^53, so that JSON clients read them exactly. */
   static final long ID_LIMIT = 1L << 53;
+
+  /** Creates the identity of a member of a cluster that needs no {@link InitialReplication}. */
+  NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> knownPeers) {
+    this(clusterId, nodeId, isFounding, knownPeers, 1, null);
+  }
 
   static long createId(RandomGenerator random) {
     return random.nextLong(1, ID_LIMIT);
   }
 
   static @Nullable NodeIdentity read(Disk disk) {
-    byte[] bytes = FORMAT.readFile(disk, FILE_NAME);
-    return bytes == null ? null : CODEC.decode(bytes);
+    byte[] bytes;
+    try {
+      bytes = FIRST_FORMAT.readFile(disk, FILE_NAME);
+    } catch (UnsupportedFormatException _) {
+      return CODEC.decode(requireNonNull(FORMAT.readFile(disk, FILE_NAME)));
+    }
+    if (bytes == null) {
+      return null;
+    }
+    FirstVersion first = Codecs.of(FirstVersion.class).decode(bytes);
+    return new NodeIdentity(
+        first.clusterId(), first.nodeId(), first.isFounding(), first.knownPeers());
   }
 
   /** Returns the names of the subdirectories of all identities that {@code disk} has had. */
@@ -58,6 +97,19 @@ record NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> 
   }
 
   NodeIdentity withKnownPeers(List<Peer> peers) {
-    return new NodeIdentity(clusterId, nodeId, false, peers);
+    return new NodeIdentity(clusterId, nodeId, false, peers, initialNodeCount, lastAddress);
+  }
+
+  NodeIdentity withLastAddress(Peer address) {
+    return new NodeIdentity(clusterId, nodeId, isFounding, knownPeers, initialNodeCount, address);
+  }
+
+  /** Returns the members of {@code state} that this node should know. */
+  List<Peer> selectPeers(ClusterState state) {
+    return state.getNodes().stream()
+        .filter(node -> node.state() == NodeInfo.State.ACTIVE && node.getNodeId() != nodeId)
+        .map(NodeInfo::peer)
+        .limit(KNOWN_PEER_LIMIT)
+        .toList();
   }
 }

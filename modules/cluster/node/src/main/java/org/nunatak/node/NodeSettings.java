@@ -13,6 +13,7 @@ import org.nunatak.rpc.Peer;
  * @param httpUrl the base URL on which this node serves clients
  * @param seeds internal addresses to join through, with {@link Peer#ANY_NODE} as ID; if there are
  *     none, a node with an empty disk creates a cluster
+ * @param peerFile where the node records its peers if {@code seeds} names no other node
  * @param foundingDelay how long a node that would create a cluster first listens for an existing
  *     one
  * @param memtableBytes the memory for statement memtables
@@ -25,6 +26,7 @@ public record NodeSettings(
     String httpUrl,
     String zone,
     List<Peer> seeds,
+    PeerFile peerFile,
     Duration foundingDelay,
     long memtableBytes,
     long lexiconBytes,

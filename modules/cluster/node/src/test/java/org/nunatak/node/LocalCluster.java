@@ -76,6 +76,7 @@ public final class LocalCluster implements AutoCloseable {
             "",
             "",
             List.copyOf(addresses),
+            PeerFile.locateBeside(directory.resolve("node-" + index), _ -> true),
             Duration.ZERO,
             MEMORY_SHARE_BYTES,
             MEMORY_SHARE_BYTES,

@@ -14,6 +14,8 @@ import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.InitialReplication;
+import org.nunatak.protocol.JoinRequest;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
@@ -53,6 +55,8 @@ public final class Sequencer implements AutoCloseable {
   private final ClusterSettings settings;
   private final Supplier<Placement> placementFactory;
   private final PeerHealth peerHealth;
+  private final InitialReplication initialReplication;
+  private final JoinGuard joinGuard;
   private final Executor planningExecutor;
   private final CommittedLog committedLog = new CommittedLog();
   private final SnapshotHistory history;
@@ -83,7 +87,11 @@ public final class Sequencer implements AutoCloseable {
       ClusterSettings settings,
       Supplier<Placement> placementFactory,
       PeerHealth peerHealth,
+      InitialReplication initialReplication,
+      JoinGuard joinGuard,
       boolean isFounder) {
+    this.initialReplication = initialReplication;
+    this.joinGuard = joinGuard;
     this.peerHealth = peerHealth;
     this.placementFactory = placementFactory;
     planningExecutor = environment.createEventLoop("placement");
@@ -149,7 +157,10 @@ public final class Sequencer implements AutoCloseable {
     // A rolled-back log may have lost the entry that ended a delegation.
     long voterChangeBound = log.hasRecoveredEntries() ? log.getVoterChangeBound() : Long.MAX_VALUE;
     return new TermProbe(
-        term, voterChangeBound, offer != null && offer.term() == term ? offer : null);
+        term,
+        voterChangeBound,
+        log.getGenerations(),
+        offer != null && offer.term() == term ? offer : null);
   }
 
   private void registerHandlers() {
@@ -178,24 +189,30 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
     register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
     register(LeaderMethods.FIND_SNAPSHOT, (_, query) -> historyServer.findSnapshot(query));
-    register(LeaderMethods.JOIN, (leader, node) -> leader.getMembership().join(node));
+    register(LeaderMethods.JOIN, (_, request) -> join(request));
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
     registerReport(LeaderMethods.REPORT_GROUP_PROGRESS, Leadership::addGroupProgress);
     registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
   }
 
+  private CompletableFuture<Boolean> join(JoinRequest request) {
+    return joinGuard
+        .checkJoin(request.node().peer(), committedLog.getHead().state())
+        .thenComposeAsync(_ -> getActiveLeadership().getMembership().join(request), loop);
+  }
+
+  private Leadership getActiveLeadership() {
+    Leadership current = leadership;
+    if (current == null || !current.isActive()) {
+      throw new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
+    }
+    return current;
+  }
+
   private <Q, R> void register(
       RpcMethod<Q, R> method, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
-    transport.register(
-        method,
-        loop,
-        request -> {
-          if (leadership == null || !leadership.isActive()) {
-            throw new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
-          }
-          return handler.apply(leadership, request);
-        });
+    transport.register(method, loop, request -> handler.apply(getActiveLeadership(), request));
   }
 
   private <Q> void registerReport(RpcMethod<Q, Empty> method, BiConsumer<Leadership, Q> handler) {
@@ -237,7 +254,15 @@ public final class Sequencer implements AutoCloseable {
       NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender);
       LeaderContext context =
           new LeaderContext(
-              loop, settings, log, committedLog, appender, nodes, placementFactory.get(), timer);
+              loop,
+              settings,
+              log,
+              committedLog,
+              appender,
+              nodes,
+              placementFactory.get(),
+              initialReplication,
+              timer);
       leadership =
           new Leadership(self.peer(), transport, context, history, peerHealth, planningExecutor);
       leadership.tick();

@@ -1,12 +1,14 @@
 package org.nunatak.clustersimulation;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.SimulatedNode;
 
 /** One machine of the simulated cluster, across restarts. */
 final class Member {
   private final SimulatedNode machine;
   private final String zone;
+  private final SimulatedDisk systemDisk = new SimulatedDisk(0);
   private @Nullable Session session;
   private long nodeId;
   private boolean isRetired;
@@ -21,6 +23,11 @@ final class Member {
 
   SimulatedNode getMachine() {
     return machine;
+  }
+
+  /** Returns the files outside the data directory, which no fault affects. */
+  SimulatedDisk getSystemDisk() {
+    return systemDisk;
   }
 
   String getZone() {

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
+import org.nunatak.node.PeerFile;
 import org.nunatak.placement.Balancer;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterStatus;
@@ -39,6 +40,7 @@ final class SimulatedCluster {
   private BiConsumer<Member, Long> startListener = (_, _) -> {};
   private long termCacheBytes = TERM_MEMORY_BYTES;
   private boolean isReshaping;
+  private boolean isOneMachine = true;
   private int seedCount = SEED_NODE_COUNT;
 
   SimulatedCluster(Scenario scenario, Simulation simulation, Recorder recorder) {
@@ -74,6 +76,11 @@ final class SimulatedCluster {
   /** Sets the length of the join list of nodes that start from now on. */
   void setSeedCount(int count) {
     seedCount = count;
+  }
+
+  /** Sets whether the nodes take their peers for processes on their own machine. */
+  void setOneMachine(boolean isEnabled) {
+    isOneMachine = isEnabled;
   }
 
   void start() {
@@ -195,6 +202,7 @@ final class SimulatedCluster {
         "",
         member.getZone(),
         seeds,
+        new PeerFile(member::getSystemDisk, "peers", _ -> isOneMachine),
         FOUNDING_DELAY,
         scenario.memtableBytes(),
         TERM_MEMORY_BYTES,

@@ -1,6 +1,7 @@
 package org.nunatak.server.settings;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -56,6 +57,14 @@ public record NodeAddresses(String advertisedHost, String httpUrl, List<Peer> se
     String scheme = settings.shared.usesHttps() ? "https://" : "http://";
     return new NodeAddresses(
         advertisedHost, scheme + HostAndPort.fromParts(advertisedHost, settings.port), seeds);
+  }
+
+  /** Returns whether {@code peer} has this node's host or a loopback address. Asks no resolver. */
+  public boolean isOnThisMachine(Peer peer) {
+    String host = peer.host();
+    return host.equalsIgnoreCase(advertisedHost)
+        || host.equalsIgnoreCase("localhost")
+        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
   }
 
   private static boolean isOwnEntry(

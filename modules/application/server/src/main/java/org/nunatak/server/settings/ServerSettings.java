@@ -41,7 +41,7 @@ public final class ServerSettings {
       splitSynopsisLabel = ",",
       showDefaultValue = Visibility.NEVER,
       description =
-          "Nodes to join through, by HTTP or internal port. Without it, a node with an empty data directory creates a cluster. If all listed nodes are new, the first one does.")
+          "Nodes to join through, by HTTP or internal port. Without it, a node with an empty data directory creates a cluster. If all listed nodes are new, the first one does. Every node of a cluster of several machines needs it.")
   public List<String> joinAddresses = new ArrayList<>();
 
   @Option(

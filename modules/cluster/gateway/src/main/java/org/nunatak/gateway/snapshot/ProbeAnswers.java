@@ -44,12 +44,25 @@ final class ProbeAnswers {
     Set<Peer> confirmers = new LinkedHashSet<>();
     for (Answer answer : answers) {
       for (Peer voter : offer.voters()) {
-        if (voter.nodeId() == answer.nodeId() && answer.probe().confirms(offer)) {
+        if (voter.nodeId() == answer.nodeId()
+            && answer.probe().confirms(offer)
+            && !isSuperseded(answer)) {
           confirmers.add(voter);
         }
       }
     }
     return confirmers;
+  }
+
+  /** A process whose node ID a copy has taken over does not know what the copy has voted for. */
+  private boolean isSuperseded(Answer answer) {
+    long generation = answer.probe().getGeneration(answer.nodeId());
+    for (Answer other : answers) {
+      if (other.probe().getGeneration(answer.nodeId()) > generation) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

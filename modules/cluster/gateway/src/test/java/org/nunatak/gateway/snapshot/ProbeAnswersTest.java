@@ -3,6 +3,7 @@ package org.nunatak.gateway.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.TermProbe;
@@ -47,10 +48,23 @@ final class ProbeAnswersTest {
         .containsExactly(4L, 5L, 3L);
   }
 
+  @Test
+  void aProcessThatACopyHasReplacedConfirmsNothing() {
+    addAnswer(1, TERM, 0, createOffer(100, null, false));
+    answers.addAnswer(3, new TermProbe(TERM, 0, Map.of(3L, 7L), null), _ -> false);
+
+    assertThat(answers.addAnswer(4, new TermProbe(TERM, 0, Map.of(3L, 8L), null), _ -> false))
+        .isNull();
+    assertThat(answers.addAnswer(3, new TermProbe(TERM, 0, Map.of(3L, 8L), null), _ -> false))
+        .isNotNull();
+  }
+
   private ProbeAnswers.Confirmation addAnswer(
       long nodeId, long term, long voterChangeBound, TermProbe.Offer offer) {
     return answers.addAnswer(
-        nodeId, new TermProbe(term, voterChangeBound, offer), suspectedId -> suspectedId == 2);
+        nodeId,
+        new TermProbe(term, voterChangeBound, Map.of(), offer),
+        suspectedId -> suspectedId == 2);
   }
 
   private static TermProbe.Offer createOffer(long snapshot, Peer delegate, boolean isDelegated) {

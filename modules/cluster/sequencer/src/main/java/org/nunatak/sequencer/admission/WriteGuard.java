@@ -10,6 +10,9 @@ import org.nunatak.sequencer.leader.LeaderContext;
 record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements) {
   /** Throws {@code UNAVAILABLE} unless {@code record} may be appended now. */
   void checkWritable(LogRecord record) {
+    if (!context.isInitiallyReplicated()) {
+      throw createRefusal(context.initialReplication().describeWait(context.getState()));
+    }
     if (!context.nodes().isMajorityReachable()) {
       throw createRefusal("the leader hears from no more than half of all nodes");
     }

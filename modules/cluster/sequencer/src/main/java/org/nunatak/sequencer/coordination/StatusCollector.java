@@ -65,7 +65,8 @@ public final class StatusCollector {
   private boolean isClusterSettled() {
     ClusterState state = context.getState();
     int voterCount = Math.min(state.getReplicationFactor(), state.getNodes().size());
-    return state.getNodes().stream().allMatch(this::isNodeSettled)
+    return context.isInitiallyReplicated()
+        && state.getNodes().stream().allMatch(this::isNodeSettled)
         && membership.areLogVotersSettled()
         && state.getRangeMap().getRanges().stream()
             .allMatch(range -> range.isSettled() && range.voters().size() == voterCount);

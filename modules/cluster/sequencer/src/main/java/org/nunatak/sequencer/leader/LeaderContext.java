@@ -4,6 +4,7 @@ import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.InitialReplication;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -18,11 +19,17 @@ public record LeaderContext(
     LogAppender appender,
     NodeTracker nodes,
     Placement placement,
+    InitialReplication initialReplication,
     CommitTimer timer) {
 
   /** Returns the state after all appended records. */
   public ClusterState getState() {
     return appender.getState();
+  }
+
+  /** See {@link InitialReplication}. */
+  public boolean isInitiallyReplicated() {
+    return initialReplication.isComplete(committedLog.getHead().state());
   }
 
   public void checkLoadOpen(long loadId) {

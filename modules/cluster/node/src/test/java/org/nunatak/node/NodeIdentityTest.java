@@ -1,0 +1,45 @@
+package org.nunatak.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.UnsupportedFormatException;
+
+class NodeIdentityTest {
+  /** What releases 0.1.0 and 0.2.0 write, and read before any other file. */
+  private record ReleasedIdentity(
+      long clusterId, long nodeId, boolean isFounding, List<Peer> knownPeers) {}
+
+  private static final FileFormat RELEASED_FORMAT = new FileFormat("node-identity", 1);
+
+  @TempDir Path directory;
+
+  @Test
+  void earlierReleasesRefuseADirectoryThatThisOneHasOpened() {
+    LocalCluster.start(directory, 1).close();
+    Disk disk = new FileDisk(directory.resolve("node-0"));
+    NodeIdentity identity = NodeIdentity.read(disk);
+    RELEASED_FORMAT.writeFile(
+        disk,
+        "identity",
+        Codecs.of(ReleasedIdentity.class)
+            .encode(
+                new ReleasedIdentity(identity.clusterId(), identity.nodeId(), false, List.of())));
+
+    try (LocalCluster cluster = LocalCluster.start(directory, 1)) {
+      assertThat(cluster.getGateway(0).getNodeId()).isEqualTo(identity.nodeId());
+    }
+
+    assertThatThrownBy(() -> RELEASED_FORMAT.readFile(disk, "identity"))
+        .isInstanceOf(UnsupportedFormatException.class);
+  }
+}
