@@ -11,6 +11,7 @@ import org.apache.jena.datatypes.BaseDatatype;
 import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sys.JenaSystem;
 
 /** Converts between {@link TermBytes} and Jena nodes. */
@@ -81,6 +82,15 @@ public final class TermNodes {
         isTooLongToParse(lexicalForm, datatypeIri)
             ? new BaseDatatype(datatypeIri)
             : NodeFactory.getType(datatypeIri));
+  }
+
+  /**
+   * Returns whether a parser of Jena gave {@code graph} to a statement that names no graph. The
+   * marker is an IRI that a user can write too, so only its identity distinguishes it.
+   */
+  @SuppressWarnings("ReferenceEquality") // As described.
+  public static boolean isDefaultGraphMarker(Node graph) {
+    return graph == Quad.defaultGraphNodeGenerated;
   }
 
   /** Returns whether {@code node} is a literal that must not pass through a parser of Jena. */

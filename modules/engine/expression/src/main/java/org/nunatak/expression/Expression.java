@@ -28,12 +28,13 @@ import org.nunatak.term.TermBatch;
 public final class Expression {
   /**
    * The IRI of a form of BNODE(name) whose second argument, a blank node, identifies the solution.
-   * It lets separate expressions agree on the node for a name.
+   * It lets separate expressions agree on the node for a name. Internal functions have relative
+   * IRIs, which no parsed query contains.
    */
-  public static final String SCOPED_BLANK_NODE_IRI = "urn:x-nunatak:scoped-bnode";
+  public static final String SCOPED_BLANK_NODE_IRI = "scoped-bnode";
 
   /** The IRI of a function whose result, an integer, is the same for any two equal values. */
-  public static final String EQUALITY_KEY_IRI = "urn:x-nunatak:equality-key";
+  public static final String EQUALITY_KEY_IRI = "equality-key";
 
   private final Expr expr;
   private final Map<Var, Integer> columns = new HashMap<>();

@@ -3,7 +3,6 @@ package org.nunatak.sparql;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
-import org.apache.jena.sparql.core.Quad;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.parse.RdfSource;
@@ -75,6 +74,6 @@ public final class GraphStore {
 
   private static Node toNode(@Nullable String graphIri) {
     RdfSource.checkAbsolute("graph", graphIri);
-    return graphIri == null ? Quad.defaultGraphNodeGenerated : NodeFactory.createURI(graphIri);
+    return graphIri == null ? GraphPatterns.DEFAULT_GRAPH : NodeFactory.createURI(graphIri);
   }
 }

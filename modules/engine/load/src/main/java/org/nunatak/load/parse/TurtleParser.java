@@ -19,6 +19,7 @@ import org.apache.jena.riot.tokens.TokenizerText;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.util.Context;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermNodes;
 
 /** Parses Turtle and TriG with Jena's grammar and the terms of a {@link StatementSink}. */
 final class TurtleParser extends ParserProfileStd {
@@ -113,7 +114,10 @@ final class TurtleParser extends ParserProfileStd {
 
     @Override
     public void quad(Quad quad) {
-      Node graph = quad.isTriple() || quad.isDefaultGraph() ? null : quad.getGraph();
+      Node graph =
+          quad.isTriple() || TermNodes.isDefaultGraphMarker(quad.getGraph())
+              ? null
+              : quad.getGraph();
       sink.addQuad(quad.getSubject(), quad.getPredicate(), quad.getObject(), graph);
     }
   }

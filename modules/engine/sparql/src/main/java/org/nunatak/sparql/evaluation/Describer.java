@@ -11,7 +11,6 @@ import org.apache.jena.sparql.algebra.TableFactory;
 import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.op.OpUnion;
-import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.nunatak.expression.QueryTerms;
@@ -45,7 +44,7 @@ final class Describer {
     Op values = OpTable.create(subjects);
     Op pattern =
         OpUnion.create(
-            OpJoin.create(values, GraphPatterns.createScan(Quad.defaultGraphNodeGenerated)),
+            OpJoin.create(values, GraphPatterns.createScan(GraphPatterns.DEFAULT_GRAPH)),
             OpJoin.create(values, GraphPatterns.createScan(GraphPatterns.GRAPH)));
     return engine.prepareQuery(pattern, GraphPatterns.TRIPLE_VARIABLES, parameters);
   }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.jena.graph.Node;
+import org.apache.jena.graph.Node_Marker;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpGraph;
@@ -23,11 +24,13 @@ public final class GraphPatterns {
   public static final ImmutableList<Var> TRIPLE_VARIABLES =
       ImmutableList.of(SUBJECT, PREDICATE, OBJECT);
 
+  /** The graph of a quad that names none. Unlike Jena's markers, it equals no IRI. */
+  public static final Node DEFAULT_GRAPH = Node_Marker.marker("default graph");
+
   private GraphPatterns() {}
 
-  /** Returns whether {@code graph} is Jena's node for a quad that names no graph. */
   public static boolean isDefaultGraph(Node graph) {
-    return Quad.isDefaultGraphGenerated(graph);
+    return DEFAULT_GRAPH.equals(graph);
   }
 
   /** Returns the quad that matches every statement of {@code graph}. */

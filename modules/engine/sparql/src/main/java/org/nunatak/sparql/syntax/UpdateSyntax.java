@@ -16,6 +16,7 @@ import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.update.Update;
 import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermNodes;
 
 /** A parsed update request. */
 public record UpdateSyntax(Prologue prologue, List<Operation> operations, List<Var> parameters)
@@ -56,7 +57,10 @@ public record UpdateSyntax(Prologue prologue, List<Operation> operations, List<V
           new Operation(update, OpTable.unit(), delete.getQuads(), List.of());
       case UpdateDeleteWhere delete ->
           new Operation(
-              update, GraphPatterns.createPattern(delete.getQuads()), delete.getQuads(), List.of());
+              update,
+              GraphPatterns.createPattern(markDefaultGraph(delete.getQuads())),
+              delete.getQuads(),
+              List.of());
       case UpdateModify modify ->
           new Operation(
               update,
@@ -70,13 +74,22 @@ public record UpdateSyntax(Prologue prologue, List<Operation> operations, List<V
   /** {@code withGraph}, if not null, replaces the default graph. */
   private static List<Quad> liftQuads(
       List<Quad> quads, @Nullable Node withGraph, ParameterLifter lifter) {
-    return quads.stream()
+    return markDefaultGraph(quads).stream()
         .map(quad ->
             Quad.create(
                 withGraph != null && GraphPatterns.isDefaultGraph(quad.getGraph())
                     ? withGraph
                     : lifter.liftNode(quad.getGraph()),
                 lifter.liftTriple(quad.asTriple())))
+        .toList();
+  }
+
+  private static List<Quad> markDefaultGraph(List<Quad> parsedQuads) {
+    return parsedQuads.stream()
+        .map(quad ->
+            TermNodes.isDefaultGraphMarker(quad.getGraph())
+                ? Quad.create(GraphPatterns.DEFAULT_GRAPH, quad.asTriple())
+                : quad)
         .toList();
   }
 }

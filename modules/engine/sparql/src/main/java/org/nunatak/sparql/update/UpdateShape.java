@@ -3,7 +3,6 @@ package org.nunatak.sparql.update;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.jena.graph.Node;
-import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.modify.request.Target;
 import org.apache.jena.sparql.modify.request.UpdateAdd;
@@ -144,7 +143,7 @@ final class UpdateShape {
   }
 
   private static Node getGraph(Target target) {
-    return target.isOneNamedGraph() ? target.getGraph() : Quad.defaultGraphNodeGenerated;
+    return target.isOneNamedGraph() ? target.getGraph() : GraphPatterns.DEFAULT_GRAPH;
   }
 
   private static StoreException createFailure(String message) {
