@@ -54,7 +54,14 @@ final class LongNumerals {
             * Integer.signum(getSignificantDigits(left).compareTo(getSignificantDigits(right)));
   }
 
-  private static String getSignificantDigits(Value number) {
-    return ZERO.trimFrom(CharMatcher.inRange('0', '9').retainFrom(number.getText().toString()));
+  /** Returns the digits of an integer or decimal, without leading and trailing zeros. */
+  static String getSignificantDigits(Value number) {
+    return number.getDecimal().precision() <= MAX_EXACT_DIGIT_COUNT
+        ? getSignificantDigits(number.getDecimal())
+        : ZERO.trimFrom(CharMatcher.inRange('0', '9').retainFrom(number.getText().toString()));
+  }
+
+  static String getSignificantDigits(BigDecimal number) {
+    return ZERO.trimFrom(number.unscaledValue().abs().toString());
   }
 }

@@ -1,8 +1,9 @@
 package org.nunatak.expression;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
 import net.sf.saxon.type.BuiltInAtomicType;
 import net.sf.saxon.value.AtomicValue;
 import net.sf.saxon.value.BooleanValue;
@@ -46,6 +47,16 @@ final class SortKeys {
     };
   }
 
+  /**
+   * Returns a key in the same order, in which equal values follow their lexical form and datatype.
+   */
+  static byte[] createUniqueKey(Value value) {
+    byte[] key = createKey(value);
+    // Only these sections have equal values, and none of their keys is a prefix of another.
+    boolean isNumberKey = key[0] >= Section.NUMBER.ordinal() && key[0] < Section.UNKNOWN.ordinal();
+    return isNumberKey ? appendTerm(key, value) : key;
+  }
+
   private static byte[] createTypedKey(Value value) {
     long id = value.getId();
     int tag = TermIds.getTag(id);
@@ -57,7 +68,8 @@ final class SortKeys {
               || (numberType != NumberType.BIG && Math.abs(value.getExactValue()) < MAX_EXACT);
       return fitsDouble
           ? createNumberKey(Section.NUMBER, value.getDouble())
-          : createNumberKey(Section.NUMBER, value.getDecimal());
+          : createNumberKey(
+              Section.NUMBER, value.getDecimal(), () -> LongNumerals.getSignificantDigits(value));
     }
     if (tag == TermIds.TAG_DATE || tag == TermIds.TAG_DATE_TIME) {
       return createNumberKey(
@@ -79,9 +91,14 @@ final class SortKeys {
     if (parsed instanceof DurationValue duration) {
       return createNumberKey(Section.DURATION, TemporalValues.getAverageSeconds(duration));
     }
+    return appendTerm(new byte[] {(byte) Section.UNKNOWN.ordinal()}, value);
+  }
+
+  private static byte[] appendTerm(byte[] prefix, Value value) {
     Text text = value.getText();
     Text suffix = value.getSuffix();
-    return startKey(Section.UNKNOWN, text.getLength() + 2 + suffix.getLength())
+    return ByteBuffer.allocate(prefix.length + text.getLength() + 2 + suffix.getLength())
+        .put(prefix)
         .put(text.data, text.start, text.getLength())
         .put((byte) 0)
         .put(value.getTypeByte())
@@ -99,36 +116,41 @@ final class SortKeys {
         .array();
   }
 
-  /** A number is a series of doubles that sum to it and end with zero, so no digit is lost. */
   private static byte[] createNumberKey(Section section, double number) {
-    return startKey(section, 2 * Long.BYTES)
-        .putLong(getOrderedBits(number == 0 ? 0 : number))
-        .putLong(getOrderedBits(0))
-        .array();
+    return startNumberKey(section, number, 0, 0).array();
   }
 
   private static byte[] createNumberKey(Section section, BigDecimal number) {
-    if (number.signum() == 0) {
-      return createNumberKey(section, 0);
+    return createNumberKey(section, number, () -> LongNumerals.getSignificantDigits(number));
+  }
+
+  /**
+   * The key has the nearest double and the side of it on which {@code number} lies. Unless they are
+   * equal, the exponent, all significant digits and a terminator follow, inverted if it is
+   * negative.
+   */
+  private static byte[] createNumberKey(
+      Section section, BigDecimal number, Supplier<String> significantDigits) {
+    double nearest = Math.clamp(number.doubleValue(), -Double.MAX_VALUE, Double.MAX_VALUE);
+    int side = number.compareTo(BigDecimal.valueOf(nearest));
+    if (side == 0) {
+      return createNumberKey(section, nearest);
     }
-    LongArrayList parts = new LongArrayList();
-    BigDecimal remainder = number;
-    double estimate = Math.abs(number.doubleValue());
-    if (estimate == 0 || Double.isInfinite(estimate)) {
-      // Beyond the range of doubles, the nearest bound, the exponent and the mantissa follow.
-      int exponent = number.precision() - number.scale();
-      parts.add(getOrderedBits(estimate == 0 ? 0 : number.signum() * Double.MAX_VALUE));
-      parts.add(getOrderedBits(number.signum() * (0x1p32 + exponent)));
-      remainder = number.scaleByPowerOfTen(-exponent);
+    byte[] digits = significantDigits.get().getBytes(StandardCharsets.US_ASCII);
+    int mask = number.signum() < 0 ? -1 : 0;
+    ByteBuffer key = startNumberKey(section, nearest, side, Integer.BYTES + digits.length + 1);
+    key.putInt((number.precision() - number.scale()) ^ Integer.MIN_VALUE ^ mask);
+    for (byte digit : digits) {
+      key.put((byte) (digit ^ mask));
     }
-    for (double part = remainder.doubleValue(); part != 0; part = remainder.doubleValue()) {
-      parts.add(getOrderedBits(part));
-      remainder = remainder.subtract(BigDecimal.valueOf(part));
-    }
-    ByteBuffer key = ByteBuffer.allocate(1 + (parts.size() + 1) * Long.BYTES);
-    key.put((byte) section.ordinal());
-    parts.forEach((long bits) -> key.putLong(bits));
-    return key.putLong(getOrderedBits(0)).array();
+    return key.put((byte) mask).array();
+  }
+
+  private static ByteBuffer startNumberKey(
+      Section section, double nearest, int side, int suffixLength) {
+    return startKey(section, Long.BYTES + 1 + suffixLength)
+        .putLong(getOrderedBits(nearest == 0 ? 0 : nearest))
+        .put((byte) (side + 1));
   }
 
   static long getOrderedBits(double number) {

@@ -10,8 +10,19 @@ import org.nunatak.term.InlineDoubles;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermIds;
 
-/** The total order of ORDER BY on IDs. Equal values compare as equal. Not thread-safe. */
+/**
+ * The total order of ORDER BY on IDs. An instance compares by {@link Criterion#TERM}. Not
+ * thread-safe.
+ */
 public final class TermOrder {
+  /** What two IDs must have in common to compare as equal. */
+  public enum Criterion {
+    /** Equal values, such as 1 and 1.0, tie. */
+    VALUE,
+    /** Equal values are ordered by lexical form and then by datatype. */
+    TERM
+  }
+
   private static final int DECODE_BATCH_SIZE = 8192;
   private static final int UNDECIDED = 2;
 
@@ -25,7 +36,7 @@ public final class TermOrder {
   }
 
   /** Returns a key for each ID; the unsigned byte order of the keys is the order of the terms. */
-  public static byte[][] createKeys(QueryTerms terms, long[] ids, int count) {
+  public static byte[][] createKeys(QueryTerms terms, long[] ids, int count, Criterion criterion) {
     byte[][] keys = new byte[count][];
     Value value = new Value();
     for (int start = 0; start < count; start += DECODE_BATCH_SIZE) {
@@ -46,7 +57,8 @@ public final class TermOrder {
               keys[row] =
                   id == TermIds.UNBOUND
                       ? SortKeys.UNBOUND_KEY
-                      : SortKeys.createKey(
+                      : createKey(
+                          criterion,
                           part.isUnbound(index) ? value.setId(id) : value.setTerm(id, part, index));
             }
           });
@@ -55,9 +67,9 @@ public final class TermOrder {
   }
 
   /** Returns a number for each ID that has the order of its term among these IDs. */
-  public static int[] rankTerms(QueryTerms terms, long[] ids, int count) {
+  public static int[] rankTerms(QueryTerms terms, long[] ids, int count, Criterion criterion) {
     long[] values = new long[count];
-    if (findOrderedValues(ids, values)) {
+    if (criterion == Criterion.VALUE && findOrderedValues(ids, values)) {
       return rankValues(values);
     }
     int[] indexes = new int[count];
@@ -72,18 +84,19 @@ public final class TermOrder {
       }
     }
     try (var _ = SortKeyPermit.acquirePermit(terms, values, distinctCount)) {
-      int[] distinctRanks = KeyRanks.rankKeys(createKeys(terms, values, distinctCount));
+      int[] distinctRanks = KeyRanks.rankKeys(createKeys(terms, values, distinctCount, criterion));
       Arrays.setAll(indexes, row -> distinctRanks[indexes[row]]);
     }
     return indexes;
   }
 
   /** Returns the sign of the comparison of each of {@code ids} with {@code otherId}. */
-  public static int[] compareTerms(QueryTerms terms, long[] ids, long otherId) {
+  public static int[] compareTerms(
+      QueryTerms terms, long[] ids, long otherId, Criterion criterion) {
     int[] orders = new int[ids.length];
     LongArrayList undecidedIds = LongArrayList.of(otherId);
     for (int index = 0; index < ids.length; index++) {
-      orders[index] = compareIds(ids[index], otherId);
+      orders[index] = compareIds(ids[index], otherId, criterion);
       if (orders[index] == UNDECIDED) {
         undecidedIds.add(ids[index]);
       }
@@ -91,7 +104,7 @@ public final class TermOrder {
     if (undecidedIds.size() > 1) {
       try (var _ =
           SortKeyPermit.acquirePermit(terms, undecidedIds.elements(), undecidedIds.size())) {
-        byte[][] keys = createKeys(terms, undecidedIds.elements(), undecidedIds.size());
+        byte[][] keys = createKeys(terms, undecidedIds.elements(), undecidedIds.size(), criterion);
         for (int index = 0, key = 1; index < ids.length; index++) {
           if (orders[index] == UNDECIDED) {
             orders[index] = Integer.signum(Arrays.compareUnsigned(keys[key++], keys[0]));
@@ -111,7 +124,7 @@ public final class TermOrder {
         missingIds.add(id);
       }
     }
-    byte[][] keys = createKeys(terms, missingIds.elements(), missingIds.size());
+    byte[][] keys = createKeys(terms, missingIds.elements(), missingIds.size(), Criterion.TERM);
     for (int index = 0; index < keys.length; index++) {
       keysById.put(missingIds.getLong(index), keys[index]);
     }
@@ -119,13 +132,24 @@ public final class TermOrder {
 
   /** Compares two terms. An ID that was not prefetched is decoded alone. */
   public int compare(long leftId, long rightId) {
-    int order = compareIds(leftId, rightId);
+    int order = compareIds(leftId, rightId, Criterion.TERM);
     return order != UNDECIDED
         ? order
         : Arrays.compareUnsigned(getKey(leftId, left), getKey(rightId, right));
   }
 
-  /** Returns the sign of a comparison, or 2 if the IDs alone do not decide it. */
+  private static byte[] createKey(Criterion criterion, Value value) {
+    return criterion == Criterion.VALUE
+        ? SortKeys.createKey(value)
+        : SortKeys.createUniqueKey(value);
+  }
+
+  private static int compareIds(long leftId, long rightId, Criterion criterion) {
+    int order = compareIds(leftId, rightId);
+    return order == 0 && leftId != rightId && criterion == Criterion.TERM ? UNDECIDED : order;
+  }
+
+  /** Returns the sign of a comparison of values, or 2 if the IDs alone do not decide it. */
   public static int compareIds(long leftId, long rightId) {
     if (leftId == rightId) {
       return 0;
@@ -181,11 +205,11 @@ public final class TermOrder {
 
   private byte[] getKey(long id, Value register) {
     if (Value.isSelfContained(id)) {
-      return SortKeys.createKey(register.setId(id));
+      return SortKeys.createUniqueKey(register.setId(id));
     }
     byte[] key = keysById.get(id);
     if (key == null) {
-      key = createKeys(terms, new long[] {id}, 1)[0];
+      key = createKeys(terms, new long[] {id}, 1, Criterion.TERM)[0];
       keysById.put(id, key);
     }
     return key;

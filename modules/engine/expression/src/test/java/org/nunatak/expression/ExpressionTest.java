@@ -16,7 +16,10 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalOr;
+import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprLib;
@@ -373,7 +376,8 @@ class ExpressionTest {
         }
         if (comparison == Comparison.LESS) {
           assertThat(order.compare(a, b)).as(description).isNegative();
-          int[] ranks = TermOrder.rankTerms(samples.terms, new long[] {a, b}, 2);
+          int[] ranks =
+              TermOrder.rankTerms(samples.terms, new long[] {a, b}, 2, TermOrder.Criterion.VALUE);
           assertThat(ranks[0]).as(description).isLessThan(ranks[1]);
         }
       }
@@ -384,7 +388,11 @@ class ExpressionTest {
   void equalValuesHaveOneEqualityKey() {
     long[][] columns = samples.createPairs();
     Expr differs =
-        ExprUtils.parse("?a = ?b && <%s>(?a) != <%<s>(?b)".formatted(Expression.EQUALITY_KEY_IRI));
+        new E_LogicalAnd(
+            ExprUtils.parse("?a = ?b"),
+            new E_NotEquals(
+                new E_Function(Expression.EQUALITY_KEY_IRI, new ExprList(new ExprVar("a"))),
+                new E_Function(Expression.EQUALITY_KEY_IRI, new ExprList(new ExprVar("b")))));
     assertThat(
             Expression.compile(differs, VARIABLES::indexOf)
                 .filter(columns, columns[0].length, new int[columns[0].length], samples.terms))

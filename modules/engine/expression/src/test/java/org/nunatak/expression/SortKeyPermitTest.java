@@ -22,7 +22,8 @@ class SortKeyPermitTest {
             IntStream.range(0, 20)
                 .mapToObj(index -> NodeFactory.createLiteralString(padding + index))
                 .toList());
-    assertThat(TermOrder.createKeys(terms, sampleIds, sampleIds.length)).hasNumberOfRows(20);
+    assertThat(TermOrder.createKeys(terms, sampleIds, sampleIds.length, TermOrder.Criterion.VALUE))
+        .hasNumberOfRows(20);
     // At the sampled length, this many terms exceed the heap.
     long[] ids = new long[(int) (Runtime.getRuntime().maxMemory() / padding.length())];
     terms.getDeadline().cancel();

@@ -101,7 +101,7 @@ class UnusualTermsTest {
 
   @Test
   void sortsEveryTerm() {
-    assertThat(List.of(TermOrder.createKeys(terms, ids, ids.length)))
+    assertThat(List.of(TermOrder.createKeys(terms, ids, ids.length, TermOrder.Criterion.TERM)))
         .allMatch(key -> key.length > 0);
   }
 

@@ -28,8 +28,8 @@ final class SortedColumns {
     int[] order = new int[rowCount];
     Arrays.setAll(order, row -> row);
     IntArrayList ties = IntArrayList.of(0, rowCount);
-    for (int key = 0; key < keys.size() && !ties.isEmpty(); key++) {
-      ties = sortTies(terms, columns[key], keys.get(key).isDescending(), order, ties, keptCount);
+    for (SortPass pass : SortPass.listPasses(keys)) {
+      ties = sortTies(terms, columns[pass.column()], pass, order, ties, keptCount);
     }
     for (int column = 0; column < columns.length; column++) {
       long[] kept = new long[keptCount];
@@ -59,26 +59,24 @@ final class SortedColumns {
    * Returns the ranges that tie again and start before {@code keptCount}.
    */
   private static IntArrayList sortTies(
-      QueryTerms terms,
-      long[] ids,
-      boolean isDescending,
-      int[] order,
-      IntArrayList ties,
-      int keptCount) {
+      QueryTerms terms, long[] ids, SortPass pass, int[] order, IntArrayList ties, int keptCount) {
+    if (hasOneIdPerTie(ids, order, ties)) {
+      return ties;
+    }
     LongArrayList tiedIds = new LongArrayList();
     for (int tie = 0; tie < ties.size(); tie += 2) {
       for (int position = ties.getInt(tie); position < ties.getInt(tie + 1); position++) {
         tiedIds.add(ids[order[position]]);
       }
     }
-    int[] ranks = TermOrder.rankTerms(terms, tiedIds.elements(), tiedIds.size());
+    int[] ranks = TermOrder.rankTerms(terms, tiedIds.elements(), tiedIds.size(), pass.criterion());
     long[] packed = new long[ranks.length];
     IntArrayList newTies = new IntArrayList();
     for (int tie = 0, offset = 0; tie < ties.size(); tie += 2) {
       int start = ties.getInt(tie);
       int count = ties.getInt(tie + 1) - start;
       for (int i = 0; i < count; i++) {
-        long rank = isDescending ? -ranks[offset + i] : ranks[offset + i];
+        long rank = (long) pass.getSign() * ranks[offset + i];
         packed[i] = rank << Integer.SIZE | order[start + i];
       }
       offset += count;
@@ -95,5 +93,16 @@ final class SortedColumns {
       }
     }
     return newTies;
+  }
+
+  private static boolean hasOneIdPerTie(long[] ids, int[] order, IntArrayList ties) {
+    for (int tie = 0; tie < ties.size(); tie += 2) {
+      for (int position = ties.getInt(tie) + 1; position < ties.getInt(tie + 1); position++) {
+        if (ids[order[position]] != ids[order[position - 1]]) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 }

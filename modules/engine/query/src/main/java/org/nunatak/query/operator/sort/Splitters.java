@@ -15,9 +15,9 @@ import org.nunatak.query.table.Buffers;
  */
 final class Splitters {
   private final QueryTerms terms;
-  private final List<Pattern.SortKey> keys;
+  private final List<SortPass> passes;
 
-  /** For each sort key, its bytes in each splitter. */
+  /** For each pass, the sort key of each splitter. */
   private final byte[][][] splitterKeys;
 
   private final int count;
@@ -25,16 +25,16 @@ final class Splitters {
   /** Takes {@code count} evenly spaced rows of {@code sample}, which it sorts. */
   Splitters(QueryTerms terms, List<Pattern.SortKey> keys, long[][] sample, int count) {
     this.terms = terms;
-    this.keys = keys;
+    this.passes = SortPass.listPasses(keys);
     this.count = count;
     int sampleSize = sample[0].length;
     SortedColumns.sortColumns(terms, keys, sample, sampleSize, sampleSize);
-    splitterKeys = new byte[keys.size()][][];
-    for (int key = 0; key < splitterKeys.length; key++) {
-      long[] column = sample[key];
+    splitterKeys = new byte[passes.size()][][];
+    for (int pass = 0; pass < splitterKeys.length; pass++) {
+      long[] column = sample[passes.get(pass).column()];
       long[] ids = new long[count];
       Arrays.setAll(ids, i -> column[(int) ((i + 1L) * sampleSize / (count + 1))]);
-      splitterKeys[key] = TermOrder.createKeys(terms, ids, count);
+      splitterKeys[pass] = TermOrder.createKeys(terms, ids, count, passes.get(pass).criterion());
     }
   }
 
@@ -50,18 +50,20 @@ final class Splitters {
     Arrays.fill(ends, count);
     int[] tiedRows = IntStream.range(0, rowCount).toArray();
     int tiedCount = rowCount;
-    for (int key = 0; key < keys.size() && tiedCount > 0; key++) {
+    for (int pass = 0; pass < passes.size() && tiedCount > 0; pass++) {
       long[] ids = new long[tiedCount];
-      Buffers.gatherValues(columns[key], tiedRows, tiedCount, ids, 0);
+      Buffers.gatherValues(columns[passes.get(pass).column()], tiedRows, tiedCount, ids, 0);
       try (var _ = SortKeyPermit.acquirePermit(terms, ids, tiedCount)) {
-        byte[][] rowKeys = TermOrder.createKeys(terms, ids, tiedCount);
+        byte[][] rowKeys =
+            TermOrder.createKeys(terms, ids, tiedCount, passes.get(pass).criterion());
         tiedCount = 0;
         for (int i = 0; i < rowKeys.length; i++) {
           int row = tiedRows[i];
-          int start = findSplitter(key, rowKeys[i], starts[row], ends[row], 0);
-          boolean isTied = start < ends[row] && Arrays.equals(splitterKeys[key][start], rowKeys[i]);
+          int start = findSplitter(pass, rowKeys[i], starts[row], ends[row], 0);
+          boolean isTied =
+              start < ends[row] && Arrays.equals(splitterKeys[pass][start], rowKeys[i]);
           starts[row] = start;
-          ends[row] = isTied ? findSplitter(key, rowKeys[i], start, ends[row], 1) : start;
+          ends[row] = isTied ? findSplitter(pass, rowKeys[i], start, ends[row], 1) : start;
           tiedRows[tiedCount] = row;
           tiedCount += isTied ? 1 : 0;
         }
@@ -72,13 +74,13 @@ final class Splitters {
   }
 
   /** Returns the first splitter of a range whose order to {@code bytes} is at least minOrder. */
-  private int findSplitter(int key, byte[] bytes, int start, int end, int minOrder) {
-    int sign = keys.get(key).isDescending() ? -1 : 1;
+  private int findSplitter(int pass, byte[] bytes, int start, int end, int minOrder) {
+    int sign = passes.get(pass).getSign();
     int low = start;
     int high = end;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (sign * Arrays.compareUnsigned(splitterKeys[key][middle], bytes) >= minOrder) {
+      if (sign * Arrays.compareUnsigned(splitterKeys[pass][middle], bytes) >= minOrder) {
         high = middle;
       } else {
         low = middle + 1;

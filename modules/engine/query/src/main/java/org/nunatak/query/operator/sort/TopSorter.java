@@ -116,16 +116,16 @@ final class TopSorter implements Sorter {
       int[] tiedRows = rows.clone();
       int tiedCount = rows.length;
       int selectedCount = 0;
-      for (int key = 0; key < lastKeys.length && tiedCount > 0; key++) {
+      for (SortPass pass : SortPass.listPasses(keys)) {
         long[] ids = new long[tiedCount];
-        Buffers.gatherValues(source[key], tiedRows, tiedCount, ids, 0);
-        int[] orders = TermOrder.compareTerms(terms, ids, lastKeys[key]);
-        int sign = keys.get(key).isDescending() ? -1 : 1;
+        Buffers.gatherValues(source[pass.column()], tiedRows, tiedCount, ids, 0);
+        int[] orders =
+            TermOrder.compareTerms(terms, ids, lastKeys[pass.column()], pass.criterion());
         tiedCount = 0;
         for (int i = 0; i < ids.length; i++) {
           if (orders[i] == 0) {
             tiedRows[tiedCount++] = tiedRows[i];
-          } else if (sign * orders[i] < 0) {
+          } else if (pass.getSign() * orders[i] < 0) {
             rows[selectedCount++] = tiedRows[i];
           }
         }
