@@ -26,7 +26,7 @@ public sealed interface Condition {
 
     @Override
     public boolean isDeterministic() {
-      return formula.expression().isDeterministic();
+      return formula.isDeterministic();
     }
   }
 
@@ -39,7 +39,7 @@ public sealed interface Condition {
 
     @Override
     public boolean isDeterministic() {
-      return true;
+      return test.isDeterministic();
     }
   }
 }

@@ -26,6 +26,11 @@ public record Formula(
     List<PatternTest> tests,
     SlotSet slots,
     double rowCost) {
+  /** Returns whether equal rows of one query give equal results. */
+  boolean isDeterministic() {
+    return expression.isDeterministic() && tests.stream().allMatch(PatternTest::isDeterministic);
+  }
+
   /** Returns the input of a formula whose operands are all constants. */
   long[][] createConstantColumns(long[] constants) {
     return Arrays.stream(operands)

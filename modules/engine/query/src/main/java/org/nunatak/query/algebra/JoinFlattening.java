@@ -98,8 +98,7 @@ final class JoinFlattening {
           Patterns.createLeftJoin(
               joinPatterns(join.left(), other), join.right(), join.conditions());
       case Extend extend
-          when !otherSlots.contains(extend.slot())
-              && extend.formula().expression().isDeterministic() ->
+          when !otherSlots.contains(extend.slot()) && extend.formula().isDeterministic() ->
           Patterns.createExtend(
               joinPatterns(extend.input(), other), extend.slot(), extend.formula());
       default -> null;

@@ -10,6 +10,22 @@ import org.nunatak.query.table.SlotSet;
  * @param overlapSlots null for EXISTS, which substitutes the row into the pattern. For MINUS, the
  *     slots of which a compatible solution must share at least one with the row
  * @param resultSlot receives the boolean result if an expression reads it
+ * @param isDeterministic whether equal rows get equal results
  */
 public record PatternTest(
-    Pattern pattern, SlotSet correlatedSlots, @Nullable SlotSet overlapSlots, int resultSlot) {}
+    Pattern pattern,
+    SlotSet correlatedSlots,
+    @Nullable SlotSet overlapSlots,
+    int resultSlot,
+    boolean isDeterministic) {
+  /** MINUS substitutes nothing, so its pattern has one result for all rows. */
+  public PatternTest(
+      Pattern pattern, SlotSet correlatedSlots, @Nullable SlotSet overlapSlots, int resultSlot) {
+    this(
+        pattern,
+        correlatedSlots,
+        overlapSlots,
+        resultSlot,
+        overlapSlots != null || Repeatability.isRepeatable(pattern));
+  }
+}

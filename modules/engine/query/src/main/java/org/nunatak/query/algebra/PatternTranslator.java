@@ -239,7 +239,9 @@ final class PatternTranslator {
         endpoint,
         variables,
         slots,
-        precedingSlots.intersect(SlotSet.of(slots)),
+        Repeatability.isRepeatable(service)
+            ? precedingSlots.intersect(SlotSet.of(slots))
+            : SlotSet.EMPTY,
         Scope.ofLeaf(
             // A SILENT failure has one solution, which binds nothing.
             service.getSilent()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern.AggregateCall;
@@ -140,6 +141,13 @@ public final class Patterns {
             consumer.accept(quad);
           }
         });
+  }
+
+  /** Returns whether {@code pattern} or a pattern in it satisfies {@code predicate}. */
+  public static boolean containsPattern(Pattern pattern, Predicate<Pattern> predicate) {
+    boolean[] isFound = {false};
+    visitPatterns(pattern, visited -> isFound[0] = isFound[0] || predicate.test(visited));
+    return isFound[0];
   }
 
   /** Visits {@code pattern} and every pattern in it, including those of EXISTS expressions. */

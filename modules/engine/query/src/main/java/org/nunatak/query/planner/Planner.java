@@ -17,6 +17,7 @@ import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.algebra.Symbols;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Pipeline;
@@ -29,6 +30,7 @@ import org.nunatak.query.operator.ServiceStep;
 import org.nunatak.query.operator.SubjectStars;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.ValuesStep;
+import org.nunatak.query.operator.group.FirstAggregatesStep;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.table.Batch;
@@ -187,6 +189,11 @@ final class Planner {
         visibleSlots.intersect(pattern.scope().hidden()).subtract(substitutedSlots);
     SlotSet passedSlots = visibleSlots.subtract(hiddenSlots);
     boolean isModifier = pattern instanceof Pattern.Modifier;
+    boolean needsSingleResult =
+        !Repeatability.hasRepeatableRoot(pattern) && isIndependent(input, pattern);
+    if (needsSingleResult && !(pattern instanceof Pattern.Group)) {
+      return addHashJoin(input, pattern, null);
+    }
     if (pattern instanceof Pattern.Values
         ? !visibleSlots.isEmpty()
         : (isModifier || !hiddenSlots.isEmpty()) && passedSlots.isEmpty()) {
@@ -195,6 +202,13 @@ final class Planner {
     PartialPlan passing;
     if (isModifier || !hiddenSlots.isEmpty()) {
       PartialPlan inner = passRows(input.startNested(passedSlots, SlotSet.EMPTY), pattern);
+      if (needsSingleResult && pattern instanceof Pattern.Group group) {
+        inner =
+            inner.addStep(
+                () -> new FirstAggregatesStep(group),
+                inner.rowCount(),
+                inner.rowCount() * Costs.HASH_PROBE);
+      }
       passing = addNestedJoin(input, inner, pattern, passedSlots, !substitutedSlots.isEmpty());
     } else {
       passing = passRows(input, pattern);
@@ -212,6 +226,23 @@ final class Planner {
     return hashing.cost() < passing.cost() * (prefersTable ? DIVIDED_TABLE_PREFERENCE : 1)
         ? hashing.withRowCount(passing.rowCount())
         : passing;
+  }
+
+  /**
+   * Returns whether {@code pattern} has a result of its own, with which the rows are only joined.
+   */
+  private static boolean isIndependent(PartialPlan input, Pattern pattern) {
+    SlotSet sensitiveSlots = pattern.scope().sensitive();
+    if (pattern instanceof Pattern.PerGraph perGraph) {
+      sensitiveSlots = sensitiveSlots.subtract(SlotSet.of(perGraph.graphSlot()));
+    }
+    return !input.substituted().intersects(sensitiveSlots)
+        && !Patterns.containsPattern(
+            pattern,
+            inner ->
+                inner instanceof Pattern.Service service
+                    && Operands.isVariable(service.endpoint())
+                    && input.possible().contains(service.endpoint()));
   }
 
   private static PartialPlan addNestedJoin(

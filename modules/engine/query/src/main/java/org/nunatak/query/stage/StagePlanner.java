@@ -112,7 +112,15 @@ public final class StagePlanner {
     List<StepSequence.Position> positions = stepSequence.positions();
     StageBuilder builder = createBuilder(stepSequence, null);
     ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
-    int length = addPositions(positions, 0, builder, modifiers);
+    List<StepSequence.Position> divisible =
+        positions.stream()
+            .takeWhile(
+                position -> position.isModifier() || !Steps.needsSingleNode(position.getStep()))
+            .toList();
+    if (divisible.isEmpty()) {
+      return 0;
+    }
+    int length = addPositions(divisible, 0, builder, modifiers);
     if (!shape.isForced()
         && (stepSequence.stopsEarly(rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)
             || !isDistributionBeneficial(builder, modifiers))) {
@@ -120,7 +128,7 @@ public final class StagePlanner {
     }
     builder.addExchange(
         new Exchange.Gather(), length == positions.size() ? rowLimit : Long.MAX_VALUE);
-    if (length < positions.size() && modifiers.hasPartialGroups()) {
+    if (length < divisible.size() && modifiers.hasPartialGroups()) {
       modifiers.finishModifier(positions.get(length++).getStep());
     }
     StepSequence.Position last = positions.get(length - 1);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
@@ -16,6 +17,7 @@ import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.IntersectStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.operator.UnionStep;
+import org.nunatak.query.operator.group.FirstAggregatesStep;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.table.SlotSet;
@@ -54,8 +56,14 @@ final class Steps {
   static boolean isRepeatable(Step step) {
     return streamSteps(step, Map.of())
         .noneMatch(inner ->
-            inner instanceof SliceStep
-                || (inner instanceof GroupStep group && !group.hasOnlyCounts()));
+            (inner instanceof SliceStep slice && !Repeatability.hasRepeatableRoot(slice.getSlice()))
+                || (inner instanceof GroupStep group
+                    && !Repeatability.isRepeatable(group.getCalls())));
+  }
+
+  /** Returns whether {@code step} has state that all its input rows must share, on one node. */
+  static boolean needsSingleNode(Step step) {
+    return streamSteps(step, Map.of()).anyMatch(FirstAggregatesStep.class::isInstance);
   }
 
   /** Returns the scans that produce all rows of a first step, or none if it has other sources. */

@@ -1,0 +1,122 @@
+package org.nunatak.query.algebra;
+
+import java.util.List;
+import org.apache.jena.sparql.algebra.OpVisitorBase;
+import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.algebra.walker.Walker;
+import org.apache.jena.sparql.expr.ExprAggregator;
+import org.apache.jena.sparql.expr.ExprFunction0;
+import org.apache.jena.sparql.expr.ExprFunction1;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVisitor;
+import org.apache.jena.sparql.expr.ExprVisitorBase;
+import org.apache.jena.sparql.expr.aggregate.Aggregator;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Aggregate;
+import org.nunatak.expression.Expression;
+
+/**
+ * Decides which operators give the same solutions each time that they run on the same input.
+ *
+ * <p>Every other operator must contribute one result to a query, however many rows, batches or
+ * nodes it is joined with. The planner therefore evaluates it alone into a hash table or, for a
+ * grouping, keeps the first aggregates of each group. The stage planner lets only one node produce
+ * each of its solutions. EXISTS is the exception, because SPARQL evaluates its pattern for each
+ * row.
+ */
+public final class Repeatability {
+  private Repeatability() {}
+
+  /** Returns whether the root of {@code pattern} is repeatable, given repeatable inputs. */
+  public static boolean hasRepeatableRoot(Pattern pattern) {
+    // The input of this operator runs once per graph, and so cannot have a hash table of its own.
+    return pattern instanceof Pattern.PerGraph
+        ? isRepeatable(pattern)
+        : isOperatorRepeatable(pattern);
+  }
+
+  /** Returns whether every operator in {@code pattern} is repeatable. */
+  static boolean isRepeatable(Pattern pattern) {
+    return !Patterns.containsPattern(pattern, inner -> !isOperatorRepeatable(inner));
+  }
+
+  /** Returns whether the results of {@code calls} are independent of the order of the rows. */
+  public static boolean isRepeatable(List<Pattern.AggregateCall> calls) {
+    return calls.stream()
+        .map(Pattern.AggregateCall::function)
+        .allMatch(Repeatability::isOrderIndependent);
+  }
+
+  /** Returns whether every operator in the pattern of {@code service} is repeatable. */
+  static boolean isRepeatable(OpService service) {
+    RemotePatternVisitor visitor = new RemotePatternVisitor();
+    Walker.walk(service.getSubOp(), visitor, visitor.expressionVisitor);
+    return visitor.isRepeatable;
+  }
+
+  private static boolean isOperatorRepeatable(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Join join -> join.conditions().stream().allMatch(Condition::isDeterministic);
+      case Pattern.LeftJoin join -> join.conditions().stream().allMatch(Condition::isDeterministic);
+      case Pattern.Extend extend -> extend.formula().isDeterministic();
+      case Pattern.Slice slice -> slice.offset() == 0 && slice.limit() == Long.MAX_VALUE;
+      case Pattern.Group group -> isRepeatable(group.calls());
+      case Pattern.Service service -> isRepeatable(service.op());
+      case Pattern.Quad _,
+          Pattern.Union _,
+          Pattern.Values _,
+          Pattern.GraphName _,
+          Pattern.Closure _,
+          Pattern.PerGraph _,
+          Pattern.Distinct _ ->
+          true;
+    };
+  }
+
+  /** Null is COUNT. The rounding of a floating-point sum depends on the order of its operands. */
+  private static boolean isOrderIndependent(@Nullable Aggregate function) {
+    return function == null
+        || switch (function.kind()) {
+          case MIN, MAX -> true;
+          case SUM, AVG, SAMPLE, GROUP_CONCAT -> false;
+        };
+  }
+
+  /** Applies the same rules to the algebra of a SERVICE, which is not translated. */
+  private static final class RemotePatternVisitor extends OpVisitorBase {
+    private boolean isRepeatable = true;
+
+    private final ExprVisitor expressionVisitor =
+        new ExprVisitorBase() {
+          @Override
+          public void visit(ExprFunction0 function) {
+            isRepeatable &= Expression.isDeterministic(function);
+          }
+
+          @Override
+          public void visit(ExprFunction1 function) {
+            isRepeatable &= !Expression.isBlankNodeCall(function);
+          }
+        };
+
+    @Override
+    public void visit(OpSlice slice) {
+      isRepeatable = false;
+    }
+
+    @Override
+    public void visit(OpGroup group) {
+      for (ExprAggregator call : group.getAggregators()) {
+        Aggregator aggregator = call.getAggregator();
+        ExprList arguments = aggregator.getExprList();
+        isRepeatable &=
+            (aggregator.getName().equals("COUNT")
+                    || isOrderIndependent(Aggregate.compile(aggregator)))
+                && (arguments == null
+                    || arguments.getList().stream().allMatch(Expression::isDeterministic));
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.query.distributed.DistributionMode;
+
+/** A pattern that can give different results each time contributes one result to a join. */
+class RepeatabilityTest {
+  private static final int GENE_COUNT = 20_000;
+  private static final int TARGET_COUNT = 300;
+
+  /** More than one batch, so that each target is joined several times. */
+  private static final int TRIAL_COUNT = 9000;
+
+  private static final String TRIALS =
+      "?trial :targets ?gene ; :site ?site . ?site :country ?country ";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 3);
+    StringBuilder data = new StringBuilder("INSERT DATA {");
+    for (int gene = 0; gene < GENE_COUNT; gene++) {
+      data.append(" :gene%d a :Gene ; :dose 5, 5.0, 05, 5e0 .".formatted(gene));
+    }
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      data.append(
+          " :trial%d :targets :gene%d ; :site :site%d ."
+              .formatted(trial, trial % TARGET_COUNT, trial));
+      data.append(" :site%d :country :country%d .".formatted(trial, trial % 2));
+    }
+    cluster.runUpdate(data + " GRAPH :country0 { :a :p 1, 2 } GRAPH :country1 { :a :p 3, 4 } }");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ ?gene a :Gene BIND(UUID() AS ?x) }",
+        "{ SELECT ?gene (BNODE() AS ?x) { ?gene a :Gene } }",
+        "OPTIONAL { ?gene a :Gene BIND(STRUUID() AS ?x) }",
+        "{ ?gene a :Gene BIND(RAND() AS ?x) } UNION { ?gene a :Absent }",
+        "{ ?gene a :Gene BIND(EXISTS { ?gene :dose ?dose FILTER(RAND() < 0.2) } AS ?x) }",
+        "{ SELECT ?gene (SAMPLE(UUID()) AS ?x) { ?gene :dose ?dose } GROUP BY ?gene }",
+        "{ SELECT ?gene (GROUP_CONCAT(?dose) AS ?x) { { ?gene :dose ?dose } UNION { ?gene a ?dose } } GROUP BY ?gene }",
+        "{ SELECT ?gene (MIN(?dose) AS ?x) { ?gene :dose ?dose } GROUP BY ?gene }"
+      })
+  void eachSolutionHasOneValue(String pattern) {
+    for (DistributionMode mode : List.of(DistributionMode.NEVER, DistributionMode.ALWAYS)) {
+      cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
+      List<String> rows = cluster.selectLines("SELECT ?gene ?x { " + TRIALS + pattern + " }");
+      assertThat(rows.size()).as("rows in mode %s", mode).isEqualTo(TRIAL_COUNT);
+      assertThat(rows.stream().distinct().count())
+          .as("distinct rows in mode %s", mode)
+          .isEqualTo(TARGET_COUNT);
+    }
+  }
+
+  @Test
+  void randomFilterKeepsAllOrNoRowsOfASolution() {
+    assertThat(
+            cluster.selectLines(
+                "SELECT DISTINCT (COUNT(*) AS ?count) { { ?gene a :Gene FILTER(RAND() < 0.5) } ?trial :targets ?gene } GROUP BY ?gene"))
+        .containsExactly(String.valueOf(TRIAL_COUNT / TARGET_COUNT));
+  }
+
+  @Test
+  void subqueryInGraphRunsOncePerGraph() {
+    assertThat(
+            cluster.selectLines(
+                "SELECT DISTINCT ?country ?x { "
+                    + TRIALS
+                    + "GRAPH ?country { SELECT (UUID() AS ?x) { ?s :p ?o } LIMIT 1 } }"))
+        .hasSize(2);
+  }
+
+  @Test
+  void groupingStillReceivesSelectiveRows() {
+    String query =
+        "SELECT * { :trial1 :targets ?gene { SELECT ?gene (SAMPLE(?dose) AS ?x) { ?gene :dose ?dose } GROUP BY ?gene } }";
+    assertThat(cluster.explainQuery(query)).contains("FirstAggregates by ?gene");
+    assertThat(cluster.selectLines(query)).singleElement().asString().startsWith(":gene1 ");
+  }
+}
