@@ -3,6 +3,7 @@ package org.nunatak.query;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 
 /** Evaluates SERVICE patterns. */
@@ -14,6 +15,8 @@ public interface ServiceHandler {
    * LIMIT_EXCEEDED}.
    *
    * @param inputs distinct bindings of variables of the pattern, to send as a VALUES block
+   * @param unboundVariables the variables that a solution must leave unbound
    */
-  List<Binding> callService(Node endpoint, OpService service, List<Binding> inputs);
+  List<Binding> callService(
+      Node endpoint, OpService service, List<Binding> inputs, List<Var> unboundVariables);
 }

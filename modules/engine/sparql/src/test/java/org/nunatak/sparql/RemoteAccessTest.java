@@ -3,6 +3,7 @@ package org.nunatak.sparql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -14,10 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.vocabulary.RDF;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterSettings;
 
 /** LOAD and SERVICE against two servers of the test's own, of which one is allowed. */
@@ -98,6 +104,64 @@ class RemoteAccessTest {
         .containsExactly("1 \"x\"");
   }
 
+  /**
+   * Each query has the same rows with its {@code REMOTE} group as a SERVICE and as a local group.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REMOTE { { ?g :kind 1 OPTIONAL { ?g :symbol ?n } FILTER(!BOUND(?n)) } OPTIONAL { ?g :alias ?n } }",
+        "REMOTE { { ?g :kind 1 FILTER(!BOUND(?m)) } BIND('none'@en AS ?m) }",
+        "?g :kind 1 REMOTE { OPTIONAL { ?g :symbol ?n } }",
+        "REMOTE { ?g :authors ?list . ?list rdf:first ?a ; rdf:rest rdf:nil }",
+        "REMOTE { ?g :dose '5.'^^xsd:decimal }",
+        "?g :dose ?dose REMOTE { ?h :dose ?dose }",
+        "?g :link ?iri REMOTE { ?h :link ?iri }",
+        "REMOTE { ?h :link <urn:a\\u005Cu0041|> # }\n }",
+        "REMOTE { SELECT ?g (COUNT(*) AS ?c) { ?g ?p [] } GROUP BY ?g VALUES ?g { :g1 } }",
+        "REMOTE { ?g :kind 1 BIND(IRI('relative') AS ?iri) FILTER(?iri = <relative>) }",
+        "REMOTE { ?g :kind 1 REMOTE { ?g :alias ?a } } REMOTE { ?g :dose ?dose }",
+        "?g :kind 1 FILTER EXISTS { REMOTE { ?g :symbol ?n FILTER(?n = 'x' || ?n = 'y') } }",
+        "{ SELECT (SUM(IF(EXISTS { REMOTE { ?g :symbol ?n } }, 1, 0)) AS ?c) { ?g :kind 1 } }",
+        "?g :kind 1 BIND(IF(EXISTS { REMOTE { ?g :symbol ?n } }, ?g, UUID()) AS ?c) FILTER(?c = ?g)",
+        "?g :blank ?b REMOTE { ?g :kind 1 OPTIONAL { ?g :symbol ?b } }"
+      })
+  void serviceHasTheMeaningOfItsPattern(String pattern) {
+    String prologue = "BASE <http://example.org/base/> PREFIX rdf: <" + RDF.uri + "> ";
+    cluster.runUpdate(
+        prologue
+            + """
+            INSERT DATA {
+              :g1 :kind 1 ; :symbol 'x' ; :dose '5.'^^xsd:decimal ; :link <urn:a\\u005Cu0041|> ; :blank [] .
+              :g2 :kind 1 ; :alias 'y' ; :dose '1.5E3'^^xsd:decimal, 'a"\\\\\\n'@en ; :blank [] .
+              :g3 :kind 1 ; :authors ( :author ) }\
+            """);
+    String query = prologue + "SELECT * { " + pattern + " }";
+    List<String> expected = cluster.selectLines(query.replace("REMOTE", ""));
+    assertThat(expected).isNotEmpty();
+    assertThat(
+            cluster.selectLines(
+                query.replace("REMOTE", "SERVICE <" + getUrl(allowed) + "/sparql>")))
+        .map(RemoteAccessTest::removeBlankLabels)
+        .containsExactlyInAnyOrderElementsOf(
+            Lists.transform(expected, RemoteAccessTest::removeBlankLabels));
+  }
+
+  @Test
+  void serviceThatIsNotRepeatableIsCalledOnce() {
+    String inputs =
+        IntStream.range(0, 600).mapToObj(String::valueOf).collect(Collectors.joining(" "));
+    assertThat(
+            cluster.selectLines(
+                "SELECT DISTINCT ?id { VALUES ?n { %s } SERVICE <%s/sparql> { { BIND(UUID() AS ?id) } VALUES ?n { %1$s } } }"
+                    .formatted(inputs, getUrl(allowed))))
+        .hasSize(1);
+  }
+
+  private static String removeBlankLabels(String line) {
+    return line.replaceAll("_:\\S+", "_:");
+  }
+
   @Test
   void refusesOtherHostsAndFiles(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("local.ttl"), "<urn:a> <urn:p> 4 .");
@@ -120,6 +184,7 @@ class RemoteAccessTest {
   private static HttpServer startServer() throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     return server;
   }

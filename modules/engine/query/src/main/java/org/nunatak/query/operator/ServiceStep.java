@@ -13,15 +13,11 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
-import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
-import org.apache.jena.sparql.expr.E_Bound;
-import org.apache.jena.sparql.expr.E_LogicalNot;
-import org.apache.jena.sparql.expr.ExprList;
-import org.apache.jena.sparql.expr.ExprVar;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -170,22 +166,13 @@ public final class ServiceStep extends Step {
           "the SERVICE endpoint " + op.getService() + " is not bound to an IRI");
     }
     // A blank node equals no remote term, so only solutions without its variable can match.
-    ExprList conditions = new ExprList();
-    for (int index : target.blankIndexes.toIntArray()) {
-      conditions.add(new E_LogicalNot(new E_Bound(new ExprVar(service.variables().get(index)))));
-    }
+    List<Var> unboundVariables =
+        target.blankIndexes.intStream().mapToObj(service.variables()::get).toList();
     return driver
         .getExecution()
         .getServiceCaller()
         .callService(
-            driver.getBindings().terms().getNode(target.endpoint),
-            conditions.isEmpty()
-                ? op
-                : new OpService(
-                    op.getService(),
-                    OpFilter.filterDirect(conditions, op.getSubOp()),
-                    op.getSilent()),
-            inputs);
+            driver.getBindings().terms().getNode(target.endpoint), op, inputs, unboundVariables);
   }
 
   private List<Binding> createBindings(

@@ -14,13 +14,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.ResultSet;
 import org.apache.jena.riot.ResultSetMgr;
 import org.apache.jena.riot.resultset.ResultSetLang;
-import org.apache.jena.sparql.algebra.Op;
-import org.apache.jena.sparql.algebra.OpAsQuery;
-import org.apache.jena.sparql.algebra.Table;
-import org.apache.jena.sparql.algebra.TableFactory;
-import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpService;
-import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
@@ -28,15 +22,17 @@ import org.nunatak.expression.BlankNodeLabels;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.ResultFormat;
+import org.nunatak.sparql.syntax.ServiceSource;
 
 /** Evaluates SERVICE patterns with the SPARQL protocol. */
 record HttpServiceHandler(RemoteClient client, Deadline deadline) implements ServiceHandler {
   private static final long RESPONSE_BYTE_LIMIT = 32 << 20;
 
   @Override
-  public List<Binding> callService(Node endpoint, OpService service, List<Binding> inputs) {
+  public List<Binding> callService(
+      Node endpoint, OpService service, List<Binding> inputs, List<Var> unboundVariables) {
     String url = endpoint.isURI() ? endpoint.getURI() : endpoint.toString();
-    String query = OpAsQuery.asQuery(joinInputs(service.getSubOp(), inputs)).toString();
+    String query = ServiceSource.createQuery(service, inputs, unboundVariables);
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .header("Content-Type", "application/x-www-form-urlencoded")
@@ -58,12 +54,6 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
       // The JSON and XML readers throw several unrelated exception types.
       throw RemoteClient.createFailure(url, "invalid result: " + exception.getMessage());
     }
-  }
-
-  private static Op joinInputs(Op pattern, List<Binding> inputs) {
-    Table table = TableFactory.create();
-    inputs.forEach(table::addBinding);
-    return table.getVars().isEmpty() ? pattern : OpJoin.create(OpTable.create(table), pattern);
   }
 
   private static List<Binding> readSolutions(HttpResponse<byte[]> response) {

@@ -3,6 +3,7 @@ package org.nunatak.sparql.syntax;
 import com.google.common.base.Ascii;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,9 +19,13 @@ import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.javacc.ParseException;
 import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
+import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.lang.sparql_11.javacc.TokenMgrError;
 import org.apache.jena.sparql.modify.UpdateRequestSink;
 import org.apache.jena.sparql.modify.request.UpdateModify;
+import org.apache.jena.sparql.syntax.Element;
+import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementService;
 import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.update.Update;
 import org.apache.jena.update.UpdateRequest;
@@ -43,8 +48,11 @@ final class JenaParser extends SPARQLParser11 {
     void parseText() throws ParseException;
   }
 
+  private final JenaTokenizer tokenizer;
+
   private JenaParser(JenaTokenizer tokenizer) {
     super(tokenizer);
+    this.tokenizer = tokenizer;
   }
 
   static Query parseQuery(String text, String baseIri, DefaultPrefixes prefixes) {
@@ -107,6 +115,30 @@ final class JenaParser extends SPARQLParser11 {
       }
     });
     return request;
+  }
+
+  /** Inner groups have ended before, so the last SERVICE tokens are those of {@code group}. */
+  @Override
+  protected void endGroup(ElementGroup group) {
+    super.endGroup(group);
+    List<Element> elements = group.getElements();
+    for (int index = elements.size() - 1; index >= 0; index--) {
+      if (elements.get(index) instanceof ElementService service) {
+        elements.set(
+            index,
+            ServiceSource.attachSource(
+                service,
+                tokenizer.popServiceKeyword(),
+                this::resolveName,
+                getPrologue().getBaseURI()));
+      }
+    }
+  }
+
+  private String resolveName(Token name) {
+    return name.kind == IRIref
+        ? resolveQuotedIRI(name.image, name.beginLine, name.beginColumn)
+        : resolvePName(name.image, name.beginLine, name.beginColumn);
   }
 
   /** The character stream has decoded four-digit escapes; any other backslash is a character. */

@@ -3,6 +3,8 @@ package org.nunatak.sparql.syntax;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.apache.jena.sparql.lang.sparql_11.javacc.JavaCharStream;
 import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
@@ -13,6 +15,7 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
  */
 final class JenaTokenizer extends SPARQLParser11TokenManager {
   private final boolean acceptsLenientIris;
+  private final Deque<Token> serviceKeywords = new ArrayDeque<>();
   private boolean hasReadLenientIri;
 
   JenaTokenizer(String text, boolean acceptsLenientIris) {
@@ -29,9 +32,17 @@ final class JenaTokenizer extends SPARQLParser11TokenManager {
     return hasReadLenientIri;
   }
 
+  /** Removes and returns the last SERVICE token that has been read. */
+  Token popServiceKeyword() {
+    return serviceKeywords.pop();
+  }
+
   @Override
   public Token getNextToken() {
     Token token = super.getNextToken();
+    if (token.kind == SERVICE) {
+      serviceKeywords.push(token);
+    }
     if (!acceptsLenientIris || token.kind != LT) {
       return token;
     }
