@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -20,14 +21,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.RequestFrames;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -35,6 +41,9 @@ import org.openqa.selenium.logging.LogType;
 @Timeout(120)
 class WebPageTest {
   private static final String MARKUP = "<img src=missing.png>";
+  private static final String INCREMENT =
+      "DELETE { <urn:c> <urn:v> ?v } INSERT { <urn:c> <urn:v> ?w } WHERE { <urn:c> <urn:v> ?v BIND(?v + 1 AS ?w) }";
+  private static final int CONTROL_MODIFIER = 2;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
   @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(3);
@@ -103,8 +112,7 @@ class WebPageTest {
 
   @Test
   void capsALargeResultAndDownloadsAllOfIt() throws Exception {
-    String values =
-        IntStream.range(0, 500).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+    String values = joinNumbers(500, "%d");
     openPage();
 
     runText(
@@ -114,14 +122,8 @@ class WebPageTest {
             + values
             + " } BIND('=1+1' AS ?c) }");
     awaitText("#request-status", "first 1,000 rows");
-    browser.executeCdpCommand(
-        "Browser.setDownloadBehavior",
-        Map.of("behavior", "allow", "downloadPath", downloadDirectory.toString()));
-    browser.findElement(By.linkText("CSV")).click();
 
-    Path file = downloadDirectory.resolve("result.csv");
-    waitUntil(() -> Files.exists(file));
-    assertThat(Files.readAllLines(file)).hasSize(250_001).last().asString().endsWith(",\"'=1+1\"");
+    assertThat(downloadCsv()).hasSize(250_001).last().asString().endsWith(",\"'=1+1\"");
     assertThat(
             (Long)
                 browser.executeScript(
@@ -168,7 +170,7 @@ class WebPageTest {
 
     runText("SELECT ?v { VALUES ?v { 10 9 -1.5 2e0 100 } }");
     awaitText("#request-status", "5 rows");
-    clickElement("#results th button");
+    sortFirstColumn();
     assertThat(readText("#results").replace("xsd:double", "").lines().skip(1).map(Double::valueOf))
         .containsExactly(-1.5, 2.0, 9.0, 10.0, 100.0);
 
@@ -299,6 +301,259 @@ class WebPageTest {
 
       assertThat(response.get().body()).contains("cancelled");
     }
+  }
+
+  @Test
+  void commitsOnceForADoubleClickOrAHeldKey() throws Exception {
+    client.sendUpdate("INSERT DATA { <urn:c> <urn:v> 0 }");
+    openPage();
+    setText(INCREMENT);
+
+    sendClick("#run", 1);
+    awaitText("#request-status", "Update committed");
+    sendClick("#run", 2);
+    awaitText("#request-status", "Update committed");
+    assertThat(readCounter()).isEqualTo("1");
+
+    clickElement(".CodeMirror");
+    for (boolean isRepeat : List.of(false, true, true)) {
+      browser.executeCdpCommand(
+          "Input.dispatchKeyEvent",
+          Map.of(
+              "type",
+              "rawKeyDown",
+              "key",
+              "Enter",
+              "windowsVirtualKeyCode",
+              13,
+              "modifiers",
+              CONTROL_MODIFIER,
+              "autoRepeat",
+              isRepeat));
+      awaitText("#request-status", "Update committed");
+    }
+    assertThat(readCounter()).isEqualTo("2");
+  }
+
+  @Test
+  void commitsOnceIfAResponseIsLost() throws Exception {
+    client.sendUpdate("INSERT DATA { <urn:c> <urn:v> 0 }");
+    openPage();
+    // The browser repeats the first update by itself, and that response is lost too.
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          if (!options?.body?.has("update")) return send(path, options);
+          window.fetch = send;
+          await send(path, options);
+          await send(path, options);
+          return new Response("No leader.", { status: 503 });
+        };\
+        """);
+
+    runText(INCREMENT);
+    awaitText("#request-error", "may or may not have been committed");
+    clickElement("#run");
+    awaitText("#request-status", "Update committed");
+    assertThat(readCounter()).isEqualTo("1");
+    clickElement("#run");
+    awaitText("#request-status", "Update committed");
+    assertThat(readCounter()).isEqualTo("2");
+  }
+
+  @Test
+  void completesAVariableOnlyOnRequest() throws Exception {
+    openPage();
+    setText("");
+    clickElement(".CodeMirror");
+
+    new Actions(browser).sendKeys("SELECT ?paper {", Keys.ENTER, "?paper a ?p").perform();
+    awaitText("#editor", "a ?p");
+    new Actions(browser).pause(300).sendKeys(Keys.ENTER, "FILTER(?pa").perform();
+    new Actions(browser).keyDown(Keys.CONTROL).sendKeys(" ").keyUp(Keys.CONTROL).perform();
+    waitUntil(() -> !browser.findElements(By.className("CodeMirror-hint")).isEmpty());
+    new Actions(browser).sendKeys(Keys.ENTER).perform();
+
+    awaitText("#editor", "FILTER(?paper");
+    assertThat(readText("#editor")).contains("a ?p\n");
+  }
+
+  @Test
+  void showsTheOwnStatementsOfAnIriFirstAndSaysThatThereAreMore() throws Exception {
+    client.sendUpdate(
+        "INSERT { ?s <urn:cites> <urn:hub> . GRAPH <urn:g> { <urn:hub> <urn:label> 'own' } } WHERE { VALUES ?n { %s } BIND(IRI(CONCAT('urn:s', STR(?n))) AS ?s) }"
+            .formatted(joinNumbers(1500, "%d")));
+    openPage();
+    runText("SELECT (<urn:hub> AS ?iri) {}");
+    awaitText("#results", "urn:hub");
+
+    browser.findElement(By.linkText("urn:hub")).click();
+
+    awaitText("#request-status", "first 1,000 rows of more");
+    assertThat(readText("#results tr:nth-child(2)")).contains("own");
+    assertThat(downloadCsv()).hasSize(1502);
+  }
+
+  @Test
+  void sortsAColumnAsOrderByDoes() throws Exception {
+    List<String> expected =
+        List.of(
+            "9007199254740992.5",
+            "9007199254740993",
+            "2020-01-01T10:00:00+05:00",
+            "2020-01-01T06:00:00Z",
+            "2020-01-01T06:00:00.25Z",
+            "2020-01-01T06:00:00.5Z");
+    openPage();
+    runText(
+        expected.reversed().stream()
+            .map(value ->
+                value.contains("T")
+                    ? "'" + value + "'^^<http://www.w3.org/2001/XMLSchema#dateTime>"
+                    : value)
+            .collect(Collectors.joining(" ", "SELECT ?v { VALUES ?v { ", " } }")));
+    awaitText("#request-status", "6 rows");
+
+    sortFirstColumn();
+
+    assertThat(readText("#results").replaceAll("xsd:\\w+", "").lines().skip(1))
+        .containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void showsNoLinkOrPlanOfAnEarlierText() throws Exception {
+    openPage();
+    clickElement("#share");
+    clickElement("#explain");
+    awaitText("#plan", "Scan");
+
+    runText("ASK {}");
+
+    awaitText("#results", "true");
+    assertThat(browser.findElement(By.id("link")).isDisplayed()).isFalse();
+    assertThat(readText("#plan")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#stop", "#tabs [aria-label^=Close]"})
+  void endsTheQueryOfAPlan(String button) throws Exception {
+    openPage();
+    setText(HttpInterfaceTest.ENDLESS_QUERY);
+    clickElement("#analyze");
+    waitUntil(this::isQueryRunning);
+
+    clickElement(button);
+
+    assertThat(readText("#plan")).isEmpty();
+    waitUntil(() -> !isQueryRunning());
+  }
+
+  @Test
+  void downloadsTheResultOfALongQuery() throws Exception {
+    openPage();
+    runText(
+        "SELECT * { VALUES ?v { %s } }"
+            .formatted(joinNumbers(5000, "<http://example.org/a/long/path/to/the/resource/%d>")));
+    awaitText("#request-status", "first 1,000 rows");
+
+    assertThat(downloadCsv()).hasSize(5001);
+  }
+
+  @Test
+  void showsStatementsWithUnicodeSpacesInIris() throws Exception {
+    openPage();
+
+    runText("CONSTRUCT { <urn:a\u00a0b> <urn:c\u3000d> 1 } {}");
+
+    awaitText("#request-status", "1 statement");
+  }
+
+  @Test
+  void warnsOfTextAndOutcomesThatATabLoses() throws Exception {
+    openPage();
+    browser.executeScript("localStorage.filler = 'x'.repeat(5_200_000)");
+    setText("# padding\n".repeat(10_000));
+    awaitText("#storage-warning", "cannot store");
+
+    clickElement("#tabs > button");
+    runText("INSERT { <urn:s> <urn:p> 1 } WHERE { " + HttpInterfaceTest.ENDLESS_QUERY + " }");
+    waitUntil(this::isQueryRunning);
+    sendClick("#tabs span:nth-child(2) [aria-label^=Close]", 1);
+    awaitText("#closed-tab-warning", "may or may not have been committed");
+    sendClick("#tabs [aria-label^=Close]", 2);
+    assertThat(readText("#editor")).contains("# padding");
+  }
+
+  @Test
+  void showsTheSnapshotOfAnOldCountAndTheCurrentRateOfALoad() throws Exception {
+    openPage();
+    // A load has read 5,000 statements, and has stalled.
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (!path.startsWith("status")) return response;
+          const loads = [{ id: "a", phase: "parsing", statementCount: 5000, elapsedMillis: performance.now() }];
+          return Response.json({ ...(await response.json()), loads });
+        };\
+        """);
+    browser.findElement(By.linkText("Dashboard")).click();
+    awaitText("#summary", "Statements\n0\n");
+
+    client.sendUpdate("INSERT DATA { <urn:s> <urn:p> 1 }");
+
+    awaitText("#summary", "at snapshot");
+    awaitText("#loads", "5,000 0 ");
+  }
+
+  private static String joinNumbers(int count, String format) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(" "));
+  }
+
+  private String readCounter() throws Exception {
+    return client
+        .sendQuery("SELECT ?v { <urn:c> <urn:v> ?v }", "format=csv")
+        .body()
+        .lines()
+        .toList()
+        .getLast();
+  }
+
+  /** {@code clickCount} is 2 for the second click of a double click. */
+  private void sendClick(String selector, int clickCount) {
+    Rectangle bounds = browser.findElement(By.cssSelector(selector)).getRect();
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      browser.executeCdpCommand(
+          "Input.dispatchMouseEvent",
+          Map.of(
+              "type",
+              type,
+              "button",
+              "left",
+              "clickCount",
+              clickCount,
+              "x",
+              bounds.x + bounds.width / 2,
+              "y",
+              bounds.y + bounds.height / 2));
+    }
+  }
+
+  private void sortFirstColumn() throws Exception {
+    clickElement("#results th button");
+    waitUntil(() -> !browser.findElements(By.cssSelector("[aria-sort=ascending]")).isEmpty());
+  }
+
+  private List<String> downloadCsv() throws Exception {
+    browser.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", downloadDirectory.toString()));
+    browser.findElement(By.linkText("CSV")).click();
+    Path file = downloadDirectory.resolve("result.csv");
+    waitUntil(() -> Files.exists(file));
+    return Files.readAllLines(file);
   }
 
   private void openPage() throws Exception {

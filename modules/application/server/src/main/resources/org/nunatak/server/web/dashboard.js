@@ -15,6 +15,7 @@ const charts = {
 };
 let refreshing = false;
 let lastCount = { timeMillis: -Infinity };
+let previousLoads = [];
 
 function formatCount(count) {
   return Math.round(count).toLocaleString("en");
@@ -58,8 +59,25 @@ function showFigures(figures) {
   );
 }
 
-function formatStatements(statements) {
-  return statements ? `${statements.exact ? "" : "about "}${formatCount(statements.count)}` : UNKNOWN;
+/** A count from an earlier refresh names its snapshot. */
+function formatStatements(status) {
+  const { statements, snapshot } = lastCount;
+  if (!status.leader || !statements) return UNKNOWN;
+  const count = `${statements.exact ? "" : "about "}${formatCount(statements.count)}`;
+  if (snapshot === status.snapshot) return count;
+  return createElement("span", {}, count, createElement("small", {}, ` at snapshot ${formatCount(snapshot)}`));
+}
+
+function getLoadName(load) {
+  return load.id || load.loader;
+}
+
+/** Returns the rate since the previous refresh. */
+function formatLoadRate(load) {
+  const previous = previousLoads.find((each) => getLoadName(each) === getLoadName(load));
+  const elapsedMillis = load.elapsedMillis - previous?.elapsedMillis;
+  const statementCount = load.statementCount - previous?.statementCount;
+  return elapsedMillis > 0 && statementCount >= 0 ? formatCount((statementCount * 1000) / elapsedMillis) : UNKNOWN;
 }
 
 /** Sizes and the snapshot come from the leader. */
@@ -67,7 +85,7 @@ function showSummary(status) {
   showFigures({
     State: status.leader ? (status.settled ? "Settled" : createAlert("Not settled")) : createAlert("No leader"),
     "Reachable nodes": `${status.nodes.filter((node) => node.reachable).length} of ${status.nodes.length}`,
-    Statements: formatStatements(status.leader && lastCount.statements),
+    Statements: formatStatements(status),
     Ranges: formatCount(status.ranges.length),
     "Replication factor": status.replicationFactor,
     "Stored, all replicas": status.leader ? formatSize(sumStoredBytes(status.nodes)) : UNKNOWN,
@@ -138,12 +156,13 @@ function showStatus(status) {
   });
   showRanges(status.leader ? status.ranges : []);
   showTable("#loads", status.loads, {
-    Load: (load) => load.id || load.loader,
+    Load: getLoadName,
     Phase: (load) => load.phase,
     Statements: (load) => formatCount(load.statementCount),
-    "Statements/s": (load) => formatCount((load.statementCount * 1000) / Math.max(1, load.elapsedMillis)),
+    "Statements/s": formatLoadRate,
     Elapsed: (load) => formatSeconds(load.elapsedMillis),
   });
+  previousLoads = status.loads;
   showTable("#requests", status.queries, {
     Node: (request) => request.node,
     User: (request) => request.user,
@@ -157,7 +176,7 @@ async function fetchStatus() {
   const counts = performance.now() - lastCount.timeMillis > COUNT_INTERVAL_MILLIS;
   const signal = AbortSignal.timeout(STATUS_TIMEOUT_MILLIS);
   const status = await (await sendRequest(`status?count=${counts}`, { signal })).json();
-  if (counts) lastCount = { timeMillis: performance.now(), statements: status.statements };
+  if (counts) lastCount = { timeMillis: performance.now(), statements: status.statements, snapshot: status.snapshot };
   return status;
 }
 

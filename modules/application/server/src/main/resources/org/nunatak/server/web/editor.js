@@ -1,13 +1,19 @@
-import { createElement, sendRequest, showMessage } from "./elements.js";
+import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
 import { EXAMPLES } from "./examples.js";
 import { QueryTabs } from "./query-tabs.js";
-import { readTable, showTable } from "./result-table.js";
+import { readTable, showTable, sortTable } from "./result-table.js";
 
 const TABLE_MEDIA_TYPES = "text/tab-separated-values, application/n-triples";
 const TABLE_DOWNLOADS = { CSV: "csv", TSV: "tsv", JSON: "json" };
 const GRAPH_DOWNLOADS = { Turtle: "turtle", "N-Triples": "ntriples", "JSON-LD": "jsonld" };
+
+/** Proxies refuse request lines of about 8 KB. */
+const DOWNLOAD_URL_LENGTH_LIMIT = 4000;
 const STORE_CONTENT_QUERY = `SELECT ?default ?named {
   BIND(EXISTS { ?s ?p ?o } AS ?default) BIND(EXISTS { GRAPH ?g { ?s ?p ?o } } AS ?named) }`;
+
+const UNKNOWN_OUTCOME = "The update may or may not have been committed.";
+const RETRY_ADVICE = "Run it again unchanged: within the retention period, that commits it at most once.";
 
 /** An update's first keyword, after any comments and prologue. */
 const UPDATE_START =
@@ -20,7 +26,10 @@ let unionDefault = false;
 
 /** The last outcome of each tab, by tab. Results stay out of the browser's storage. */
 const outcomes = new WeakMap();
+
+/** Exists while a plan is being requested. */
 let planController;
+let runningUpdateCount = 0;
 
 function createParameters(values) {
   return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked });
@@ -31,12 +40,13 @@ function createLink(query, unionGraph) {
   return `#${new URLSearchParams({ query, "union-graph": unionGraph })}`;
 }
 
+/** The resource's own statements, which leave ?subject unbound, come first. */
 function createStatementsQuery(iri) {
   const patterns = `{ ${iri} ?predicate ?object } UNION { ?subject ?predicate ${iri} }`;
   return `SELECT ?subject ?predicate ?object ?graph WHERE {
   ${patterns}
   UNION { GRAPH ?graph { ${patterns} } }
-} LIMIT 1000`;
+} ORDER BY BOUND(?subject)`;
 }
 
 function createIriLink(iri, text) {
@@ -51,23 +61,57 @@ function createIriLink(iri, text) {
   return link;
 }
 
+/** Saves the result of a query that is too long for a URL. */
+async function downloadByPost(parameters) {
+  const response = await sendRequest("sparql", { method: "POST", body: parameters });
+  const href = URL.createObjectURL(await response.blob());
+  const download = response.headers.get("Content-Disposition").replace(/.*filename=/, "");
+  createElement("a", { href, download }).click();
+  URL.revokeObjectURL(href);
+}
+
 /** The node sends a download straight to a file, so it may have any size. */
+function createDownloadLink(name, parameters) {
+  const href = `sparql?${parameters}`;
+  if (href.length <= DOWNLOAD_URL_LENGTH_LIMIT) return createElement("a", { href, download: "" }, name);
+  const link = createElement("a", { href: "#query" }, name);
+  link.addEventListener("click", (event) => {
+    event.preventDefault();
+    downloadByPost(parameters).catch((error) => showMessage("#request-error", `The download failed: ${error.message}`));
+  });
+  return link;
+}
+
 function createDownloadLinks({ parameters, table }) {
   if (table.isBoolean) return [];
   const links = Object.entries(table.isGraph ? GRAPH_DOWNLOADS : TABLE_DOWNLOADS).map(([name, format]) =>
-    createElement("a", { href: `sparql?${parameters}&format=${format}&download=true`, download: "" }, name),
+    createDownloadLink(name, new URLSearchParams(`${parameters}&format=${format}&download=true`)),
   );
   return ["Run again and download:", ...links];
 }
 
+function showButtons() {
+  const isRunning = Boolean(outcomes.get(tabs.getActiveTab())?.controller);
+  document.querySelector("#run").disabled = isRunning;
+  document.querySelector("#stop").disabled = !isRunning && !planController;
+}
+
 function showOutcome() {
   const outcome = outcomes.get(tabs.getActiveTab()) ?? {};
-  document.querySelector("#run").disabled = Boolean(outcome.controller);
-  document.querySelector("#stop").disabled = !outcome.controller;
+  showButtons();
   showMessage("#request-error", outcome.error);
   showMessage("#request-status", outcome.status);
   document.querySelector("#downloads").replaceChildren(...(outcome.table ? createDownloadLinks(outcome) : []));
-  showTable(document.querySelector("#results"), outcome.table, createIriLink);
+  showTable(document.querySelector("#results"), outcome.table, createIriLink, sortResult);
+}
+
+async function sortResult(table, column) {
+  try {
+    await sortTable(table, column);
+    showOutcome();
+  } catch (error) {
+    showMessage("#request-error", `Cannot sort the rows: ${error.message}`);
+  }
 }
 
 async function showStoreHint() {
@@ -94,46 +138,81 @@ function describeTable(table) {
   return table.rows.length === 1 ? count : `${count}s`;
 }
 
-async function sendText(text, isUpdate, signal) {
+async function sendQuery(text, signal) {
   const startMillis = performance.now();
-  const parameters = createParameters({ [isUpdate ? "update" : "query"]: text });
-  const response = await sendRequest("sparql", {
-    method: "POST",
-    headers: { Accept: TABLE_MEDIA_TYPES },
-    body: parameters,
-    signal,
-  });
-  const snapshot = response.headers.get("Nunatak-Snapshot");
-  if (isUpdate) return { status: `Update committed at snapshot ${snapshot}.` };
-  const table = await readTable(response);
-  const seconds = ((performance.now() - startMillis) / 1000).toFixed(3);
-  return { parameters, table, status: `${describeTable(table)} in ${seconds} s at snapshot ${snapshot}.` };
+  const parameters = createParameters({ query: text });
+  try {
+    const headers = { Accept: TABLE_MEDIA_TYPES };
+    const response = await sendRequest("sparql", { method: "POST", headers, body: parameters, signal });
+    const snapshot = response.headers.get("Nunatak-Snapshot");
+    const table = await readTable(response);
+    const seconds = ((performance.now() - startMillis) / 1000).toFixed(3);
+    return { parameters, table, status: `${describeTable(table)} in ${seconds} s at snapshot ${snapshot}.` };
+  } catch (error) {
+    return describeFailure(error, signal, "");
+  }
 }
 
-function describeFailure(error, isUpdate, signal) {
-  // Only a status below 500, or 503, says that nothing was applied.
-  const isUnknown = isUpdate && !(error.status < 500 || error.status === 503);
-  const warning = isUnknown ? " The update may or may not have been committed." : "";
+/** `crypto.randomUUID` would need HTTPS. */
+function createIdempotencyKey() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
+/**
+ * A browser silently repeats a request whose connection closes, so every update has a key.
+ * `unknownUpdate` is the tab's previous request if its outcome is unknown; a retry keeps its key.
+ */
+async function sendUpdate(text, signal, unknownUpdate) {
+  const body = createParameters({ update: text });
+  const isRetry = String(unknownUpdate?.body) === String(body);
+  const key = isRetry ? unknownUpdate.key : createIdempotencyKey();
+  runningUpdateCount++;
+  try {
+    const response = await sendRequest("sparql", { method: "POST", headers: { "Idempotency-Key": key }, body, signal });
+    const snapshot = response.headers.get("Nunatak-Snapshot");
+    if (!snapshot) throw new Error("The response is incomplete.");
+    return { status: `Update committed at snapshot ${snapshot}.` };
+  } catch (error) {
+    // Even a 503 may answer the browser's repetition of a request that has committed.
+    const isRefused = isRetry ? error.status === 400 || error.status === 409 : error.status < 500;
+    if (isRefused) return describeFailure(error, signal, "");
+    return { ...describeFailure(error, signal, ` ${UNKNOWN_OUTCOME} ${RETRY_ADVICE}`), unknownUpdate: { body, key } };
+  } finally {
+    runningUpdateCount--;
+  }
+}
+
+function describeFailure(error, signal, warning) {
   return signal.aborted ? { status: `Stopped.${warning}` } : { error: `${error.message.trim()}${warning}` };
 }
 
 async function runRequest() {
   const tab = tabs.getActiveTab();
-  if (outcomes.get(tab)?.controller) return;
+  const previous = outcomes.get(tab);
+  if (previous?.controller) return;
+  closePlan();
+  showMessage("#closed-tab-warning");
   const controller = new AbortController();
-  const isUpdate = UPDATE_START.test(yasqe.getValue());
-  outcomes.set(tab, { controller, status: "Running…" });
+  const text = yasqe.getValue();
+  const isUpdate = UPDATE_START.test(text);
+  outcomes.set(tab, { controller, isUpdate, status: "Running…" });
   showOutcome();
-  const outcome = await sendText(yasqe.getValue(), isUpdate, controller.signal).catch((error) =>
-    describeFailure(error, isUpdate, controller.signal),
-  );
+  const { signal } = controller;
+  const outcome = await (isUpdate ? sendUpdate(text, signal, previous?.unknownUpdate) : sendQuery(text, signal));
   outcomes.set(tab, outcome);
   showOutcome();
   if (!outcome.error) refreshStoreHint();
 }
 
-function stopRequest(tab) {
-  outcomes.get(tab)?.controller?.abort();
+function stopRequests() {
+  outcomes.get(tabs.getActiveTab())?.controller?.abort();
+  if (planController) closePlan();
+}
+
+function closeTab(tab) {
+  const outcome = outcomes.get(tab);
+  outcome?.controller?.abort();
+  if (outcome?.isUpdate) showMessage("#closed-tab-warning", `“${tab.name}” was closed while it ran. ${UNKNOWN_OUTCOME}`);
 }
 
 async function showPlan(mode) {
@@ -144,6 +223,7 @@ async function showPlan(mode) {
   document.querySelector("#plan-panel").hidden = false;
   plan.className = "";
   plan.textContent = "…";
+  showButtons();
   try {
     plan.textContent = await (await sendRequest("sparql", { method: "POST", body, signal })).text();
   } catch (error) {
@@ -151,11 +231,27 @@ async function showPlan(mode) {
     plan.className = "error";
     plan.textContent = error.message;
   }
+  planController = undefined;
+  showButtons();
 }
 
 function closePlan() {
   planController?.abort();
+  planController = undefined;
   document.querySelector("#plan-panel").hidden = true;
+  showButtons();
+}
+
+/** A key that is held down would run the text again as soon as it has ended. */
+function ignoreRepeatedRun(event) {
+  if (event.repeat && event.key === "Enter" && (event.ctrlKey || event.metaKey || event.target.id === "run")) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
+function hideLink() {
+  document.querySelector("#link").hidden = true;
 }
 
 function showLink() {
@@ -166,7 +262,8 @@ function showLink() {
 }
 
 function showTab(tab) {
-  document.querySelector("#link").hidden = true;
+  hideLink();
+  closePlan();
   unionCheckbox.checked = tab.unionGraph ?? unionDefault;
   if (yasqe.getValue() !== tab.text) {
     yasqe.setValue(tab.text);
@@ -179,6 +276,8 @@ function showTab(tab) {
 function startEditor() {
   // The other completers send what the user types to public services.
   Yasgui.Yasqe.defaults.autocompleters = ["variables"];
+  // A list that opens by itself would take the Enter key, and replace the variable just typed.
+  Yasgui.Yasqe.Autocompleters.variables.autoShow = false;
   yasqe = new Yasgui.Yasqe(document.querySelector("#editor"), {
     editorHeight: "240px",
     persistenceId: null,
@@ -190,9 +289,16 @@ function startEditor() {
     extraKeys: { "Ctrl-Enter": runRequest, "Cmd-Enter": runRequest },
   });
   const defaultTab = { name: "Query", text: Object.values(EXAMPLES)[0] };
-  tabs = new QueryTabs(document.querySelector("#tabs"), defaultTab, showTab, stopRequest);
+  tabs = new QueryTabs(document.querySelector("#tabs"), defaultTab, showTab, closeTab);
   showTab(tabs.getActiveTab());
-  yasqe.on("change", () => tabs.updateActiveTab({ text: yasqe.getValue() }));
+  yasqe.on("change", () => {
+    hideLink();
+    tabs.updateActiveTab({ text: yasqe.getValue() });
+  });
+  addEventListener("keydown", ignoreRepeatedRun, { capture: true });
+  addEventListener("beforeunload", (event) => {
+    if (runningUpdateCount > 0) event.preventDefault();
+  });
 
   const examples = document.querySelector("#examples");
   examples.append(...Object.keys(EXAMPLES).map((name) => createElement("option", {}, name)));
@@ -201,19 +307,20 @@ function startEditor() {
     examples.value = "";
   });
   unionCheckbox.addEventListener("change", () => {
+    hideLink();
     tabs.updateActiveTab({ unionGraph: unionCheckbox.checked });
     refreshStoreHint();
   });
   const actions = {
     "#run": runRequest,
-    "#stop": () => stopRequest(tabs.getActiveTab()),
+    "#stop": stopRequests,
     "#explain": () => showPlan("plan"),
     "#analyze": () => showPlan("analyze"),
     "#close-plan": closePlan,
     "#share": showLink,
   };
   for (const [selector, action] of Object.entries(actions)) {
-    document.querySelector(selector).addEventListener("click", action);
+    onFirstClick(document.querySelector(selector), action);
   }
 }
 

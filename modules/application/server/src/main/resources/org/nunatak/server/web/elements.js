@@ -10,6 +10,13 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
+/** Calls `action` once for a click, and once for a double click. */
+export function onFirstClick(element, action) {
+  element.addEventListener("click", (event) => {
+    if (event.detail <= 1) action();
+  });
+}
+
 /** Returns the response to a request to this node, or throws the node's error message. */
 export async function sendRequest(path, options) {
   const response = await fetch(path, options);

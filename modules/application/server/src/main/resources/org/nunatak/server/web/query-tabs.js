@@ -1,4 +1,4 @@
-import { createElement } from "./elements.js";
+import { createElement, onFirstClick, showMessage } from "./elements.js";
 
 const KEY_PREFIX = "nunatak.tab.";
 const ACTIVE_KEY = "nunatak.active-tab";
@@ -30,7 +30,12 @@ function readValue(key) {
 }
 
 function saveTab({ key, ...content }) {
-  tryStorage(() => localStorage.setItem(key, JSON.stringify(content)));
+  const isSaved = tryStorage(() => {
+    localStorage.setItem(key, JSON.stringify(content));
+    return true;
+  });
+  const warning = `The browser cannot store the text of “${content.name}”. A reload loses its changes.`;
+  showMessage("#storage-warning", isSaved ? "" : warning);
 }
 
 function migrateOldTabs() {
@@ -109,7 +114,7 @@ export class QueryTabs {
       this.updateActiveTab({ name: prompt("Name of the tab", tab.name) || tab.name });
       this.#activate(tab);
     });
-    close.addEventListener("click", () => this.#closeTab(tab));
+    onFirstClick(close, () => this.#closeTab(tab));
     return createElement("span", tab === this.#activeTab ? { "aria-current": "true" } : {}, name, close);
   }
 

@@ -1,13 +1,11 @@
-import { createElement } from "./elements.js";
+import { createElement, sendRequest } from "./elements.js";
 
 const ROW_LIMIT = 1000;
 const CELL_LIMIT = 20_000;
 const TEXT_LENGTH_LIMIT = 8_000_000;
 const SHOWN_CELL_LENGTH = 2000;
 const XSD = "http://www.w3.org/2001/XMLSchema#";
-const NUMERIC_TYPE = /^(decimal|double|float|integer|\w+Integer|(unsigned)?(int|long|short|byte))$/i;
 const ESCAPED_CHARACTERS = { t: "\t", n: "\n", r: "\r", b: "\b", f: "\f" };
-const TEXT_ORDER = new Intl.Collator("en", { numeric: true });
 
 function unescapeText(text) {
   return text.replace(/\\(?:u(.{4})|U(.{8})|(.))/g, (_, short, long, character) =>
@@ -17,22 +15,21 @@ function unescapeText(text) {
 
 /** Parses a term in Turtle syntax. An unbound variable has empty text. */
 function parseTerm(syntax) {
-  if (syntax.startsWith("<")) return { iri: syntax, text: unescapeText(syntax.slice(1, -1)) };
-  if (!syntax.startsWith('"')) return { text: syntax, number: syntax ? Number(syntax) : NaN };
+  if (syntax.startsWith("<")) {
+    // In SPARQL, a four-digit escape stands for its character even where that ends an IRI.
+    const iri = syntax.replaceAll("\\u", "\\U0000");
+    return { syntax: iri, iri, text: unescapeText(syntax.slice(1, -1)) };
+  }
+  if (!syntax.startsWith('"')) return { syntax, text: syntax };
   const end = syntax.lastIndexOf('"');
-  const text = unescapeText(syntax.slice(1, end));
   const suffix = syntax.slice(end + 1);
   const xsdType = suffix.startsWith(`^^<${XSD}`) ? suffix.slice(XSD.length + 3, -1) : "";
-  return {
-    text,
-    suffix: xsdType ? `xsd:${xsdType}` : suffix,
-    number: NUMERIC_TYPE.test(xsdType) ? Number(text.replace("INF", "Infinity")) : NaN,
-  };
+  return { syntax, text: unescapeText(syntax.slice(1, end)), suffix: xsdType ? `xsd:${xsdType}` : suffix };
 }
 
 /** Only the object of a line of N-Triples can contain a space. */
 function splitTriple(line) {
-  return line.match(/^(\S+) (\S+) (.*) \.$/s).slice(1);
+  return line.match(/^([^ ]+) ([^ ]+) (.*) \.$/s).slice(1);
 }
 
 /** Yields the complete lines of a response. Ending the iteration early cancels the request. */
@@ -73,11 +70,25 @@ export async function readTable(response) {
   return { names: isBoolean ? ["answer"] : names, rows, isGraph, isBoolean };
 }
 
-/** Orders numbers by value, before all other terms. */
-function compareTerms(first, second) {
-  const [firstIsNumber, secondIsNumber] = [first, second].map((term) => !Number.isNaN(term.number ?? NaN));
-  if (firstIsNumber !== secondIsNumber) return firstIsNumber ? -1 : 1;
-  return (firstIsNumber && first.number - second.number) || TEXT_ORDER.compare(first.text, second.text);
+/** Returns the distinct `terms`, in Turtle syntax, in the order of ORDER BY, which the node decides. */
+async function fetchOrder(terms) {
+  const distinctTerms = [...new Set(terms)];
+  const isUnsendable = (term) => term === "" || term.startsWith("_:");
+  const rows = distinctTerms.flatMap((term, index) => (isUnsendable(term) ? [] : [`(${index} ${term})`]));
+  const query = `SELECT ?index { VALUES (?index ?term) { ${rows.join(" ")} } } ORDER BY ?term`;
+  const body = new URLSearchParams({ query, format: "json" });
+  const { results } = await (await sendRequest("sparql", { method: "POST", body })).json();
+  // Unbound variables and blank nodes come first.
+  return [...distinctTerms.filter(isUnsendable).sort(), ...results.bindings.map(({ index }) => distinctTerms[index.value])];
+}
+
+/** Sorts the rows by `column`, or reverses that order. */
+export async function sortTable(table, column) {
+  const order = await fetchOrder(table.rows.map((row) => row[column].syntax));
+  const ranks = new Map(order.map((term, rank) => [term, rank]));
+  const sign = table.sortColumn === column && table.sortOrder === "ascending" ? -1 : 1;
+  Object.assign(table, { sortColumn: column, sortOrder: sign > 0 ? "ascending" : "descending" });
+  table.rows.sort((first, second) => sign * (ranks.get(first[column].syntax) - ranks.get(second[column].syntax)));
 }
 
 function createCell(term, createIriLink) {
@@ -86,8 +97,8 @@ function createCell(term, createIriLink) {
   return createElement("td", {}, text, term.suffix ? createElement("small", {}, term.suffix) : "");
 }
 
-/** Fills `element` with `table`, if any. A click on a heading sorts the rows that are shown. */
-export function showTable(element, table, createIriLink) {
+/** Fills `element` with `table`, if any. A click on a heading calls `sortListener`. */
+export function showTable(element, table, createIriLink, sortListener) {
   if (!table) {
     element.replaceChildren();
     return;
@@ -95,12 +106,7 @@ export function showTable(element, table, createIriLink) {
   const headings = table.names.map((name, column) => {
     const order = table.sortColumn === column ? table.sortOrder : "none";
     const button = createElement("button", { type: "button" }, name);
-    button.addEventListener("click", () => {
-      const sign = order === "ascending" ? -1 : 1;
-      Object.assign(table, { sortColumn: column, sortOrder: sign > 0 ? "ascending" : "descending" });
-      table.rows.sort((first, second) => sign * compareTerms(first[column], second[column]));
-      showTable(element, table, createIriLink);
-    });
+    button.addEventListener("click", () => sortListener(table, column));
     return createElement("th", { "aria-sort": order }, button);
   });
   const rows = table.rows.map((row) => createElement("tr", {}, ...row.map((term) => createCell(term, createIriLink))));
