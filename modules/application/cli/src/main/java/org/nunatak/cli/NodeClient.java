@@ -106,7 +106,8 @@ final class NodeClient {
               .openConnection();
       try {
         int status = connection.getResponseCode();
-        return status == 204 || (status == 503 && connection.getHeaderField("Retry-After") != null);
+        return status == 204
+            || (status == 503 && connection.getHeaderField(HttpExchange.OVERLOADED_HEADER) != null);
       } finally {
         connection.disconnect();
       }
@@ -180,6 +181,7 @@ final class NodeClient {
     Response send() throws IOException {
       String requestId = Long.toHexString(ThreadLocalRandom.current().nextLong());
       headers.put(HttpExchange.REQUEST_ID_HEADER, requestId);
+      headers.put(HttpExchange.END_MARKER_HEADER, requestId);
       StallDetector detector =
           new StallDetector(endpoint.toString(), stallTimeout, () -> isRunning(requestId));
       return detector.runCall(() -> exchangeMessages(detector));
@@ -195,13 +197,17 @@ final class NodeClient {
         }
         int status = connection.getResponseCode();
         if (status / 100 != 2) {
-          throw new CommandException(readErrorMessage(connection, status), status);
+          // A proxy sends a 5xx also after it has forwarded the request; a node's 503 has
+          // Retry-After.
+          boolean isRefusal =
+              status < 500 || (status == 503 && connection.getHeaderField("Retry-After") != null);
+          throw new CommandException(readErrorMessage(connection, status), status, !isRefusal);
         }
-        return new Response(connection, detector.guardInput(connection.getInputStream()));
+        return new Response(connection, detector.guardInput(openBody(connection)));
       } catch (IOException | RuntimeException e) {
         connection.disconnect();
         if (e instanceof HttpRetryException retry && retry.responseCode() == 401) {
-          throw new CommandException(readErrorMessage(connection, 401), 401);
+          throw new CommandException(readErrorMessage(connection, 401), 401, false);
         }
         if (e instanceof SocketException) {
           String hint =
@@ -258,6 +264,21 @@ final class NodeClient {
       }
       return connection;
     }
+  }
+
+  /** Returns a stream that fails unless the body of a 2xx response is complete. */
+  private InputStream openBody(HttpURLConnection connection) throws IOException {
+    String token = connection.getHeaderField(HttpExchange.END_MARKER_HEADER);
+    if (token != null) {
+      return new EndMarkerInput(connection.getInputStream(), HttpExchange.formatEndMarker(token));
+    }
+    // HttpURLConnection takes the end of the connection for the end of the headers.
+    if (connection.getResponseCode() != 204
+        && connection.getContentLengthLong() < 0
+        && !"chunked".equalsIgnoreCase(connection.getHeaderField("Transfer-Encoding"))) {
+      throw new IOException("lost the connection to " + endpoint + " within the response headers");
+    }
+    return connection.getInputStream();
   }
 
   private static String readErrorMessage(HttpURLConnection connection, int status)

@@ -45,13 +45,16 @@ final class RestoreCommand implements Callable<Integer> {
     try (ProgressLine progress = new ProgressLine()) {
       LongConsumer showProgress =
           byteCount -> progress.showText("Sent " + Units.formatSize(byteCount));
-      report =
+      NodeClient.Request request =
           graphs
               .addParameters(client.createRequest("POST", "/restore"))
               .setBody(
                   "application/octet-stream",
-                  output -> directory.writeRestoreStream(number, output, showProgress))
-              .sendForJson(RestoreReport.class);
+                  output -> directory.writeRestoreStream(number, output, showProgress));
+      report =
+          WriteRequests.sendWrite(
+              () -> request.sendForJson(RestoreReport.class),
+              "Check the data before you restore again.");
     }
     System.out.printf(
         Locale.ROOT,

@@ -30,12 +30,15 @@ final class RevertCommand implements Callable<Integer> {
     if (includesAllGraphs != graphs.isEmpty()) {
       throw new CommandException("expected either --all, or --graph or --default-graph");
     }
-    UndoReport report =
+    NodeClient.Request request =
         graphs
             .addParameters(endpoint.createClient().createRequest("POST", "/revert"))
             .addParameter("to", targetSnapshot)
-            .addParameter("all", includesAllGraphs ? "true" : null)
-            .sendForJson(UndoReport.class);
+            .addParameter("all", includesAllGraphs ? "true" : null);
+    UndoReport report =
+        WriteRequests.sendWrite(
+            () -> request.sendForJson(UndoReport.class),
+            "Check the data, or the output of the changes command, before you revert again.");
     System.out.printf(
         Locale.ROOT,
         "Reverted to snapshot %s: added %,d and retracted %,d statements at snapshot %d%n",

@@ -26,20 +26,20 @@ final class UpdateCommand implements Callable<Integer> {
         options
             .createRequest("/update", "application/sparql-update")
             .setHeader("Idempotency-Key", idempotencyKey);
-    try (NodeClient.Response response = request.send()) {
-      System.out.println("Committed at " + response.getHeader(HttpExchange.SNAPSHOT_HEADER));
-      return 0;
-    } catch (CommandException e) {
-      throw e.getHttpStatus() == 504 ? createUnknownOutcomeException(e) : e;
-    } catch (IOException e) {
-      throw createUnknownOutcomeException(e);
-    }
+    String timestamp =
+        WriteRequests.sendWrite(
+            () -> readTimestamp(request), "Retry with --idempotency-key " + idempotencyKey);
+    System.out.println("Committed at " + timestamp);
+    return 0;
   }
 
-  private CommandException createUnknownOutcomeException(Exception cause) {
-    return new CommandException(
-        cause.getMessage()
-            + "\nThe outcome is unknown. Retry with --idempotency-key "
-            + idempotencyKey);
+  private static String readTimestamp(NodeClient.Request request) throws IOException {
+    try (NodeClient.Response response = request.send()) {
+      String timestamp = response.getHeader(HttpExchange.SNAPSHOT_HEADER);
+      if (timestamp == null) {
+        throw new IOException("the response has no " + HttpExchange.SNAPSHOT_HEADER + " header");
+      }
+      return timestamp;
+    }
   }
 }

@@ -2,13 +2,18 @@ package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,7 +22,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** The client against a node that stops in the middle of a request. */
 @Timeout(60)
@@ -60,6 +67,59 @@ class NodeClientTest {
 
     assertThatThrownBy(() -> client.createRequest("GET", "/chunked").sendForText())
         .hasMessageContaining("--stall-timeout");
+  }
+
+  @Test
+  void failsWhenARestartedNodeIsStillStarting() {
+    server.createContext("/running", respondWithHeader(503, "Retry-After"));
+
+    assertThatThrownBy(() -> client.createRequest("GET", "/chunked").sendForText())
+        .hasMessageContaining("--stall-timeout");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.1 200 OK\r\nNunatak-Snapshot: 4\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 20\r\n",
+        "HTTP/1.1 200 OK\r\nNunatak-End-Marker: ab\r\n\r\nfirst\n# a",
+        "HTTP/1.1 200 OK\r\nNunatak-End-Marker: ab\r\nTransfer-Encoding: chunked\r\n\r\n6\r\nfirst\n\r\n0\r\n\r\n"
+      })
+  void failsWhenAProxyEndsAPartialResponseInOrder(String response) {
+    assertThatThrownBy(() -> receiveRawResponse(response)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void removesTheEndMarker() throws IOException {
+    String content = "# ab\n".repeat(50_000);
+
+    assertThat(
+            receiveRawResponse(
+                "HTTP/1.1 200 OK\r\nNunatak-End-Marker: ab\r\n\r\n" + content + "# ab\n"))
+        .isEqualTo(content);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "500,Other,true",
+    "502,Other,true",
+    "503,Other,true",
+    "504,Other,true",
+    "204,Other,true",
+    "503,Retry-After,false",
+    "409,Other,false"
+  })
+  void updateNamesItsKeyUnlessTheNodeRefusedIt(int status, String headerName, boolean isUnknown) {
+    server.createContext("/update", respondWithHeader(status, headerName));
+    UpdateCommand command =
+        CommandLine.populateCommand(
+            new UpdateCommand(),
+            "--endpoint=" + client.getEndpoint(),
+            "--idempotency-key=first",
+            "CLEAR ALL");
+
+    assertThat(catchThrowable(command::call).getMessage().contains("--idempotency-key first"))
+        .isEqualTo(isUnknown);
   }
 
   @Test
@@ -113,5 +173,29 @@ class NodeClientTest {
         exchange.sendResponseHeaders(status, -1);
       }
     };
+  }
+
+  private static HttpHandler respondWithHeader(int status, String headerName) {
+    return exchange -> {
+      exchange.getResponseHeaders().add(headerName, "1");
+      respondWith(status).handle(exchange);
+    };
+  }
+
+  private static String receiveRawResponse(String response) throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> {
+        try (Socket socket = listener.accept()) {
+          socket.getOutputStream().write(response.getBytes(StandardCharsets.US_ASCII));
+          socket.shutdownOutput();
+          socket.getInputStream().readAllBytes();
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+      });
+      return NodeClient.create("127.0.0.1:" + listener.getLocalPort(), null, null)
+          .createRequest("GET", "/export")
+          .sendForText();
+    }
   }
 }

@@ -49,13 +49,17 @@ final class ConnectionGuard extends ChannelDuplexHandler {
       """
       HTTP/1.1 503 Service Unavailable\r
       Retry-After: 1\r
+      %s: true\r
       Connection: close\r
       Content-Type: text/plain\r
       Content-Length: %d\r
       \r
       %s
       """
-          .formatted(Reservation.REFUSAL_MESSAGE.length() + 1, Reservation.REFUSAL_MESSAGE)
+          .formatted(
+              HttpExchange.OVERLOADED_HEADER,
+              Reservation.REFUSAL_MESSAGE.length() + 1,
+              Reservation.REFUSAL_MESSAGE)
           .getBytes(StandardCharsets.US_ASCII);
 
   /** What a connection waits for, and counters that change when it makes progress. */

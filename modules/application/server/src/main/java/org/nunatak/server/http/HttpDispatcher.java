@@ -216,6 +216,7 @@ public final class HttpDispatcher {
 
   private void refuseRequest(HttpServerRequest request, HttpExchange exchange, String reason) {
     exchange.releaseResources();
+    request.response().putHeader(HttpExchange.OVERLOADED_HEADER, "true");
     sendError(request.response(), new HttpException(503, reason));
     completionListener.accept(exchange, 503);
   }
@@ -330,6 +331,7 @@ public final class HttpDispatcher {
         .headers()
         .remove(HttpHeaders.CONTENT_ENCODING)
         .remove(HttpHeaders.CONTENT_DISPOSITION)
+        .remove(HttpExchange.END_MARKER_HEADER)
         .remove(HttpExchange.SNAPSHOT_HEADER);
     if (error.getStatus() == 401) {
       response.putHeader("WWW-Authenticate", "Basic realm=\"Nunatak\", charset=\"UTF-8\"");

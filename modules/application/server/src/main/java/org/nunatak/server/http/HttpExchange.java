@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
@@ -26,6 +27,19 @@ public final class HttpExchange {
 
   /** The request header by which a client names its request, to ask later whether it still runs. */
   public static final String REQUEST_ID_HEADER = "Nunatak-Request-Id";
+
+  /**
+   * The request header with a token that the client expects at the end of a complete body, which no
+   * proxy can feign. The response repeats the header if its body will end so.
+   */
+  public static final String END_MARKER_HEADER = "Nunatak-End-Marker";
+
+  /**
+   * The response header of a 503 from a node that serves requests, but has no room for this one.
+   */
+  public static final String OVERLOADED_HEADER = "Nunatak-Overloaded";
+
+  private static final Pattern END_MARKER_TOKEN = Pattern.compile("[0-9A-Za-z-]{1,64}");
 
   /** A body that is read whole is held as blocks, as one array, as text and as its terms. */
   private static final int HELD_BYTES_PER_BODY_BYTE = 6;
@@ -315,7 +329,17 @@ public final class HttpExchange {
             mediaType.startsWith("text/") && mediaType.indexOf(';') < 0
                 ? mediaType + "; charset=utf-8"
                 : mediaType);
+    String token = request.getHeader(END_MARKER_HEADER);
+    if (token != null && END_MARKER_TOKEN.matcher(token).matches()) {
+      setHeader(END_MARKER_HEADER, token);
+      responseBody.setEndMarker(formatEndMarker(token));
+    }
     return responseBody;
+  }
+
+  /** Returns the last bytes of a complete body, which are a comment in N-Quads and RDF Patch. */
+  public static String formatEndMarker(String token) {
+    return "# " + token + "\n";
   }
 
   public void sendText(String mediaType, String text) throws IOException {

@@ -12,7 +12,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
@@ -144,8 +143,7 @@ public final class HttpListener {
 
   /** Ends a response so that the client sees an error. */
   static void abortConnection(HttpServerRequest request) {
-    // Without chunked encoding, an orderly close would mark the body as complete.
-    abortConnection(getChannel(request), request.version() == HttpVersion.HTTP_1_0);
+    abortConnection(getChannel(request), true);
   }
 
   /** Closes a connection at once; with {@code resets}, the kernel drops its unsent bytes too. */

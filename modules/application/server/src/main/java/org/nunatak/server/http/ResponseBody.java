@@ -2,6 +2,7 @@ package org.nunatak.server.http;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.netty.channel.Channel;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -37,6 +38,7 @@ final class ResponseBody extends OutputStream {
   private static final int STREAMING_BYTES = 2 * CHUNK_BYTES;
 
   private final HttpServerResponse response;
+  private final Channel channel;
   private final Reservation reservation;
   private final boolean gzipAccepted;
   private final boolean headersOnly;
@@ -46,11 +48,14 @@ final class ResponseBody extends OutputStream {
   private @Nullable CompletableFuture<Void> previousWrite;
   private @Nullable Future<Void> lastWrite;
   private @Nullable Deadline deadline;
+  private @Nullable ResetOnClose resetOnClose;
+  private String endMarker = "";
   private int reservedLength = INCLUDED_BYTES;
 
   ResponseBody(HttpServerRequest request, Reservation reservation, boolean gzipAccepted) {
     this.reservation = reservation;
     this.response = request.response();
+    this.channel = HttpListener.getChannel(request);
     this.headersOnly = request.method().equals(HttpMethod.HEAD);
     this.gzipAccepted = gzipAccepted;
   }
@@ -79,6 +84,11 @@ final class ResponseBody extends OutputStream {
 
   boolean canBuffer(int length) {
     return length < CHUNK_BYTES - buffer.length();
+  }
+
+  /** Sets the text that follows the content if, and only if, that is complete. */
+  void setEndMarker(String endMarker) {
+    this.endMarker = endMarker;
   }
 
   /** Bounds the waits of later writes. */
@@ -115,6 +125,9 @@ final class ResponseBody extends OutputStream {
     }
     Buffer chunk = takeBuffer(false);
     awaitPreviousWrite();
+    if (resetOnClose == null) {
+      resetOnClose = ResetOnClose.install(channel);
+    }
     previousWrite = response.write(chunk).toCompletionStage().toCompletableFuture();
   }
 
@@ -123,6 +136,7 @@ final class ResponseBody extends OutputStream {
     if (lastChunk != null) {
       return;
     }
+    buffer.appendString(endMarker);
     if (previousWrite == null && buffer.length() >= GZIP_THRESHOLD_BYTES) {
       startCompression();
     }
@@ -140,7 +154,19 @@ final class ResponseBody extends OutputStream {
 
   void finish() {
     seal();
-    lastWrite = response.end(lastChunk);
+    ResetOnClose handler = resetOnClose;
+    if (handler == null) {
+      lastWrite = response.end(lastChunk);
+      return;
+    }
+    // The end may close the connection, and a reset would then drop the unsent bytes.
+    lastWrite =
+        response
+            .write(lastChunk)
+            .compose(_ -> {
+              handler.uninstall();
+              return response.end();
+            });
   }
 
   /** Releases the reservation of a request whose handler has returned. */

@@ -111,6 +111,34 @@ class HttpDispatcherTest {
     assertThatThrownBy(() -> client.sendRequest("GET", "/test")).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> client.sendRaw("GET /test HTTP/1.0\r\n\r\n"))
         .hasMessageContaining("reset");
+    assertThatThrownBy(() -> client.sendRaw("GET /test HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+        .hasMessageContaining("reset");
+  }
+
+  @Test
+  void resetsAStreamedResponseThatOutlastsTheShutdown() throws IOException {
+    CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
+    addHandler(exchange -> {
+      exchange.onDisconnect(() -> disconnection.complete(true));
+      exchange.openResponseBody("text/csv").write(new byte[MEBIBYTE]);
+      disconnection.join();
+    });
+
+    try (Socket socket = openSocket("GET /test HTTP/1.0\r\n\r\n")) {
+      socket.getInputStream().skipNBytes(MEBIBYTE);
+      listener.stop(Duration.ofMillis(1));
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, MEBIBYTE, 20 * MEBIBYTE + 1})
+  void endsACompleteResponseInOrderAndWithItsMarker(int length) throws Exception {
+    addHandler(exchange -> exchange.sendText("text/csv", "x".repeat(length)));
+
+    String response = client.sendRaw("GET /test HTTP/1.0\r\nNunatak-End-Marker: ab-1\r\n\r\n");
+
+    assertThat(response.endsWith("\r\n\r\n" + "x".repeat(length) + "# ab-1\n")).isTrue();
   }
 
   @Test
