@@ -138,12 +138,14 @@ final class SortKeys {
     }
     byte[] digits = significantDigits.get().getBytes(StandardCharsets.US_ASCII);
     int mask = number.signum() < 0 ? -1 : 0;
-    ByteBuffer key = startNumberKey(section, nearest, side, Integer.BYTES + digits.length + 1);
-    key.putInt((number.precision() - number.scale()) ^ Integer.MIN_VALUE ^ mask);
-    for (byte digit : digits) {
-      key.put((byte) (digit ^ mask));
+    for (int index = 0; index < digits.length; index++) {
+      digits[index] = (byte) (digits[index] ^ mask);
     }
-    return key.put((byte) mask).array();
+    return startNumberKey(section, nearest, side, Integer.BYTES + digits.length + 1)
+        .putInt((number.precision() - number.scale()) ^ Integer.MIN_VALUE ^ mask)
+        .put(digits)
+        .put((byte) mask)
+        .array();
   }
 
   private static ByteBuffer startNumberKey(
