@@ -1,5 +1,6 @@
 package org.nunatak.sparql.syntax;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.DATATYPE;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.IRI;
@@ -92,8 +93,9 @@ public final class ServiceSource extends NodeValueString {
   public static String createQuery(
       OpService service, List<Binding> inputs, List<Var> unboundVariables) {
     ServiceSource source =
-        Iterables.getOnlyElement(
-            Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class));
+        requireNonNull(
+            Iterables.getOnlyElement(
+                Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class)));
     String pattern =
         unboundVariables.isEmpty()
             ? source.getString()
