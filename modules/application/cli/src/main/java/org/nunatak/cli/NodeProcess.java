@@ -8,6 +8,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,18 +31,16 @@ record NodeProcess(Path clusterDirectory, int index) {
     if (!Files.exists(getPidFile())) {
       return Optional.empty();
     }
-    return Optional.ofNullable(Longs.tryParse(Files.readString(getPidFile()).strip()))
-        .flatMap(ProcessHandle::of)
-        .filter(this::isRunning);
+    Optional<ProcessHandle> process =
+        Optional.ofNullable(Longs.tryParse(Files.readString(getPidFile()).strip()))
+            .flatMap(ProcessHandle::of);
+    return process.isPresent() && isRunning(process.get()) ? process : Optional.empty();
   }
 
   /** Unlike {@link ProcessHandle#isAlive}, this is false for a process that nobody has reaped. */
-  boolean isRunning(ProcessHandle process) {
-    return process
-        .info()
-        .commandLine()
-        .filter(line -> line.contains(getMarkerOption() + " "))
-        .isPresent();
+  boolean isRunning(ProcessHandle process) throws IOException {
+    String commandLine = process.info().commandLine().orElse("");
+    return listMarkerOptions().stream().anyMatch(option -> commandLine.contains(option + " "));
   }
 
   /**
@@ -50,8 +49,8 @@ record NodeProcess(Path clusterDirectory, int index) {
   Process startProcess(List<String> jvmOptions, List<String> serverArguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    // The marker comes first, because the JDK truncates the command lines that it reports.
-    command.add(getMarkerOption());
+    // The markers come first, because the JDK truncates the command lines that it reports.
+    command.addAll(listMarkerOptions());
     command.addAll(jvmOptions);
     command.addAll(JvmOptions.listAdditionalOptions());
     command.addAll(
@@ -86,8 +85,14 @@ record NodeProcess(Path clusterDirectory, int index) {
     return clusterDirectory.resolve("node-" + index + ".pid");
   }
 
-  /** A checksum stands for the path, so that the marker is ASCII in any locale. */
-  private String getMarkerOption() {
-    return "-Dnunatak.node=%08x-%d".formatted(clusterDirectory.toString().hashCode(), index);
+  /**
+   * Identifies the directory by its path, and by its inode, which a rename keeps and a copy does
+   * not. Checksums stand for both, so that the markers are ASCII in any locale.
+   */
+  private List<String> listMarkerOptions() throws IOException {
+    Object fileKey = Files.readAttributes(clusterDirectory, BasicFileAttributes.class).fileKey();
+    return List.of(
+        "-Dnunatak.node=%08x-%d".formatted(clusterDirectory.toString().hashCode(), index),
+        "-Dnunatak.inode=%08x-%d".formatted(String.valueOf(fileKey).hashCode(), index));
   }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.files.TextFiles;
@@ -31,6 +32,10 @@ final class ProcessCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+
+  /** An exiting process loses its command line before it releases its locks. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+
   private static final long DEFAULT_MEMORY_LIMIT_BYTES = 6L << 30;
 
   /**
@@ -92,6 +97,9 @@ final class ProcessCluster {
     Map<NodeProcess, ProcessHandle> processes = new HashMap<>();
     for (NodeProcess node : listNodes(0)) {
       node.findProcess().ifPresent(process -> processes.put(node, process));
+      if (!processes.containsKey(node)) {
+        checkUnused(node.getDataDirectory());
+      }
     }
     processes.values().forEach(ProcessHandle::destroy);
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
@@ -107,6 +115,18 @@ final class ProcessCluster {
       node.deletePidFile();
     }
     return processes.size();
+  }
+
+  private static void checkUnused(Path dataDirectory) throws IOException, InterruptedException {
+    Deadline deadline = new Deadline(EXIT_TIMEOUT);
+    while (DataDirectory.isInUse(dataDirectory)) {
+      if (deadline.hasPassed()) {
+        throw new CommandException(
+            dataDirectory
+                + " is in use by a process that its PID file does not name; stop that process first");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 
   /** Returns the nodes that have a directory or a log, and at least {@code minimumCount}. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
@@ -46,6 +47,16 @@ public final class DataDirectory implements AutoCloseable {
 
   public static boolean isDecommissioned(Path directory) {
     return Files.exists(directory.resolve(DECOMMISSIONED_FILE_NAME));
+  }
+
+  /** Returns whether another process has locked {@code directory}. */
+  public static boolean isInUse(Path directory) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(directory.resolve(LOCK_FILE_NAME), StandardOpenOption.WRITE)) {
+      return !tryLock(channel);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Durably records that the node has left its cluster. */
