@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DurableFiles;
 
 /**
  * Appends skipped lines to a file that other loads may share. It creates the file with the first
@@ -47,6 +48,7 @@ final class RejectFile extends OutputStream {
   public synchronized void close() throws IOException {
     if (output != null) {
       output.close();
+      DurableFiles.syncFile(path);
     }
   }
 }
