@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.server.monitoring.StatusReport;
 import org.nunatak.server.monitoring.StatusReport.NodeReport;
 import picocli.CommandLine.Command;
@@ -18,6 +20,9 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Removes a node from the cluster.")
 final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Outlasts the restart of a node that the move needs. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofMinutes(1);
 
   @Command(
       name = "decommission",
@@ -38,9 +43,9 @@ final class NodeCommand {
     for (String name : names) {
       nodeIds.add(findNode(members, name).id());
     }
-    for (String nodeId : nodeIds) {
-      client.createRequest("POST", "/decommission").addParameter("id", nodeId).sendForText();
-    }
+    NodeClient.Request request = client.createRequest("POST", "/decommission");
+    nodeIds.forEach(nodeId -> request.addParameter("id", nodeId));
+    request.sendForText();
     if (!noWait) {
       awaitRemoval(client, members, nodeIds);
     }
@@ -65,6 +70,7 @@ final class NodeCommand {
   private static void awaitRemoval(NodeClient client, List<NodeReport> members, Set<String> nodeIds)
       throws IOException, InterruptedException {
     NodeClient remainingClient = client;
+    Deadline blockedDeadline = new Deadline(BLOCKED_TIMEOUT);
     try (ProgressLine progress = new ProgressLine()) {
       while (true) {
         StatusReport status;
@@ -85,12 +91,46 @@ final class NodeCommand {
         if (leavingNodes.isEmpty()) {
           return;
         }
+        Optional<String> blocker = findBlocker(status, nodeIds);
+        if (blocker.isEmpty()) {
+          blockedDeadline = new Deadline(BLOCKED_TIMEOUT);
+        } else if (blockedDeadline.hasPassed()) {
+          throw new CommandException(
+              "the data cannot move, because %s; the decommission continues by itself once that changes"
+                  .formatted(blocker.get()));
+        }
         progress.showText(
             "Replicas left to move: "
                 + leavingNodes.stream().mapToInt(NodeReport::rangeCount).sum());
         Thread.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  /** Returns why replicas of the nodes {@code nodeIds} cannot move, if that needs an operator. */
+  static Optional<String> findBlocker(StatusReport status, Set<String> nodeIds) {
+    List<NodeReport> reachableNodes =
+        status.nodes().stream().filter(NodeReport::reachable).toList();
+    long targetCount =
+        reachableNodes.stream().filter(node -> node.state().equals("active")).count();
+    if (targetCount < status.replicationFactor()) {
+      return Optional.of(
+          "%d remaining nodes are reachable, fewer than the replication factor %d"
+              .formatted(targetCount, status.replicationFactor()));
+    }
+    Set<String> reachableAddresses =
+        reachableNodes.stream().map(NodeReport::address).collect(Collectors.toSet());
+    return status.nodes().stream()
+        .filter(node -> nodeIds.contains(node.id()))
+        .map(NodeReport::address)
+        .filter(address ->
+            status.ranges().stream()
+                .map(StatusReport.RangeReport::voters)
+                .anyMatch(voters ->
+                    voters.contains(address)
+                        && voters.stream().noneMatch(reachableAddresses::contains)))
+        .findFirst()
+        .map("a range of %s has no reachable replica"::formatted);
   }
 
   private static StatusReport fetchStatus(NodeClient client) throws IOException {

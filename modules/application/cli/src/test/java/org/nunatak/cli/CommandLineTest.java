@@ -50,6 +50,10 @@ class CommandLineTest {
                 "bin/nunatak query 'SELECT ?o { ?s ?p ?o FILTER (STRLEN(?o) = 1) }'"))
         .isEqualTo("?o\n\"α\"\n");
 
+    assertThat(
+            program.runFailing(
+                "bin/nunatak node decommission localhost:$((PORT + 1)) localhost:$((PORT + 2))"))
+        .contains("would leave 2 nodes");
     program.runSuccessfully("bin/nunatak node decommission localhost:$PORT");
 
     assertThat(program.runSuccessfully("bin/nunatak status --endpoint localhost:$((PORT + 3))"))
@@ -85,6 +89,30 @@ class CommandLineTest {
             """);
 
     assertThat(output).contains("Nothing was changed", "Recovered", "\"added\"\n\"kept\"");
+  }
+
+  @Test
+  void stopsTheNodesOfARenamedDirectoryButNotOfACopy() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                """
+                bin/nunatak cluster start --nodes 1 --data-dir first --base-port $PORT --memory 512m
+                mv first my-cluster
+                mkdir copy
+                cp my-cluster/node-0.pid copy
+                bin/nunatak cluster stop --data-dir copy
+                """))
+        .endsWith("Nodes stopped: 0\n");
+    assertThat(
+            program.runFailing(
+                """
+                mv my-cluster/node-0.pid .
+                trap 'mv node-0.pid my-cluster' EXIT
+                bin/nunatak cluster stop --data-dir my-cluster
+                """))
+        .contains("node-0 is in use");
+    assertThat(program.runSuccessfully("bin/nunatak cluster stop --data-dir my-cluster"))
+        .isEqualTo("Nodes stopped: 1\n");
   }
 
   @Test

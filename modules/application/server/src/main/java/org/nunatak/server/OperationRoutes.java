@@ -2,8 +2,8 @@ package org.nunatak.server;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.util.List;
 import org.nunatak.node.Node;
-import org.nunatak.protocol.NodeInfo;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
@@ -80,16 +80,25 @@ record OperationRoutes(
   }
 
   private void decommissionNode(HttpExchange exchange) {
-    String nodeId = exchange.getParameters().getRequired("id");
-    NodeInfo member =
+    List<String> nodeIds = exchange.getParameters().getAll("id");
+    if (nodeIds.isEmpty()) {
+      throw new HttpException(400, "expected ?id=ID, once for each node");
+    }
+    List<String> memberIds =
         node.getClusterStatus().join().metadata().nodes().stream()
-            .filter(candidate -> Long.toString(candidate.getNodeId()).equals(nodeId))
-            .findAny()
-            .orElseThrow(() -> new HttpException(404, "no node has ID " + nodeId));
-    node.decommission(member.getNodeId()).join();
-    AuditLog.startEvent("decommission", exchange.getPrincipal().name())
-        .addKeyValue("node", nodeId)
-        .log();
+            .map(member -> Long.toString(member.getNodeId()))
+            .toList();
+    for (String nodeId : nodeIds) {
+      if (!memberIds.contains(nodeId)) {
+        throw new HttpException(404, "no node has ID " + nodeId);
+      }
+    }
+    node.decommission(nodeIds.stream().mapToLong(Long::parseLong).toArray()).join();
+    for (String nodeId : nodeIds) {
+      AuditLog.startEvent("decommission", exchange.getPrincipal().name())
+          .addKeyValue("node", nodeId)
+          .log();
+    }
     exchange.setStatus(202);
   }
 }

@@ -242,10 +242,10 @@ final class ClusterNode implements Node {
   }
 
   @Override
-  public CompletableFuture<Void> decommission(long nodeId) {
+  public CompletableFuture<Void> decommission(long... nodeIds) {
     return gateway
         .getLeaderClient()
-        .call(LeaderMethods.DECOMMISSION, nodeId, REQUEST_TIMEOUT)
+        .call(LeaderMethods.DECOMMISSION, nodeIds, REQUEST_TIMEOUT)
         .thenAccept(_ -> {});
   }
 

@@ -28,8 +28,8 @@ public interface Node extends AutoCloseable {
   /** Asks the leader for a summary, whose size does not grow with the cluster. */
   CompletableFuture<ClusterSummary> getClusterSummary();
 
-  /** Starts to move everything off a member. It is removed from the cluster afterwards. */
-  CompletableFuture<Void> decommission(long nodeId);
+  /** Starts to move everything off all of these members, or none. They are removed afterwards. */
+  CompletableFuture<Void> decommission(long... nodeIds);
 
   /** Completes when this node has been removed after a decommission, and should exit. */
   CompletableFuture<Void> getDecommissionFuture();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
 
 /** Chooses the log voters: five, or three in a smaller cluster, spread over the zones. */
@@ -26,7 +27,7 @@ final class LogVoterPolicy {
       boolean isVoter = currentVoters.contains(node.getNodeId());
       if (role == NodeRole.ELIGIBLE || (isVoter && role == NodeRole.SUSPECTED)) {
         candidates.add(node);
-      } else if (isVoter) {
+      } else if (isVoter && !isReadyForRemoval(node, observation.getState())) {
         leavingVoters.add(node.getNodeId());
       }
     }
@@ -47,5 +48,12 @@ final class LogVoterPolicy {
     // Without a replacement, a failed voter stays: it may return, and fewer voters are no safer.
     leavingVoters.stream().limit(voterCount - voters.size()).forEach(voters::add);
     return voters.stream().sorted().toList();
+  }
+
+  /** Such a node must stop voting even without a replacement, or it would never leave. */
+  private static boolean isReadyForRemoval(NodeInfo node, ClusterState state) {
+    return node.state() == NodeInfo.State.DECOMMISSIONING
+        && state.getRangeMap().getRanges().stream()
+            .noneMatch(range -> range.isStoredOn(node.getNodeId()));
   }
 }

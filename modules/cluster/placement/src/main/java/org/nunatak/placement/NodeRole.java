@@ -5,7 +5,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.NodeInfo;
 
 /** How placement treats a member. */
-enum NodeRole {
+public enum NodeRole {
   /** Reachable and active, so it may receive replicas. */
   ELIGIBLE,
   /** Unreachable, but not yet for long enough to replace its replicas. */
@@ -13,7 +13,7 @@ enum NodeRole {
   /** Lost, being decommissioned, or unreachable for longer than the repair delay. */
   LEAVING;
 
-  static NodeRole classifyNode(
+  public static NodeRole classifyNode(
       NodeInfo node, ClusterObservation observation, ClusterSettings settings) {
     if (node.state() != NodeInfo.State.ACTIVE) {
       return LEAVING;

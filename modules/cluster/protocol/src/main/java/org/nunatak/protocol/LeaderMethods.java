@@ -75,8 +75,8 @@ public final class LeaderMethods {
   public static final RpcMethod<TimeQuery, Long> FIND_SNAPSHOT =
       RpcMethod.ofControl("leader.findSnapshot", TimeQuery.class, Long.class);
 
-  public static final RpcMethod<Long, Empty> DECOMMISSION =
-      RpcMethod.ofControl("leader.decommission", Long.class, Empty.class);
+  public static final RpcMethod<long[], Empty> DECOMMISSION =
+      RpcMethod.ofControl("leader.decommission", long[].class, Empty.class);
 
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);

@@ -2,9 +2,11 @@ package org.nunatak.sequencer.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.nunatak.placement.NodeRole;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.JoinRequest;
 import org.nunatak.protocol.LogRecord;
@@ -63,25 +65,34 @@ public final class MembershipCoordinator {
     }
   }
 
-  public CompletableFuture<Empty> decommission(long nodeId) {
+  /** Starts to decommission all of {@code nodeIds}, or none if too few nodes would remain. */
+  public CompletableFuture<Empty> decommission(long[] nodeIds) {
     ClusterState state = context.getState();
-    NodeInfo node = state.findNode(nodeId);
-    if (node == null) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT, "node %d is not a member".formatted(nodeId));
+    List<NodeInfo> leavingNodes = new ArrayList<>();
+    for (long nodeId : nodeIds) {
+      NodeInfo node = state.findNode(nodeId);
+      if (node == null) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT, "node %d is not a member".formatted(nodeId));
+      }
+      leavingNodes.add(node);
     }
-    if (node.state() == NodeInfo.State.ACTIVE) {
+    if (leavingNodes.stream().anyMatch(node -> node.state() == NodeInfo.State.ACTIVE)) {
       long remainingCount =
-          state.getNodes().stream().filter(other -> other.state() == NodeInfo.State.ACTIVE).count()
-              - 1;
+          state.getNodes().stream()
+              .filter(node ->
+                  !leavingNodes.contains(node)
+                      && NodeRole.classifyNode(node, context.nodes(), context.settings())
+                          != NodeRole.LEAVING)
+              .count();
       if (remainingCount < state.getReplicationFactor()) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
-            "decommissioning would leave %d nodes, fewer than the replication factor %d"
+            "decommissioning would leave %d nodes, fewer than the replication factor %d; a node that has been down for repair-delay does not count"
                 .formatted(remainingCount, state.getReplicationFactor()));
       }
     }
-    putNode(node.withState(NodeInfo.State.DECOMMISSIONING));
+    leavingNodes.forEach(node -> putNode(node.withState(NodeInfo.State.DECOMMISSIONING)));
     return context.appender().waitForLastCommit();
   }
 

@@ -1,0 +1,39 @@
+package org.nunatak.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.nunatak.server.monitoring.StatusReport;
+import org.nunatak.server.monitoring.StatusReport.NodeReport;
+import org.nunatak.server.monitoring.StatusReport.RangeReport;
+
+class NodeCommandTest {
+  @Test
+  void findsWhyTheOnlyReplicaOfARangeCannotMove() {
+    assertThat(findBlocker(true, true)).isEmpty();
+    assertThat(findBlocker(true, false))
+        .contains("0 remaining nodes are reachable, fewer than the replication factor 1");
+    assertThat(findBlocker(false, true)).contains("a range of leaving has no reachable replica");
+  }
+
+  private static Optional<String> findBlocker(
+      boolean isSourceReachable, boolean isTargetReachable) {
+    List<NodeReport> nodes =
+        List.of(
+            createNode("leaving", "decommissioning", isSourceReachable),
+            createNode("remaining", "active", isTargetReachable));
+    RangeReport range = new RangeReport("spo", "", List.of("leaving"), List.of(), List.of(), 0, 0);
+    return NodeCommand.findBlocker(
+        new StatusReport(
+            null, false, 0, 0, 1, 0, null, nodes, List.of(range), List.of(), List.of(), Map.of()),
+        Set.of("leaving"));
+  }
+
+  private static NodeReport createNode(String name, String state, boolean isReachable) {
+    return new NodeReport(name, name, name, "", state, "voter", isReachable, null, 0, 0, 0, 0);
+  }
+}
