@@ -245,7 +245,7 @@ public final class Sequencer implements AutoCloseable {
 
     @Override
     public void onLeadershipGained() {
-      LogAppender appender = new LogAppender(log, committedLog.getHead(), wallClock);
+      LogAppender appender = new LogAppender(log, committedLog, wallClock);
       if (appender.getState().getNodes().isEmpty()) {
         appender.append(
             new LogRecord.Checkpoint(

@@ -55,6 +55,14 @@ final class CommitHistoryTest {
                 .distinct())
         .hasSizeGreaterThan(1);
 
+    long lastCommitMillis = Long.MIN_VALUE;
+    for (HistoryEntry entry : entries) {
+      if (commits.contains(entry)) {
+        lastCommitMillis = getTime(entry);
+      }
+      assertThat(getTime(entry)).as("time of %s", entry).isGreaterThanOrEqualTo(lastCommitMillis);
+    }
+
     for (HistoryEntry entry : entries) {
       long epochMillis = getTime(entry);
       long expectedSnapshot =

@@ -33,10 +33,13 @@ public final class LogAppender {
   private ClusterState state;
   private long lastPosition;
   private long uncommittedBytes;
+  private long lastCommitEpochMillis;
 
-  public LogAppender(ReplicatedLog log, CommittedLog.Head head, LongSupplier wallClock) {
+  public LogAppender(ReplicatedLog log, CommittedLog committedLog, LongSupplier wallClock) {
     this.log = log;
     this.wallClock = wallClock;
+    lastCommitEpochMillis = committedLog.getTimes().getLastCommitEpochMillis();
+    CommittedLog.Head head = committedLog.getHead();
     state = head.state();
     lastPosition = head.position();
     commitWaiters.advanceTo(lastPosition);
@@ -63,7 +66,7 @@ public final class LogAppender {
         switch (record) {
           case LogRecord.Commit _, LogRecord.Publish _, LogRecord.Checkpoint _ ->
               new LogPayload.AttributedRecord(
-                  record, binding, new Attribution(wallClock.getAsLong(), user));
+                  record, binding, new Attribution(assignTime(record), user));
           case LogRecord.Outcome outcome when binding != null ->
               new LogPayload.BoundOutcome(outcome, binding);
           default -> record;
@@ -78,6 +81,15 @@ public final class LogAppender {
     uncommitted.add(new Uncommitted(lastPosition, payload.length, id));
     uncommittedBytes += payload.length;
     return lastPosition;
+  }
+
+  /** A checkpoint's time stands for the commits before it, once the log has released them. */
+  private long assignTime(LogRecord record) {
+    if (record instanceof LogRecord.Checkpoint) {
+      return Math.max(wallClock.getAsLong(), lastCommitEpochMillis);
+    }
+    lastCommitEpochMillis = wallClock.getAsLong();
+    return lastCommitEpochMillis;
   }
 
   /** Completes with {@code position} once it is committed, or fails with the leadership. */
