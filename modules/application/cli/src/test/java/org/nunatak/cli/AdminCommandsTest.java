@@ -3,6 +3,8 @@ package org.nunatak.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -77,6 +79,28 @@ class AdminCommandsTest {
     // The restored cluster has the term IDs of the backup.
     assertThat(program.runSuccessfully("bin/nunatak restore backups --backup 1 --graph urn:g"))
         .contains("Restored backup 1: 1 statements");
+  }
+
+  @Test
+  void restoresLongLiteralsWithTheMemoryThatLoadedThem() throws Exception {
+    String sequence = "ACGT".repeat(2_000_000);
+    try (Writer writer = Files.newBufferedWriter(program.getDirectory().resolve("long.nt"))) {
+      for (int index = 0; index < 40; index++) {
+        writer.write("<urn:s> <urn:p> \"%d%s\" .\n".formatted(index, sequence));
+      }
+    }
+    assertThat(
+            program.runSuccessfully(
+                """
+                bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 700m
+                bin/nunatak load long.nt
+                bin/nunatak backup backups
+                bin/nunatak cluster stop --data-dir my-cluster
+                rm -r my-cluster
+                bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 700m
+                bin/nunatak restore backups
+                """))
+        .contains("Restored backup 1: 40 statements");
   }
 
   @Test
