@@ -28,9 +28,9 @@ final class CommitHistoryTest {
     Session session = context.cluster().listSessions().getFirst();
     for (int count = 1; count <= 200; count++) {
       simulation.await(workload.getWriters().runPlainTransaction(session));
-      if (count % 50 == 25) {
-        // The first of these two leaders appends a checkpoint, but no commit.
-        for (int seconds : new int[] {60, 20}) {
+      if (count % 25 == 0 && count < 200) {
+        // Of two successive leaders, the first appends a checkpoint but no commit.
+        for (int seconds : count % 50 == 25 ? List.of(20) : List.of(45, 20)) {
           context.cluster().listSessions().forEach(other -> other.getNode().prepareShutdown());
           simulation.runFor(Duration.ofSeconds(seconds));
         }
