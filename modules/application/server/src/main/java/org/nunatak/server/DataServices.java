@@ -110,6 +110,7 @@ final class DataServices implements AutoCloseable {
                 settings.maximumRequestBytes, budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
     SnapshotTimeResolver timeResolver = new SnapshotTimeResolver(gateway.getCommitHistory());
     routes.setTicketSource(gateway::getSnapshotTicket);
+    routes.setKeyWatcher(gateway::watchKey);
     new SparqlRoutes(
             sparqlService,
             timeResolver,

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.bulk.BulkCommits;
-import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.TermResolver;
@@ -19,6 +18,7 @@ import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.term.TermDictionary;
@@ -59,11 +59,13 @@ public interface Gateway {
   CompletableFuture<Long> commit(Transaction transaction, Deadline deadline);
 
   /**
-   * Must be called when a request with the idempotency key {@code keyValue} arrives, and closed
-   * when its outcome is known. The request then commits only if the key was unused or expired at
-   * this time.
+   * Keeps an idempotency key from expiring for this node, until the result is cancelled. A request
+   * that calls it on arrival commits only if the key was unused or expired then. Does not block.
    */
-  KeyWatch watchKey(String keyValue);
+  Cancellable watchKey(String keyValue);
+
+  /** Returns whether an idempotency key is used. Fails with {@code TIMEOUT} if that is unknown. */
+  CompletableFuture<Boolean> hasOutcome(String keyValue, Duration timeout);
 
   /**
    * Returns the commit with {@code idempotencyKey}, if there is one. Fails with {@code CONFLICT} if

@@ -7,7 +7,6 @@ import java.util.function.Function;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Committer;
-import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.commit.TransactionService;
 import org.nunatak.gateway.context.GatewayContext;
@@ -31,6 +30,7 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -145,7 +145,12 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
-  public KeyWatch watchKey(String keyValue) {
+  public CompletableFuture<Boolean> hasOutcome(String keyValue, Duration timeout) {
+    return committer.hasOutcome(keyValue, timeout);
+  }
+
+  @Override
+  public Cancellable watchKey(String keyValue) {
     return committer.watchKey(keyValue);
   }
 

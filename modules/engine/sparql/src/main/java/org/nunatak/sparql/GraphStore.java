@@ -68,6 +68,12 @@ public final class GraphStore {
     return updateRunner.writeGraph(toNode(graphIri), false, documents, options);
   }
 
+  /** Like {@link #appendGraph}, for a graph that must be new unless the request is a retry. */
+  public GraphChange createGraph(
+      String graphIri, List<RdfDocument> documents, RequestOptions options) {
+    return updateRunner.createGraph(toNode(graphIri), documents, options);
+  }
+
   public GraphChange deleteGraph(@Nullable String graphIri, RequestOptions options) {
     return replaceGraph(graphIri, List.of(), options);
   }

@@ -4,9 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
@@ -168,11 +166,6 @@ public final class SparqlService {
    */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     return Nesting.guardStack(() -> updateRunner.executeUpdate(text, options));
-  }
-
-  /** See {@link Gateway#watchKey}. It is for the time before the text of an update has arrived. */
-  public KeyWatch watchKey(@Nullable String keyValue) {
-    return updateRunner.watchKey(keyValue);
   }
 
   public GraphStore getGraphStore() {

@@ -159,6 +159,10 @@ public final class HttpDispatcher {
     RequestBody body = new RequestBody(HttpListener.getChannel(request), contentLength);
     Reservation reservation = new Reservation(pool);
     HttpExchange exchange = new HttpExchange(request, body, principal, reservation);
+    String keyValue = exchange.getIdempotencyKey();
+    if (keyValue != null) {
+      exchange.setKeyWatch(requireNonNull(routes).watchKey(keyValue));
+    }
     long bodyBytes = body.isStreamed() ? RequestBody.STREAMED_BODY_BYTES : contentLength;
     if (bodyBytes > ConnectionGuard.INCLUDED_INPUT_BYTES
         && !reservation.tryGrow(bodyBytes, Tier.MEDIUM)) {

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
@@ -64,6 +65,7 @@ public final class HttpExchange {
   private @Nullable Continuation continuation;
   private String operation = "other";
   private String description = "";
+  private Cancellable keyWatch = () -> {};
   private long snapshotTicket = SnapshotService.NO_TICKET;
 
   HttpExchange(
@@ -385,8 +387,14 @@ public final class HttpExchange {
     return responseBody;
   }
 
+  /** Sets what {@link #releaseResources} cancels, before the handler starts. */
+  void setKeyWatch(Cancellable newKeyWatch) {
+    keyWatch = newKeyWatch;
+  }
+
   /** Releases the request's memory; that of the response's end, once the socket has taken it. */
   void releaseResources() {
+    keyWatch.cancel();
     requestBody.discardRemainder();
     responseBody.releaseAfterLastWrite();
   }

@@ -7,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.runtime.Cancellable;
 
 /** The table from method and path to a handler and the role that it requires. */
 public final class Routes {
@@ -30,6 +32,7 @@ public final class Routes {
 
   private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
+  private Function<String, Cancellable> keyWatcher = _ -> () -> {};
 
   /**
    * Adds a route.
@@ -53,6 +56,15 @@ public final class Routes {
 
   long getSnapshotTicket() {
     return ticketSource.getAsLong();
+  }
+
+  /** Sets what keeps an idempotency key from expiring during its request. It must not block. */
+  public void setKeyWatcher(Function<String, Cancellable> newKeyWatcher) {
+    keyWatcher = newKeyWatcher;
+  }
+
+  Cancellable watchKey(String keyValue) {
+    return keyWatcher.apply(keyValue);
   }
 
   Set<String> getPaths() {

@@ -162,7 +162,14 @@ public record GraphStoreRoutes(
 
   private void appendGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
       throws IOException {
-    reportChange(exchange, graphIri, store.appendGraph(graphIri, openDocuments(exchange), options));
+    List<RdfDocument> documents = openDocuments(exchange);
+    boolean isChosenHere = exchange.getParameters().get("graph") == null && !isDirect(exchange);
+    reportChange(
+        exchange,
+        graphIri,
+        graphIri != null && isChosenHere
+            ? store.createGraph(graphIri, documents, options)
+            : store.appendGraph(graphIri, documents, options));
   }
 
   private static void reportChange(

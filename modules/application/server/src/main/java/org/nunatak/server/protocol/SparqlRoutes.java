@@ -86,12 +86,6 @@ public record SparqlRoutes(
   }
 
   private void handlePost(HttpExchange exchange, boolean acceptsQueries) throws IOException {
-    try (var _ = service.watchKey(exchange.getIdempotencyKey())) {
-      readAndExecute(exchange, acceptsQueries);
-    }
-  }
-
-  private void readAndExecute(HttpExchange exchange, boolean acceptsQueries) throws IOException {
     Parameters parameters = exchange.getParameters();
     String mediaType = readMediaType(exchange);
     if (mediaType.equals(FORM_TYPE)) {

@@ -18,6 +18,7 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -83,7 +84,14 @@ public final class Committer {
         request, request.baseSnapshot(), validation, context.loop().getNanoTime(), attempts);
   }
 
-  public KeyWatch watchKey(String keyValue) {
+  public CompletableFuture<Boolean> hasOutcome(String keyValue, Duration timeout) {
+    return keyWatches
+        .getWatch(TransactionId.ofIdempotencyKey(keyValue))
+        .lookUpOutcome(timeout)
+        .thenApply(result -> result instanceof Submission.Outcome);
+  }
+
+  public Cancellable watchKey(String keyValue) {
     return keyWatches.openWatch(TransactionId.ofIdempotencyKey(keyValue));
   }
 

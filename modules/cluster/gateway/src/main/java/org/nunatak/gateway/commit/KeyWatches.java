@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Cancellable;
 
 /**
  * Follows the idempotency keys of the running requests. A key that was valid when a request arrived
@@ -31,13 +33,22 @@ final class KeyWatches {
     context.leaderTracker().addListener(_ -> startDueLookups());
   }
 
-  /**
-   * Starts to follow {@code id}, or shares the watch of an earlier request. Must be closed once.
-   */
-  synchronized Watch openWatch(TransactionId id) {
+  /** Starts to follow {@code id}, or shares the watch of an earlier request. */
+  synchronized Cancellable openWatch(TransactionId id) {
     Watch watch = watchesById.computeIfAbsent(id, Watch::new);
     watch.referenceCount++;
-    return watch;
+    AtomicBoolean isOpen = new AtomicBoolean(true);
+    return () -> {
+      if (isOpen.getAndSet(false)) {
+        releaseWatch(watch);
+      }
+    };
+  }
+
+  private synchronized void releaseWatch(Watch watch) {
+    if (--watch.referenceCount == 0) {
+      watchesById.remove(watch.id);
+    }
   }
 
   /**
@@ -57,7 +68,7 @@ final class KeyWatches {
   }
 
   /** What this node knows of one key. */
-  final class Watch implements KeyWatch {
+  final class Watch {
     private final TransactionId id;
     private final long startNanos = context.loop().getNanoTime();
     private long nextLookupNanos = startNanos + FIRST_LOOKUP_DELAY.toNanos();
@@ -70,20 +81,6 @@ final class KeyWatches {
 
     private Watch(TransactionId id) {
       this.id = id;
-    }
-
-    @Override
-    public CompletableFuture<Boolean> hasOutcome(Duration timeout) {
-      return lookUpOutcome(timeout).thenApply(result -> result instanceof Submission.Outcome);
-    }
-
-    @Override
-    public void close() {
-      synchronized (KeyWatches.this) {
-        if (--referenceCount == 0) {
-          watchesById.remove(id);
-        }
-      }
     }
 
     /** Returns a position up to which the key has no record, unless it had already expired. */

@@ -110,6 +110,11 @@ public final class CommittedLog {
         .orElseGet(() -> findCheckpoint(Long.MAX_VALUE));
   }
 
+  /** Returns the checkpoint with which the retained log starts, or 0. */
+  public long getFirstCheckpoint() {
+    return byteOffsetsByCheckpoint.isEmpty() ? 0 : byteOffsetsByCheckpoint.firstKey();
+  }
+
   public long getRetainedBytes() {
     return getBytesAfter(byteOffsetsByCheckpoint.firstEntry());
   }

@@ -39,7 +39,8 @@ public final class RetentionCoordinator {
     boolean isDue =
         nowNanos - lastStepNanos > settings.retention().toNanos() / STEP_COUNT
             || context.committedLog().getBytesSinceCheckpoint()
-                > settings.logByteLimit() / STEP_COUNT;
+                > settings.logByteLimit() / STEP_COUNT
+            || canReleaseExcess();
     // After an upgrade from release 0.1.0, the history starts with this checkpoint.
     boolean hasHistory = context.committedLog().getTimes().getFirstPosition() != 0;
     if ((hasHistory && !isDue) || isCheckpointPending) {
@@ -65,6 +66,14 @@ public final class RetentionCoordinator {
           isCheckpointPending = false;
           acknowledgements.advanceSnapshot(position);
         });
+  }
+
+  /** A full log takes no writes, so its growth cannot make the step due that releases it. */
+  private boolean canReleaseExcess() {
+    CommittedLog committedLog = context.committedLog();
+    long byteLimit = context.settings().logByteLimit();
+    return committedLog.getRetainedBytes() - byteLimit > 2 * (byteLimit / STEP_COUNT)
+        && findFirstNeededPosition() > committedLog.getFirstCheckpoint();
   }
 
   /** Repeats what voters still need of the entries that the byte limit releases. */

@@ -8,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.commit.KeyWatch;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -70,25 +68,14 @@ public final class UpdateRunner {
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     RequestDigest digest = new RequestDigest("update", text, options);
-    KeyWatch watch = watchKey(options.idempotencyKey());
     CompletableFuture<Long> commit;
     try {
       commit = startCommit(text, options, digest);
     } catch (StoreException failure) {
       commit = CompletableFuture.failedFuture(failure);
-    } catch (RuntimeException | Error failure) {
-      watch.close();
-      throw failure;
     }
-    return commit
-        .exceptionallyCompose(
-            failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options))
-        .whenComplete((_, _) -> watch.close());
-  }
-
-  /** See {@link Gateway#watchKey}. */
-  public KeyWatch watchKey(@Nullable String keyValue) {
-    return keyValue == null ? KeyWatch.NONE : runner.getGateway().watchKey(keyValue);
+    return commit.exceptionallyCompose(
+        failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options));
   }
 
   private CompletableFuture<Long> startCommit(
@@ -161,13 +148,16 @@ public final class UpdateRunner {
     RequestDigest digest =
         new RequestDigest(
             replaces ? "replace" : "append", Objects.requireNonNullElse(graphIri, ""), options);
-    try (KeyWatch watch = watchKey(options.idempotencyKey());
-        UpdateTransaction transaction =
-            new UpdateTransaction(runner, bulkWriters, options, digest)) {
-      // A retry could fail although, or because, its first attempt committed.
-      if (Futures.await(watch.hasOutcome(options.deadline().getRemaining()))) {
-        return repeatGraphChange(documents, digest, options);
-      }
+    String keyValue = options.idempotencyKey();
+    // A retry could fail although, or because, its first attempt committed.
+    if (keyValue != null
+        && Futures.await(
+            runner.getGateway().hasOutcome(keyValue, options.deadline().getRemaining()),
+            options.deadline())) {
+      return repeatGraphChange(documents, digest, options);
+    }
+    try (UpdateTransaction transaction =
+        new UpdateTransaction(runner, bulkWriters, options, digest)) {
       transaction.beginOperation(false, false);
       boolean existed = graphIri == null || transaction.hasStatements(graph);
       if (write == GraphWrite.CREATE && existed) {

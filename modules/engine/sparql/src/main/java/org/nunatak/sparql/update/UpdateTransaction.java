@@ -50,7 +50,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final TermDictionary dictionary;
   private final List<Node> clearedGraphs = new ArrayList<>();
 
-  /** Opened on first use: a request that only adds statements needs none. */
+  /** Opened on first use: a request that only adds statements needs none, unless it names one. */
   private @Nullable CompletableFuture<Snapshot> snapshot;
 
   private @Nullable ReplacementCheck replacementCheck;
@@ -65,6 +65,10 @@ final class UpdateTransaction implements AutoCloseable {
     documentEncoder = bulkWriters.getDocumentEncoder();
     dictionary =
         new TransactionDictionary(runner.getGateway().getDictionary(), changes::retainsAdds);
+    if (options.snapshot().isPresent()) {
+      // It must not be collected while documents arrive.
+      requestSnapshot();
+    }
   }
 
   RequestOptions getOptions() {
@@ -104,12 +108,11 @@ final class UpdateTransaction implements AutoCloseable {
         quads.add(termIndex < 0 ? IndexOrder.DEFAULT_GRAPH : Placeholders.create(termIndex));
       }
     }
-    boolean hasBase =
-        snapshot != null || (options.snapshot().isPresent() && !retractions.isEmpty());
+
     return new Transaction(
         digest.getKey(),
         options.user(),
-        hasBase ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
+        snapshot != null ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
         adds.toLongArray(),
         retractions.toLongArray(),
         data.terms());

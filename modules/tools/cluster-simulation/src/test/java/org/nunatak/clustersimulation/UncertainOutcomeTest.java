@@ -1,0 +1,145 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.jena.graph.NodeFactory;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+
+/** Commits that may have been applied are neither reported as refused nor applied again. */
+final class UncertainOutcomeTest {
+  private static final long LOG_BYTE_LIMIT = 16 << 10;
+
+  private SettledCluster settled;
+  private Simulation simulation;
+  private Session leader;
+  private Session client;
+
+  @Test
+  void aRefusalAfterARepeatedLookupLeavesTheFirstAttemptUnknown() {
+    startCluster(ClusterSettings.DEFAULTS.logByteLimit());
+    AtomicInteger attemptCount = new AtomicInteger();
+    client
+        .getTransport()
+        .setSubmissionDelay(() ->
+            switch (attemptCount.incrementAndGet()) {
+              case 1 -> new CompletableFuture<>();
+              // A new leader asks for another lookup of the new term.
+              case 2 -> CompletableFuture.completedFuture(null);
+              default ->
+                  CompletableFuture.failedFuture(
+                      new StoreException(StoreException.Code.UNAVAILABLE, "refused"));
+            });
+    CompletableFuture<Long> commit =
+        client.call(
+            "commit", gateway -> gateway.commit(createTransaction(), Duration.ofMinutes(1)));
+    simulation.runFor(Duration.ofSeconds(1));
+    leader.getNode().prepareShutdown();
+
+    assertThat(awaitResult(commit)).isEqualTo(StoreException.Code.TIMEOUT);
+    assertThat(attemptCount).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void aCancellationEndsTheWaitWithAnUnknownOutcome() {
+    startCluster(ClusterSettings.DEFAULTS.logByteLimit());
+    client.getTransport().setSubmissionDelay(CompletableFuture::new);
+    Deadline deadline = Deadline.createUnlimited();
+    CompletableFuture<Long> commit =
+        client.call("commit", gateway -> gateway.commit(createTransaction(), deadline));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    deadline.cancel();
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(commit).isDone();
+    assertThat(awaitResult(commit)).isEqualTo(StoreException.Code.TIMEOUT);
+  }
+
+  @Test
+  void aKeyStaysUsedAfterTheByteLimitHasReleasedItsOutcome() {
+    startCluster(LOG_BYTE_LIMIT);
+    Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    settled.context().history().registerCommit(change);
+    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+
+    // Each round replaces the whole log, and with it the record that repeats the key.
+    for (int round = 0; round < 3; round++) {
+      for (int count = 0; count < 300; count++) {
+        simulation.await(settled.workload().getWriters().runPlainTransaction(client));
+        simulation.runFor(Duration.ofMillis(10));
+      }
+      assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
+    }
+    List<Member> members =
+        settled.context().cluster().listSessions().stream().map(Session::getMember).toList();
+    members.forEach(member -> member.getMachine().crash());
+    simulation.runFor(Duration.ofSeconds(1));
+    members.forEach(settled.context().cluster()::startMember);
+    settled.recovery().awaitSettled();
+    client = settled.context().cluster().listSessions().getFirst();
+
+    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
+    Change other = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    settled.context().history().registerCommit(other);
+    assertThat(commitWithKey(other)).isInstanceOf(Long.class);
+  }
+
+  private Object commitWithKey(Change change) {
+    Transaction transaction =
+        new Transaction(change.createKey(), 0, Quads.flatten(change.adds()), new long[0]);
+    return awaitResult(
+        client.call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
+  }
+
+  /** Returns the timestamp of {@code commit}, or the code of its failure. */
+  private Object awaitResult(CompletableFuture<Long> commit) {
+    return simulation.await(
+        commit.<Object>handle((timestamp, error) ->
+            error == null ? timestamp : StoreException.from(error).getCode()));
+  }
+
+  private static Transaction createTransaction() {
+    long term = Placeholders.create(0);
+    return new Transaction(
+        null,
+        "user",
+        Transaction.CURRENT_SNAPSHOT,
+        new long[] {term, term, term, IndexOrder.DEFAULT_GRAPH},
+        new long[0],
+        TermBatch.fromNodes(List.of(NodeFactory.createURI("urn:new:term"))));
+  }
+
+  private void startCluster(long logByteLimit) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            defaults.retention(),
+            defaults.maximumQueryAge(),
+            logByteLimit,
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true);
+    settled = SettledCluster.startCluster(Scenario.createLarge(1, 3, settings));
+    simulation = settled.context().simulation();
+    leader = settled.context().cluster().findMember(settled.status().leaderId()).getSession();
+    client =
+        settled.context().cluster().listSessions().stream()
+            .filter(session -> !session.equals(leader))
+            .findFirst()
+            .orElseThrow();
+  }
+}
