@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
 
 class UpdateTest {
@@ -48,6 +50,18 @@ class UpdateTest {
         """);
     assertThat(cluster.selectLines("SELECT ?p ?o { ?s ?p ?o }"))
         .containsExactlyInAnyOrder(":p 1", ":copy \"second\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ADD DEFAULT TO :t", "COPY DEFAULT TO :t", "MOVE DEFAULT TO :t", "CLEAR DEFAULT"})
+  void unionGraphRefusesOperationsOnOnlyTheStoredDefaultGraph(String update) {
+    RequestOptions base = TestCluster.createOptions();
+    RequestOptions union =
+        new RequestOptions(
+            base.deadline(), base.snapshot(), null, List.of(), List.of(), true, base.baseIri());
+    assertThatThrownBy(() -> cluster.runUpdate(update, union))
+        .hasMessageContaining("union-graph=false");
   }
 
   @Test

@@ -109,6 +109,9 @@ final class UpdateShape {
 
   /** The store records no empty graphs, so clearing or dropping an absent graph succeeds. */
   private static void applyClear(Target target, UpdateTransaction transaction) {
+    if (target.isDefault()) {
+      requireStoredDefaultGraph(transaction, "CLEAR and DROP");
+    }
     if (!target.isAllNamed()) {
       transaction.clearGraph(getGraph(target));
     }
@@ -130,6 +133,9 @@ final class UpdateShape {
     if (source.equals(destination)) {
       return;
     }
+    if (transfer.getSrc().isDefault()) {
+      requireStoredDefaultGraph(transaction, "ADD, COPY and MOVE");
+    }
     if (transfer.getSrc().isOneNamedGraph() && !transaction.hasStatements(source)) {
       if (transfer.isSilent()) {
         return;
@@ -140,6 +146,14 @@ final class UpdateShape {
       transaction.clearGraph(destination);
     }
     transaction.transferGraph(source, destination, transfer instanceof UpdateMove);
+  }
+
+  private static void requireStoredDefaultGraph(UpdateTransaction transaction, String operations) {
+    if (transaction.getOptions().unionGraph()) {
+      throw createFailure(
+          "with union-graph, %s cannot name DEFAULT; for the stored default graph, send union-graph=false"
+              .formatted(operations));
+    }
   }
 
   private static Node getGraph(Target target) {
