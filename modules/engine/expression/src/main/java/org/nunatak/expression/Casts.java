@@ -41,14 +41,25 @@ final class Casts {
     if (direct != null || !term.isLiteral()) {
       return direct;
     }
-    AtomicValue source = term.getXsdValue();
-    AtomicValue cast;
+    TimeValue time = TimeValue.fromTerm(term);
+    AtomicValue source = time != null ? time.fields() : term.getXsdValue();
     if (isCastByLexicalForm(term, source)) {
-      cast = XsdValues.parseText(term.getText(), datatype);
-    } else {
-      cast = source == null ? null : XsdValues.castValue(source, datatype);
+      return parseText(term.getText(), result);
     }
+    if (time != null && time.isShifted()) {
+      return time.castTo(datatype, result);
+    }
+    AtomicValue cast = source == null ? null : XsdValues.castValue(source, datatype);
     return cast == null ? null : XsdValues.storeValue(cast, result);
+  }
+
+  private @Nullable Value parseText(Text text, Value result) {
+    AtomicValue value = XsdValues.parseText(text, datatype);
+    if (value != null) {
+      return XsdValues.storeValue(value, result);
+    }
+    TimeValue time = TimeValue.parseLongYear(text, datatype);
+    return time == null ? null : time.castTo(datatype, result);
   }
 
   private boolean isCastByLexicalForm(Value term, @Nullable AtomicValue source) {

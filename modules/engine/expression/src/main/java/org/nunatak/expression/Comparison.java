@@ -3,7 +3,6 @@ package org.nunatak.expression;
 import java.util.OptionalInt;
 import net.sf.saxon.value.AtomicValue;
 import net.sf.saxon.value.BooleanValue;
-import net.sf.saxon.value.CalendarValue;
 import net.sf.saxon.value.DurationValue;
 import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_GreaterThan;
@@ -127,23 +126,23 @@ public enum Comparison {
     if (!hasKnownValue(left) || !hasKnownValue(right)) {
       return this == EQUAL && left.isSameTerm(right) ? InlineLiterals.TRUE : TermIds.UNBOUND;
     }
+    TimeValue time = TimeValue.fromTerm(left);
+    TimeValue otherTime = TimeValue.fromTerm(right);
+    if (time != null
+        && otherTime != null
+        && time.getPrimitiveType().equals(otherTime.getPrimitiveType())) {
+      return testOrder(TemporalValues.compareTimes(time, otherTime));
+    }
     AtomicValue first = left.getXsdValue();
     AtomicValue second = right.getXsdValue();
     if (first instanceof DurationValue duration && second instanceof DurationValue other) {
       OptionalInt order = TemporalValues.compareDurations(duration, other);
       return this == EQUAL ? InlineLiterals.fromBoolean(order.orElse(1) == 0) : testOrder(order);
     }
-    if (first == null
-        || second == null
-        || !first.getPrimitiveType().equals(second.getPrimitiveType())) {
-      return this == EQUAL ? InlineLiterals.FALSE : TermIds.UNBOUND;
+    if (first instanceof BooleanValue truth && second instanceof BooleanValue other) {
+      return testOrder(truth.compareTo(other));
     }
-    return switch (first) {
-      case CalendarValue time ->
-          testOrder(TemporalValues.compareTimes(time, (CalendarValue) second));
-      case BooleanValue truth -> testOrder(truth.compareTo((BooleanValue) second));
-      default -> throw new IllegalStateException("no order for " + first.getItemType());
-    };
+    return this == EQUAL ? InlineLiterals.FALSE : TermIds.UNBOUND;
   }
 
   /** Returns whether {@code literal}, which has no language tag, is compared by value. */
@@ -154,9 +153,9 @@ public enum Comparison {
       return true;
     }
     AtomicValue value = literal.getXsdValue();
-    return value instanceof CalendarValue
-        || value instanceof DurationValue
-        || value instanceof BooleanValue;
+    return value instanceof DurationValue
+        || value instanceof BooleanValue
+        || TimeValue.fromTerm(literal) != null;
   }
 
   private long testOrder(OptionalInt order) {

@@ -1,6 +1,5 @@
 package org.nunatak.expression;
 
-import net.sf.saxon.value.CalendarValue;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -62,7 +61,8 @@ public final class OrderKeys {
     if (value.getKind() == TermKind.TEMPORAL && TermIds.isInline(value.getId())) {
       return InlineDates.getEpochMillis(value.getId());
     }
-    return value.getXsdValue() instanceof CalendarValue time
+    TimeValue time = TimeValue.fromTerm(value);
+    return time != null
         ? Math.clamp(
             (long) TemporalValues.getEpochSeconds(time).movePointRight(3).doubleValue(),
             -MAX_KEY,

@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import net.sf.saxon.type.BuiltInAtomicType;
 import net.sf.saxon.value.AtomicValue;
 import net.sf.saxon.value.BooleanValue;
-import net.sf.saxon.value.CalendarValue;
 import net.sf.saxon.value.DurationValue;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.TermIds;
@@ -80,7 +79,8 @@ final class SortKeys {
     if (parsed instanceof BooleanValue truth) {
       return createNumberKey(Section.BOOLEAN, truth.getBooleanValue() ? 1 : 0);
     }
-    if (parsed instanceof CalendarValue time) {
+    TimeValue time = TimeValue.fromTerm(value);
+    if (time != null) {
       BuiltInAtomicType type = time.getPrimitiveType();
       Section section =
           type.equals(BuiltInAtomicType.DATE)

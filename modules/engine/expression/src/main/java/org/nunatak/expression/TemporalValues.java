@@ -2,6 +2,8 @@ package org.nunatak.expression;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.OptionalInt;
 import net.sf.saxon.type.BuiltInAtomicType;
 import net.sf.saxon.value.AtomicValue;
@@ -15,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** The order of dates, times and durations, and the arithmetic on them. */
 final class TemporalValues {
   private static final int SECONDS_PER_DAY = 86_400;
-  private static final int YEARS_PER_CYCLE = 400;
+  static final int YEARS_PER_CYCLE = 400;
   private static final long DAYS_PER_CYCLE = 146_097;
   private static final BigDecimal AVERAGE_MONTH_SECONDS = BigDecimal.valueOf(2_629_746);
+  private static final BigDecimal AVERAGE_YEAR_SECONDS =
+      AVERAGE_MONTH_SECONDS.multiply(BigDecimal.valueOf(12));
   private static final BigDecimal MAX_ZONE_SECONDS = BigDecimal.valueOf(14 * 3600);
 
   /**
@@ -26,10 +30,25 @@ final class TemporalValues {
   private static final BigDecimal MAX_OPERAND_SECONDS =
       AVERAGE_MONTH_SECONDS.multiply(BigDecimal.valueOf(12_000_000));
 
+  /** XML Schema 1.1, section 3.3.6.1, orders durations by adding them to these dates. */
+  private static final List<LocalDate> REFERENCE_DATES =
+      List.of(
+          LocalDate.of(1696, 9, 1),
+          LocalDate.of(1697, 2, 1),
+          LocalDate.of(1903, 3, 1),
+          LocalDate.of(1903, 7, 1));
+
   private TemporalValues() {}
 
   /** Returns the first instant of {@code time} in seconds since 1970. A missing zone is UTC. */
-  static BigDecimal getEpochSeconds(CalendarValue time) {
+  static BigDecimal getEpochSeconds(TimeValue time) {
+    BigDecimal seconds = getEpochSeconds(time.fields());
+    return time.isShifted()
+        ? seconds.add(new BigDecimal(time.yearOffset()).multiply(AVERAGE_YEAR_SECONDS))
+        : seconds;
+  }
+
+  private static BigDecimal getEpochSeconds(CalendarValue time) {
     DateTimeValue start = time.toDateTime();
     // The calendar repeats in cycles, and LocalDate has fewer years than XSD values do.
     long day =
@@ -58,10 +77,10 @@ final class TemporalValues {
    * Returns the order of two values of one primitive type. As the W3C tests require, two dates have
    * none if it depends on the zone that only one of them lacks.
    */
-  static OptionalInt compareTimes(CalendarValue left, CalendarValue right) {
+  static OptionalInt compareTimes(TimeValue left, TimeValue right) {
     BigDecimal difference = getEpochSeconds(left).subtract(getEpochSeconds(right));
     return left.getPrimitiveType().equals(BuiltInAtomicType.DATE)
-            && left.hasTimezone() != right.hasTimezone()
+            && left.fields().hasTimezone() != right.fields().hasTimezone()
             && difference.abs().compareTo(MAX_ZONE_SECONDS) <= 0
         ? OptionalInt.empty()
         : OptionalInt.of(difference.signum());
@@ -69,15 +88,21 @@ final class TemporalValues {
 
   /** Returns the order of two durations, or none if it depends on the lengths of months. */
   static OptionalInt compareDurations(DurationValue left, DurationValue right) {
-    long months = (long) left.getTotalMonths() - right.getTotalMonths();
     BigDecimal seconds = left.getTotalSeconds().subtract(right.getTotalSeconds());
-    long years = months / 12;
-    long minimumDays = years * 365 + months % 12 * 28;
-    long maximumDays = years * 366 + months % 12 * 31;
-    int order = seconds.add(BigDecimal.valueOf(minimumDays * SECONDS_PER_DAY)).signum();
-    return order == seconds.add(BigDecimal.valueOf(maximumDays * SECONDS_PER_DAY)).signum()
-        ? OptionalInt.of(order)
-        : OptionalInt.empty();
+    if (left.getTotalMonths() == right.getTotalMonths()) {
+      return OptionalInt.of(seconds.signum());
+    }
+    int[] orders =
+        REFERENCE_DATES.stream()
+            .mapToLong(date ->
+                ChronoUnit.DAYS.between(
+                    date.plusMonths(right.getTotalMonths()),
+                    date.plusMonths(left.getTotalMonths())))
+            .mapToInt(days -> seconds.add(BigDecimal.valueOf(days * SECONDS_PER_DAY)).signum())
+            .distinct()
+            .toArray();
+    // Durations with different months are never equal, not even 400 years and 146,097 days.
+    return orders.length == 1 && orders[0] != 0 ? OptionalInt.of(orders[0]) : OptionalInt.empty();
   }
 
   /**

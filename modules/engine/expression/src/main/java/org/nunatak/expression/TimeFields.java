@@ -71,13 +71,14 @@ enum TimeFields {
   }
 
   private @Nullable Value getParsedField(Value time, Value result) {
-    if (!(time.getXsdValue() instanceof CalendarValue value)
-        || !isFieldOf(value.getPrimitiveType())) {
+    TimeValue parsed = TimeValue.fromTerm(time);
+    if (parsed == null || !isFieldOf(parsed.getPrimitiveType())) {
       return null;
     }
+    CalendarValue value = parsed.fields();
     DateTimeValue fields = value.toDateTime();
     return switch (this) {
-      case YEAR -> result.setInteger(fields.getYear());
+      case YEAR -> result.setInteger(new BigDecimal(parsed.getYear()));
       case MONTH -> result.setInteger(fields.getMonth());
       case DAY -> result.setInteger(fields.getDay());
       case HOURS -> result.setInteger(fields.getHour());
@@ -100,7 +101,7 @@ enum TimeFields {
     };
   }
 
-  private boolean isFieldOf(BuiltInAtomicType type) {
+  boolean isFieldOf(BuiltInAtomicType type) {
     return type.equals(BuiltInAtomicType.DATE_TIME)
         || switch (this) {
           case YEAR ->

@@ -115,16 +115,21 @@ final class XsdValues {
       case BigDecimalValue number -> result.setDecimal(number.getDecimalValue());
       case DecimalValue number when type.equals(BuiltInAtomicType.INTEGER) ->
           result.setInteger(number.getDecimalValue());
-      default -> {
-        byte[] text = value.getStringValue().getBytes(StandardCharsets.UTF_8);
-        StringFunctions.checkLength(text.length);
-        if (type.equals(BuiltInAtomicType.STRING)) {
-          yield result.setText(TermBytes.STRING, text, 0, text.length);
-        }
-        byte[] iri = (XsdType.NAMESPACE + type.getName()).getBytes(StandardCharsets.UTF_8);
-        yield result.setTypedLiteral(Text.wrapBytes(text), Text.wrapBytes(iri));
-      }
+      default -> storeText(value.getStringValue(), type, result);
     };
+  }
+
+  /**
+   * Sets {@code result} to the literal of {@code type} with {@code lexicalForm}, and returns it.
+   */
+  static Value storeText(String lexicalForm, BuiltInAtomicType type, Value result) {
+    byte[] text = lexicalForm.getBytes(StandardCharsets.UTF_8);
+    StringFunctions.checkLength(text.length);
+    if (type.equals(BuiltInAtomicType.STRING)) {
+      return result.setText(TermBytes.STRING, text, 0, text.length);
+    }
+    byte[] iri = (XsdType.NAMESPACE + type.getName()).getBytes(StandardCharsets.UTF_8);
+    return result.setTypedLiteral(Text.wrapBytes(text), Text.wrapBytes(iri));
   }
 
   /** Returns whether the integer {@code number} is in the range of {@code type}. */
