@@ -85,6 +85,31 @@ class PitfallsTest {
         .containsExactlyInAnyOrder("\"a\"", "\"b\"@en-US");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DISTINCT ?absent", "DISTINCT *", "(COUNT(DISTINCT *) AS ?count)"})
+  void distinctWithoutBoundVariablesHasOneRow(String projection) {
+    String numbers =
+        IntStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    cluster.runUpdate("INSERT DATA { :c :number %1$s ; :other %1$s }".formatted(numbers));
+    cluster.runUpdate("INSERT { [] :link [ :size ?a ] } WHERE { :c :number ?a ; :other ?b }");
+    assertThat(cluster.selectLines("SELECT %s { [] :link [ :size [] ] }".formatted(projection)))
+        .hasSize(1);
+  }
+
+  @Test
+  void sharedGraphVariableIsNoUniqueJoinKey() {
+    String statements =
+        IntStream.range(0, 40_000)
+            .mapToObj(index ->
+                ":n%dx :link :n%dx ; :name 'n%1$d' .".formatted(index, (index * 7 + 1) % 40_000))
+            .collect(Collectors.joining(" "));
+    cluster.runUpdate("INSERT DATA { GRAPH :g { " + statements + " } }");
+    assertThat(
+            cluster.explainQuery(
+                "SELECT (COUNT(*) AS ?count) { GRAPH ?g { ?a :link ?b . ?b :link ?c . ?c :name ?n } }"))
+        .doesNotContainPattern("Join on \\?g(?! \\?)");
+  }
+
   @Test
   void escapesAreDecodedOnce() {
     cluster.runUpdate(

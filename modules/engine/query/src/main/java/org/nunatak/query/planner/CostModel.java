@@ -133,7 +133,7 @@ final class CostModel {
                 ? switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE
                 : rowCount * matchCost + (hasKeys ? input.rowCount() * seekCost : 0));
     @Nullable Origin[] origins = new Origin[input.origins().length];
-    for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
+    for (int position = 0; position < IndexOrder.COLUMN_COUNT; position++) {
       if (Operands.isVariable(quad.operands()[position])) {
         origins[quad.operands()[position]] = new Origin(estimate, position);
       }
@@ -332,7 +332,7 @@ final class CostModel {
 
   private double measureSelectivity(@Nullable Origin origin, QuadEstimate target, int position) {
     JoinKey key =
-        origin == null || position == Pattern.Quad.GRAPH
+        origin == null || origin.position() == Pattern.Quad.GRAPH || position == Pattern.Quad.GRAPH
             ? new JoinKey(null, 0, target.sampledPattern(), position)
             : new JoinKey(
                 origin.estimate().sampledPattern(),

@@ -130,7 +130,8 @@ public final class DistinctRows implements AutoCloseable {
   /** Adds the rows and returns null, or returns the partitions if the table is frozen. */
   private synchronized @Nullable Partitions addToInitialTable(
       long[][] columns, int count, Selector selector) {
-    if (partitions == null && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
+    // A set without columns has at most one row.
+    if (partitions == null && width > 0 && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
       RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
       Arrays.setAll(tables, _ -> new RowTable(memory, width));
       // If few rows repeat, a lookup in the initial table would nearly always miss.
