@@ -84,10 +84,18 @@ final class TermFunctions {
     if (term.getKind() == TermKind.IRI) {
       return term;
     }
-    return term.getKind() == TermKind.STRING
-            && ABSOLUTE_IRI.matcher(term.getText().toString()).matches()
-        ? setText(result, TermBytes.IRI, term.getText())
-        : JenaFunctions.callFunction(call, List.of(term), result);
+    if (term.getKind() == TermKind.STRING && hasAbsoluteIri(term)) {
+      return setText(result, TermBytes.IRI, term.getText());
+    }
+    // Jena leaves a string that starts with "_:" unresolved.
+    Value resolved = JenaFunctions.callFunction(call, List.of(term), result);
+    return resolved != null && resolved.getKind() == TermKind.IRI && hasAbsoluteIri(resolved)
+        ? resolved
+        : null;
+  }
+
+  private static boolean hasAbsoluteIri(Value term) {
+    return ABSOLUTE_IRI.matcher(term.getText().toString()).matches();
   }
 
   /** Returns an integer that is the same for two terms if {@code =} can be true for them. */

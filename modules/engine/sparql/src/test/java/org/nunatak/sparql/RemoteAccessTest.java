@@ -9,7 +9,9 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +63,29 @@ class RemoteAccessTest {
           sendText(exchange, 302, "text/plain", "");
         });
     allowed.createContext(
+        "/genes/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Location", "?format=ttl");
+          URI uri = exchange.getRequestURI();
+          sendText(
+              exchange,
+              uri.getQuery() == null ? 302 : 200,
+              "text/turtle",
+              "<urn:a> <urn:p> '" + uri + "' .");
+        });
+    allowed.createContext(
+        "/partial", exchange -> sendText(exchange, 206, "text/turtle", "<urn:a> <urn:p> 1 ."));
+    allowed.createContext(
+        "/term",
+        exchange ->
+            sendText(
+                exchange,
+                200,
+                ResultFormat.JSON.getMediaType(),
+                "{'head':{'vars':['o']},'results':{'bindings':[{'o':%s}]}}"
+                    .formatted(exchange.getRequestURI().getQuery())
+                    .replace('\'', '"')));
+    allowed.createContext(
         "/sparql",
         exchange -> {
           String form =
@@ -92,6 +117,37 @@ class RemoteAccessTest {
         .containsExactlyInAnyOrder("1", "2");
     assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/bad>".formatted(getUrl(allowed))))
         .hasMessageContaining("line 1");
+  }
+
+  @Test
+  void loadCommitsOnlyTheWholeDocumentThatARedirectNames() {
+    cluster.runUpdate("LOAD <%s/genes/TP53> INTO GRAPH :gene".formatted(getUrl(allowed)));
+    assertThat(cluster.selectLines("SELECT ?o { GRAPH :gene { ?s ?p ?o } }"))
+        .containsExactly("\"/genes/TP53?format=ttl\"");
+    assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/partial>".formatted(getUrl(allowed))))
+        .hasMessageContaining("HTTP status 206");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'uri','value':'www.example.org/gene'}",
+        "{'type':'uri','value':'urn:a b'}",
+        "{'type':'literal','value':'a','datatype':'relative'}",
+        "{'type':'literal','value':'a','xml:lang':'en_US'}",
+        "{'type':'literal','value':'a','xml:lang':'ar','its:dir':'rtl'}",
+        "{'type':'literal','value':'cut \\ud83e'}"
+      })
+  void serviceFailsForATermThatALoadRefuses(String term) {
+    String service =
+        "<%s/term?%s> { ?s ?p ?o }"
+            .formatted(
+                getUrl(allowed),
+                URLEncoder.encode(term, StandardCharsets.UTF_8).replace("+", "%20"));
+    assertThatThrownBy(() -> cluster.selectLines("SELECT ?o { SERVICE " + service + " }"))
+        .hasMessageContaining("invalid result");
+    assertThat(cluster.selectLines("SELECT ?o { SERVICE SILENT " + service + " }"))
+        .containsExactly("");
   }
 
   @Test

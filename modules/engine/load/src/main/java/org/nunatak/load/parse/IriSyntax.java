@@ -12,15 +12,23 @@ import java.util.regex.Pattern;
  * The checks that IRIs must pass. Real dumps contain other characters that RFC 3987 forbids; those
  * IRIs are kept as written.
  */
-final class IriSyntax {
+public final class IriSyntax {
   /** The authority, path, query and fragment, with delimiters, as in appendix B of RFC 3986. */
   private static final Pattern COMPONENTS =
       Pattern.compile("(//[^/?#]*+)?+([^?#]*+)(\\?[^#]*+)?+(#.*+)?+", Pattern.DOTALL);
 
   private IriSyntax() {}
 
-  /** Resolves a {@code reference} without a scheme by section 5.2 of RFC 3986. */
-  static String resolveReference(String baseIri, String reference) {
+  /** Returns whether {@code iri} has a scheme, and no character that a load refuses. */
+  public static boolean isAbsolute(String iri) {
+    return hasScheme(iri) && iri.chars().noneMatch(IriSyntax::isDelimiter);
+  }
+
+  /** Resolves {@code reference} by section 5.2 of RFC 3986. One with a scheme stays as written. */
+  public static String resolveReference(String baseIri, String reference) {
+    if (hasScheme(reference)) {
+      return reference;
+    }
     int schemeEnd = baseIri.indexOf(':') + 1;
     Matcher base = splitComponents(baseIri.substring(schemeEnd));
     Matcher relative = splitComponents(reference);
@@ -70,7 +78,7 @@ final class IriSyntax {
   }
 
   /** Returns whether a character in an IRI indicates a missing angle bracket or a damaged line. */
-  static boolean isDelimiter(int character) {
+  public static boolean isDelimiter(int character) {
     return character <= ' ' || character == '<' || character == '>';
   }
 

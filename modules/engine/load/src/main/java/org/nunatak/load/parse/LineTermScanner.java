@@ -65,8 +65,13 @@ final class LineTermScanner {
         index = skipSequence(data, index);
       } else if (data[index] == '\\') {
         target.appendBytes(data, copyStart, index);
-        index = readUnicodeEscape(data, index, target);
-        copyStart = index;
+        copyStart = readUnicodeEscape(data, index, target);
+        int lastByte = target.getData()[target.getSizeInBytes() - 1] & 0xFF;
+        if (IriSyntax.isDelimiter(lastByte)) {
+          throw new LineSyntaxException(
+              index, "an IRI contains the character U+%04X".formatted(lastByte));
+        }
+        index = copyStart;
       } else {
         throw createMismatch(data, index, "'>' at the end of the IRI");
       }

@@ -80,8 +80,7 @@ public record RdfSource(
 
   /** Throws {@code INVALID_INPUT} unless {@code iri} is null or absolute. */
   public static void checkAbsolute(String role, @Nullable String iri) {
-    if (iri != null
-        && !(IriSyntax.hasScheme(iri) && iri.chars().noneMatch(IriSyntax::isDelimiter))) {
+    if (iri != null && !IriSyntax.isAbsolute(iri)) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "the %s IRI is '%s', expected an absolute IRI".formatted(role, iri));

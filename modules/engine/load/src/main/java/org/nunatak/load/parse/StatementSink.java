@@ -2,7 +2,6 @@ package org.nunatak.load.parse;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +13,6 @@ import org.nunatak.term.TermNodes;
 final class StatementSink {
   static final String DIRECTION_ERROR = "base directions are not supported";
   static final String TRIPLE_TERM_ERROR = "RDF 1.2 triple terms and annotations are not supported";
-
-  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(-[a-zA-Z0-9]++)*+");
 
   private final RdfSource source;
   private final QuadBatcher batcher;
@@ -100,7 +97,7 @@ final class StatementSink {
     if (languageTag.isEmpty()) {
       return NodeFactory.createLiteralString(text);
     }
-    if (!LANGUAGE_TAG.matcher(languageTag).matches()) {
+    if (!LoadableTerms.isLanguageTag(languageTag)) {
       throw createError("'%s' is not a language tag".formatted(languageTag));
     }
     return NodeFactory.createLiteralLang(text, languageTag);

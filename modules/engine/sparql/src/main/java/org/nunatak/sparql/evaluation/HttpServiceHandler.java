@@ -19,6 +19,7 @@ import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.nunatak.expression.BlankNodeLabels;
+import org.nunatak.load.parse.LoadableTerms;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.ResultFormat;
@@ -75,10 +76,15 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
                   variable,
                   node.isBlank()
                       ? blankNodes.computeIfAbsent(node, _ -> createBlankNode())
-                      : node));
+                      : checkNode(node)));
       solutions.add(solution.build());
     }
     return solutions;
+  }
+
+  private static Node checkNode(Node node) {
+    LoadableTerms.checkNode(node);
+    return node;
   }
 
   private static Node createBlankNode() {

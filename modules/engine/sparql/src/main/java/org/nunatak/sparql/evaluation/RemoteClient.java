@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.nunatak.load.parse.IriSyntax;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.SparqlSettings;
@@ -67,7 +68,9 @@ public final class RemoteClient {
       Deadline deadline) {
     BodyHandler<T> successHandler =
         info ->
-            info.statusCode() / 100 == 2 ? handler.apply(info) : BodySubscribers.replacing(null);
+            hasWholeDocument(info.statusCode())
+                ? handler.apply(info)
+                : BodySubscribers.replacing(null);
     try {
       URI target = new URI(url);
       for (int redirectCount = 0; redirectCount <= REDIRECT_LIMIT; redirectCount++) {
@@ -80,14 +83,14 @@ public final class RemoteClient {
                         request.uri(target).build(),
                         BodyHandlers.limiting(successHandler, byteLimit)),
                 deadline);
-        if (response.statusCode() / 100 == 2) {
+        if (hasWholeDocument(response.statusCode())) {
           return response;
         }
         Optional<String> location = response.headers().firstValue("Location");
         if (response.statusCode() / 100 != 3 || location.isEmpty()) {
           throw createFailure(url, "HTTP status " + response.statusCode());
         }
-        target = target.resolve(new URI(location.get()));
+        target = new URI(IriSyntax.resolveReference(target.toString(), location.get()));
       }
       throw createFailure(url, "more than " + REDIRECT_LIMIT + " redirects");
     } catch (URISyntaxException | IllegalArgumentException exception) {
@@ -101,6 +104,11 @@ public final class RemoteClient {
       }
       throw createFailure(url, String.valueOf(exception.getCause()));
     }
+  }
+
+  /** The other successful statuses, such as 202 and 206, have no document or only a part of it. */
+  private static boolean hasWholeDocument(int status) {
+    return status == 200 || status == 203;
   }
 
   public static StoreException createFailure(String url, String reason) {

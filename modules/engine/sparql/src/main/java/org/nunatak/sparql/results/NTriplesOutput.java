@@ -3,6 +3,8 @@ package org.nunatak.sparql.results;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
+import org.nunatak.load.parse.LoadableTerms;
 import org.nunatak.term.TermBatch;
 
 /** Writes terms in N-Triples syntax, for line-based formats. Buffered; not thread-safe. */
@@ -23,9 +25,15 @@ public final class NTriplesOutput {
     cursor = new TermCursor(output);
   }
 
+  /** Replaces a term that a load would refuse, which versions before 0.3.0 could store. */
   public void writeTerm(TermBatch terms, int index) {
-    cursor.setBatch(terms);
-    cursor.writeNTriples(index);
+    if (LoadableTerms.hasValidSyntax(terms.data(), terms.getStart(index), terms.getEnd(index))) {
+      cursor.setBatch(terms);
+      cursor.writeNTriples(index);
+    } else {
+      cursor.setBatch(TermBatch.fromNodes(List.of(LoadableTerms.repairNode(terms.getNode(index)))));
+      cursor.writeNTriples(0);
+    }
   }
 
   /** Writes {@code bytes} unchanged. */

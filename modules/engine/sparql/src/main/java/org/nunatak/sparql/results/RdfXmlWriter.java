@@ -1,7 +1,9 @@
 package org.nunatak.sparql.results;
 
-import org.apache.jena.util.SplitIRI;
+import javax.xml.XMLConstants;
+import org.apache.jena.util.XMLChar;
 import org.apache.jena.vocabulary.RDF;
+import org.nunatak.load.parse.RdfXmlAttributes;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.term.TermBytes;
@@ -19,8 +21,10 @@ final class RdfXmlWriter extends RowWriter {
   void writeRow(int[] termIndexes, int offset) {
     cursor.moveTo(termIndexes[offset + 1]);
     String predicate = cursor.decodeText();
-    int splitIndex = SplitIRI.splitXML(predicate);
-    if (splitIndex == predicate.length()) {
+    int splitIndex = findLocalName(predicate);
+    if (splitIndex == predicate.length()
+        || RdfXmlAttributes.isSyntaxName(predicate)
+        || predicate.substring(0, splitIndex).equals(XMLConstants.XMLNS_ATTRIBUTE_NS_URI)) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "RDF/XML cannot express the predicate <%s>; request another format".formatted(predicate));
@@ -46,6 +50,18 @@ final class RdfXmlWriter extends RowWriter {
       cursor.writeText(Escapes.XML).writeText("</" + element + ">");
     }
     output.writeText("</rdf:Description>\n");
+  }
+
+  /**
+   * Returns the start of the longest XML name at the end of {@code iri}, or its length. Most
+   * parsers know only the name characters of XML 1.0 before its fifth edition.
+   */
+  private static int findLocalName(String iri) {
+    int start = iri.length();
+    for (int index = start - 1; index > 0 && XMLChar.isNCName(iri.charAt(index)); index--) {
+      start = XMLChar.isNCNameStart(iri.charAt(index)) ? index : start;
+    }
+    return start;
   }
 
   /** A node ID must start with a letter, which a label need not. */

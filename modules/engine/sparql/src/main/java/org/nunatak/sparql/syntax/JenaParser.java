@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +31,7 @@ import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.update.Update;
 import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.IriSyntax;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermNodes;
 import org.nunatak.term.XsdType;
@@ -151,6 +153,11 @@ final class JenaParser extends SPARQLParser11 {
                 Matcher.quoteReplacement(
                     Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
     checkString(iri, line, column);
+    OptionalInt delimiter = iri.chars().filter(IriSyntax::isDelimiter).findFirst();
+    if (delimiter.isPresent()) {
+      throw new QueryParseException(
+          "an IRI contains the character U+%04X".formatted(delimiter.getAsInt()), line, column);
+    }
     return resolveIRI(iri, line, column);
   }
 

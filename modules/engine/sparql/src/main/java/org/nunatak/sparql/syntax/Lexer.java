@@ -188,10 +188,8 @@ final class Lexer {
     return getByte(from) == '<' && getByte(close) == '>';
   }
 
-  /** The full parser decodes four-digit escapes before it finds the end of a token. */
   private boolean isIriEscape(int letterIndex) {
-    int codePoint = parseEscapedCodePoint(letterIndex);
-    return getByte(letterIndex) == 'U' ? codePoint >= 0 : JenaTokenizer.isIriCharacter(codePoint);
+    return JenaTokenizer.isIriCharacter(parseEscapedCodePoint(letterIndex));
   }
 
   private boolean isStringEscape(int letterIndex) {

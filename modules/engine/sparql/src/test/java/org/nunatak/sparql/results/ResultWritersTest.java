@@ -1,10 +1,12 @@
 package org.nunatak.sparql.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.jena.graph.Graph;
@@ -17,14 +19,18 @@ import org.apache.jena.riot.ResultSetMgr;
 import org.apache.jena.sparql.exec.RowSet;
 import org.apache.jena.sparql.graph.GraphFactory;
 import org.apache.jena.sparql.sse.SSE;
+import org.apache.jena.vocabulary.RDF;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.term.MemoryDictionary;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermNodes;
 
 class ResultWritersTest {
   private static final List<Node> OBJECTS =
@@ -85,6 +91,47 @@ class ResultWritersTest {
             .lang(getLanguage(format))
             .toGraph();
     assertThat(actual.isIsomorphicWith(expected)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RDF.uri + "li",
+        RDF.uri + "about",
+        "http://www.w3.org/2000/xmlns/a",
+        "urn:ora\u0219"
+      })
+  void rdfXmlRefusesAPredicateThatParsersWouldMisread(String predicate) {
+    long[] ids =
+        dictionary.internTerms(TermBatch.fromNodes(List.of(NodeFactory.createURI(predicate))));
+    long[] column = new long[objectIds.length];
+    Arrays.fill(column, ids[0]);
+    assertThatThrownBy(() ->
+            writeColumns(
+                ResultWriters.createGraphWriter(ResultFormat.RDF_XML, sink),
+                column,
+                column,
+                column))
+        .hasMessageContaining("cannot express the predicate");
+  }
+
+  @Test
+  void exportRepairsTermsThatALoadRefuses() {
+    TermBatch terms =
+        TermBatch.fromNodes(
+            List.of(
+                NodeFactory.createURI("_:b1"),
+                NodeFactory.createURI("urn:a b>"),
+                TermNodes.createTypedLiteral("1", "relative"),
+                NodeFactory.createLiteralLang("a", "1")));
+    NTriplesOutput output = new NTriplesOutput(body);
+    for (int index = 0; index < terms.getCount(); index++) {
+      output.writeTerm(terms, index);
+    }
+    output.drainBuffer();
+    assertThat(body.toString(StandardCharsets.UTF_8))
+        .isEqualTo(
+            "<http://nunatak.invalid/_:b1><urn:a%20b%3E>\"1\"^^<http://nunatak.invalid/relative>\"a\"@und");
   }
 
   private void writeColumns(RowWriter writer, long[]... columns) {
