@@ -98,16 +98,14 @@ class PitfallsTest {
 
   @Test
   void sharedGraphVariableIsNoUniqueJoinKey() {
-    String statements =
-        IntStream.range(0, 40_000)
-            .mapToObj(index ->
-                ":n%dx :link :n%dx ; :name 'n%1$d' .".formatted(index, (index * 7 + 1) % 40_000))
-            .collect(Collectors.joining(" "));
-    cluster.runUpdate("INSERT DATA { GRAPH :g { " + statements + " } }");
-    assertThat(
-            cluster.explainQuery(
-                "SELECT (COUNT(*) AS ?count) { GRAPH ?g { ?a :link ?b . ?b :link ?c . ?c :name ?n } }"))
-        .doesNotContainPattern("Join on \\?g(?! \\?)");
+    String numbers =
+        IntStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    cluster.runUpdate(
+        "INSERT DATA { GRAPH :g { :c :left %1$s ; :right %1$s } }".formatted(numbers));
+    String plan =
+        cluster.explainQuery(
+            "SELECT * { GRAPH ?g { ?s :left ?a } { SELECT ?g ?b { GRAPH ?g { ?t :right ?b } } LIMIT 1000 } }");
+    assertThat(plan).contains("HashJoin on ?g  (estimated rows 40000");
   }
 
   @Test

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
 
 /** The attributes of one RDF/XML element, divided into syntax and properties. */
-public final class RdfXmlAttributes {
+final class RdfXmlAttributes {
   /** A property attribute. */
   record Property(String iri, String value) {}
 
@@ -29,12 +29,6 @@ public final class RdfXmlAttributes {
 
   private final Map<String, String> syntaxValues = new HashMap<>();
   private final List<Property> properties = new ArrayList<>();
-
-  /** Returns whether an element with the name {@code iri} does not state that property. */
-  public static boolean isSyntaxName(String iri) {
-    String name = iri.startsWith(RDF.uri) ? iri.substring(RDF.uri.length()) : "";
-    return SYNTAX_NAMES.contains(name) || RESERVED_NAMES.contains(name);
-  }
 
   RdfXmlAttributes(Attributes attributes, StatementSink sink) {
     for (int index = 0; index < attributes.getLength(); index++) {

@@ -1,9 +1,7 @@
 package org.nunatak.sparql.results;
 
-import javax.xml.XMLConstants;
-import org.apache.jena.util.XMLChar;
 import org.apache.jena.vocabulary.RDF;
-import org.nunatak.load.parse.RdfXmlAttributes;
+import org.nunatak.load.parse.RdfXmlNames;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.term.TermBytes;
@@ -21,10 +19,8 @@ final class RdfXmlWriter extends RowWriter {
   void writeRow(int[] termIndexes, int offset) {
     cursor.moveTo(termIndexes[offset + 1]);
     String predicate = cursor.decodeText();
-    int splitIndex = findLocalName(predicate);
-    if (splitIndex == predicate.length()
-        || RdfXmlAttributes.isSyntaxName(predicate)
-        || predicate.substring(0, splitIndex).equals(XMLConstants.XMLNS_ATTRIBUTE_NS_URI)) {
+    int splitIndex = RdfXmlNames.findLocalName(predicate);
+    if (splitIndex < 0) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "RDF/XML cannot express the predicate <%s>; request another format".formatted(predicate));
@@ -50,18 +46,6 @@ final class RdfXmlWriter extends RowWriter {
       cursor.writeText(Escapes.XML).writeText("</" + element + ">");
     }
     output.writeText("</rdf:Description>\n");
-  }
-
-  /**
-   * Returns the start of the longest XML name at the end of {@code iri}, or its length. Most
-   * parsers know only the name characters of XML 1.0 before its fifth edition.
-   */
-  private static int findLocalName(String iri) {
-    int start = iri.length();
-    for (int index = start - 1; index > 0 && XMLChar.isNCName(iri.charAt(index)); index--) {
-      start = XMLChar.isNCNameStart(iri.charAt(index)) ? index : start;
-    }
-    return start;
   }
 
   /** A node ID must start with a letter, which a label need not. */
