@@ -90,11 +90,11 @@ class OrderingTest {
   void yearsOfAnySizeAreOrderedAndFiltered() {
     List<String> years = List.of("-13798000000", "-4540000000", "-66000000", "2020", "5000000000");
     insertShuffled(years.stream().map("'%s-01-01T00:00:00Z'^^xsd:dateTime"::formatted).toList());
-    String query =
-        "SELECT (YEAR(?v) AS ?year) { ?s :value ?v FILTER(?v > '%s-01-01T00:00:00Z'^^xsd:dateTime) } ORDER BY ?v";
     for (int index = 0; index < years.size(); index++) {
-      assertThat(selectNumerals(query.formatted(years.get(index))))
-          .isEqualTo(years.subList(index + 1, years.size()));
+      String query =
+          "SELECT (YEAR(?v) AS ?year) { ?s :value ?v FILTER(?v > '%s-01-01T00:00:00Z'^^xsd:dateTime) } ORDER BY ?v"
+              .formatted(years.get(index));
+      assertThat(selectNumerals(query)).isEqualTo(years.subList(index + 1, years.size()));
     }
   }
 
