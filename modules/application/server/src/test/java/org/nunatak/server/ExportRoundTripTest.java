@@ -32,8 +32,6 @@ class ExportRoundTripTest {
   private static final List<String> IRI_STARTS = List.of("urn:", "urn:", "http://e/", "_:", "");
   private static final List<String> IRI_PARTS =
       List.of("a", "/", "#", "%", "|", "{", "\\", "\"", "é", "𝄞", "\u00a0", " ", ">", "\n", "\0");
-  private static final String JSON_RESULT =
-      "{\"head\":{\"vars\":[\"o\"]},\"results\":{\"bindings\":[{\"o\":{\"type\":\"uri\",\"value\":%s}}]}}";
 
   private static final HttpServer REMOTE = createRemoteServer();
   private static final String REMOTE_HOST = "127.0.0.1:" + REMOTE.getAddress().getPort();
@@ -107,9 +105,7 @@ class ExportRoundTripTest {
       case SERVICE ->
           client.sendUpdate(
               insert.formatted(
-                  "SERVICE <"
-                      + createEchoUrl("result", JSON_RESULT.formatted(json))
-                      + "> { ?s ?p ?o }"));
+                  "SERVICE <" + createEchoUrl("result", formatResult(json)) + "> { ?s ?p ?o }"));
       case LOAD -> client.sendUpdate("LOAD <" + createEchoUrl("data.nt", triple) + ">");
       case GRAPH_PARAMETER ->
           client.sendText(
@@ -143,6 +139,11 @@ class ExportRoundTripTest {
         .lines()
         .skip(1)
         .toList();
+  }
+
+  private static String formatResult(String jsonString) {
+    return "{\"head\":{\"vars\":[\"o\"]},\"results\":{\"bindings\":[{\"o\":{\"type\":\"uri\",\"value\":%s}}]}}"
+        .formatted(jsonString);
   }
 
   private static String createEchoUrl(String fileName, String body) {

@@ -172,7 +172,7 @@ class RequestValidationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"default", "graph=urn:g1"})
+  @ValueSource(strings = {"default", "graph=urn:g1", "graph=urn:absent"})
   void refusesToReplaceAGraphWithTheQuadsOfAnother(String target) throws Exception {
     assertRefused(
         client.sendText(

@@ -167,6 +167,9 @@ public final class UpdateRunner {
       if (replaces && existed) {
         transaction.prepareReplacement(graph);
       }
+      if (replaces && !documents.isEmpty()) {
+        transaction.requireStatementsOf(graph);
+      }
       for (RdfDocument document : documents) {
         RdfFormat format = RdfFormat.findByMediaType(document.mediaType());
         if (format == null) {

@@ -175,12 +175,18 @@ final class UpdateTransaction implements AutoCloseable {
   void prepareReplacement(Node graph) {
     changes.markReplacement();
     clearGraph(graph);
+  }
+
+  /**
+   * Makes the commit fail if the documents that are added next have statements only for other
+   * graphs.
+   */
+  void requireStatementsOf(Node graph) {
     replacementCheck =
         new ReplacementCheck(
             GraphPatterns.isDefaultGraph(graph)
                 ? IndexOrder.DEFAULT_GRAPH
-                : dictionary
-                    .findIds(TermBatch.fromNodes(List.of(graph)), getSnapshot().getTimestamp())[0]);
+                : dictionary.internTerms(TermBatch.fromNodes(List.of(graph)))[0]);
   }
 
   /** Adds the statements of {@code source} to {@code destination}, if any, and may retract them. */
