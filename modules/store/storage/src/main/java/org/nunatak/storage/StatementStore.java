@@ -98,7 +98,7 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
 
   StagedSegments listStagedSegments(long loadId);
 
-  /** Returns the verified bytes of a staged segment. Fails once the load's seal has begun. */
+  /** Returns the verified bytes of a staged segment. A seal keeps those that it lists. */
   CompletableFuture<byte[]> readStagedSegment(long loadId, long segmentId);
 
   /**

@@ -391,6 +391,39 @@ class LsmStoreTest {
     assertThat(store.hasPublishedRows(1, ORDER, KeyInterval.ALL)).isFalse();
   }
 
+  @Test
+  void aSealedLoadGivesItsSegmentsUntilItIsPublishedAndTakesNoOthers() {
+    // The first two are merged, and the third is published as it is.
+    List<byte[]> segments =
+        Stream.of(createKeys(0, 100), createKeys(50, 150), createKeys(200, 300))
+            .map(keys -> StoreReads.encodeLoadSegment(keys, false))
+            .toList();
+    for (int segmentId = 0; segmentId < segments.size(); segmentId++) {
+      simulation.await(store.stageSegment(1, segmentId, ORDER, segments.get(segmentId)));
+    }
+    simulation.await(store.sealLoad(1, new long[] {0, 1, 2}));
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      for (int segmentId = 0; segmentId < segments.size(); segmentId++) {
+        assertThat(simulation.await(store.readStagedSegment(1, segmentId)))
+            .isEqualTo(segments.get(segmentId));
+      }
+      assertThatThrownBy(() -> simulation.await(store.stageSegment(1, 3, ORDER, segments.get(0))))
+          .hasMessageContaining("sealed without segment 3");
+      node.kill();
+      node.restart();
+      store = openStore();
+    }
+    assertThat(store.publishLoad(1, 1)).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(node.getDisk().listNames())
+        .filteredOn(name -> name.contains(".staged."))
+        .singleElement()
+        .asString()
+        .contains(".staged.1.2.");
+    assertThat(readKeys(1)).hasSize(250);
+  }
+
   record FirstSeal(long loadId, long[] segmentIds, List<List<String>> fileNames) {}
 
   record SecondSeal(FirstSeal contents, SealCoverage coverage) {}

@@ -90,7 +90,7 @@ final class ResealedLoadTest {
     return outcome;
   }
 
-  private static boolean hasSealedLoad(Member member) {
+  static boolean hasSealedLoad(Member member) {
     return member.getMachine().getDisk().getFileSizes().keySet().stream()
         .anyMatch(path -> path.endsWith(".load"));
   }

@@ -93,7 +93,7 @@ final class LoadSealer {
                 Futures.collect(
                     inventoriesByNode.keySet().stream().map(this::copyMissingSegments).toList()),
             executor)
-        // A sealed node gives away no segments, so none is sealed while others may need them.
+        // A sealed node takes no segments, so none is sealed while a majority may need its copies.
         .thenComposeAsync(_ -> isStagedOnMajorities() ? sealNodes() : forgetNodes(), executor)
         .thenApplyAsync(
             _ ->
@@ -150,8 +150,7 @@ final class LoadSealer {
 
   private List<Long> findSources(long segmentId) {
     return inventoriesByNode.entrySet().stream()
-        .filter(entry ->
-            !entry.getValue().listed.isSealed() && entry.getValue().listed.hasSegment(segmentId))
+        .filter(entry -> entry.getValue().listed.hasSegment(segmentId))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -37,7 +37,9 @@ public final class LoadStager {
   private record StagedSegment(IndexOrder order, SegmentFile file) {}
 
   private static final class Load {
+    /** Those of a seal stay until the publication, for replicas that have missed them. */
     final Map<Long, StagedSegment> stagedSegments = new TreeMap<>();
+
     long[] sealedSegmentIds = {};
     @Nullable CompletableFuture<Void> sealResult;
     @Nullable SealedLoad pendingSeal;
@@ -76,14 +78,21 @@ public final class LoadStager {
     }
     for (String name : names) {
       List<String> parts = Splitter.on('.').splitToList(name);
-      if (parts.size() == 6 && parts.get(1).equals(STAGED_LABEL) && !files.isReferenced(name)) {
-        Load load = getOrCreateLoad(Long.parseLong(parts.get(2)));
+      if (parts.size() == 6 && parts.get(1).equals(STAGED_LABEL)) {
+        long loadId = Long.parseLong(parts.get(2));
         long segmentId = Long.parseLong(parts.get(3));
-        SegmentFile file = isSegmentNeeded(load, segmentId) ? files.openFile(name) : null;
+        Load load = loads.getOrDefault(loadId, new Load());
+        boolean isNeeded =
+            !load.stagedSegments.containsKey(segmentId)
+                && (load.sealed == null
+                    ? !files.isReferenced(name)
+                    : Arrays.binarySearch(load.sealedSegmentIds, segmentId) >= 0);
+        SegmentFile file = isNeeded ? files.openFile(name) : null;
         if (file != null) {
           file.retain();
-          load.stagedSegments.put(
-              segmentId, new StagedSegment(IndexOrder.valueOf(parts.get(4)), file));
+          getOrCreateLoad(loadId)
+              .stagedSegments
+              .put(segmentId, new StagedSegment(IndexOrder.valueOf(parts.get(4)), file));
         }
       }
     }
@@ -105,8 +114,9 @@ public final class LoadStager {
   public synchronized Set<Long> findLoads(Set<String> fileNames) {
     Set<Long> loadIds = new TreeSet<>();
     loads.forEach((loadId, load) -> {
-      if ((load.sealed != null && load.sealed.usesAnyFile(fileNames))
-          || load.stagedSegments.values().stream()
+      if (load.sealed != null
+          ? load.sealed.usesAnyFile(fileNames)
+          : load.stagedSegments.values().stream()
               .anyMatch(segment -> fileNames.contains(segment.file().getName()))) {
         loadIds.add(loadId);
       }
@@ -117,8 +127,11 @@ public final class LoadStager {
   public synchronized CompletableFuture<Void> stageSegment(
       long loadId, long segmentId, IndexOrder order, byte[] data) {
     Load load = getOrCreateLoad(loadId);
-    if (!isSegmentNeeded(load, segmentId)) {
+    if (load.stagedSegments.containsKey(segmentId)) {
       return CompletableFuture.completedFuture(null);
+    }
+    if (load.sealResult != null) {
+      return CompletableFuture.failedFuture(createSealedError(loadId, segmentId));
     }
     String label = STAGED_LABEL + "." + loadId + "." + segmentId + "." + order;
     return directory.runTask(() -> {
@@ -193,8 +206,10 @@ public final class LoadStager {
       }
       segments.add(segment);
     }
+    // The merge holds the former references, and releases those of unlisted segments with them.
     List<StagedSegment> allSegments = List.copyOf(load.stagedSegments.values());
-    load.stagedSegments.clear();
+    load.stagedSegments.keySet().removeIf(id -> Arrays.binarySearch(segmentIds, id) < 0);
+    segments.forEach(segment -> segment.file().retain());
     load.sealedSegmentIds = segmentIds;
     LoadMerger merger = new LoadMerger(directory, segmentRowCount, replacement);
     load.sealResult =
@@ -240,6 +255,7 @@ public final class LoadStager {
     if (load != null && load.sealed != null) {
       publishedLoads.put(loadId, load.sealed);
       publisher.accept(load.sealed);
+      releaseSegments(load.stagedSegments.values());
     } else if (load != null) {
       discardLoad(load);
     }
@@ -283,11 +299,15 @@ public final class LoadStager {
 
   private synchronized void addSegment(
       long loadId, Load load, long segmentId, StagedSegment segment) {
-    if (!load.isDiscarded && isSegmentNeeded(load, segmentId)) {
+    boolean isDuplicate = load.stagedSegments.containsKey(segmentId);
+    if (!load.isDiscarded && load.sealResult == null && !isDuplicate) {
       load.stagedSegments.put(segmentId, segment);
-    } else {
-      segment.file().release();
-      checkNotDiscarded(loadId, load);
+      return;
+    }
+    segment.file().release();
+    checkNotDiscarded(loadId, load);
+    if (!isDuplicate) {
+      throw createSealedError(loadId, segmentId);
     }
   }
 
@@ -336,8 +356,10 @@ public final class LoadStager {
     }
   }
 
-  private static boolean isSegmentNeeded(Load load, long segmentId) {
-    return load.sealResult == null && !load.stagedSegments.containsKey(segmentId);
+  private static StoreException createSealedError(long loadId, long segmentId) {
+    return new StoreException(
+        StoreException.Code.WRONG_NODE,
+        "load %d is sealed without segment %d".formatted(loadId, segmentId));
   }
 
   private static void releaseSegments(Collection<StagedSegment> segments) {

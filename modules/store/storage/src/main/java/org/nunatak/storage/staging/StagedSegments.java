@@ -6,7 +6,7 @@ import java.util.Arrays;
  * The segments of one load that a store has.
  *
  * @param segmentIds in ascending order
- * @param isSealed whether a seal has begun, after which segments can be neither added nor read
+ * @param isSealed whether a seal has begun, after which no segment can be added
  */
 public record StagedSegments(long[] segmentIds, boolean isSealed) {
   public boolean hasSegment(long segmentId) {
