@@ -76,6 +76,7 @@ class SecurityTest {
                   "POST /load/part",
                   "POST /load/poll",
                   "POST /load/retract",
+                  "POST /load/snapshot",
                   "POST /load/sort",
                   "POST /load/stage",
                   "POST /load/synchronize"),

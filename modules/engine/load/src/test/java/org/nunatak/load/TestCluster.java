@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
@@ -38,17 +41,27 @@ public final class TestCluster implements AutoCloseable {
   /** Small enough for a few thousand quads to make several runs. */
   private static final long LOAD_MEMORY_BYTES = 1 << 20;
 
+  /** Sees each response before the loader does. */
+  public interface ResponseListener {
+    void observeResponse(int nodeIndex, String methodName, byte[] response);
+  }
+
   private final LocalCluster cluster;
   private final List<BulkWriters> writers = new ArrayList<>();
   private final List<GraphScanner> scanners = new ArrayList<>();
   private final List<LoadService> services = new ArrayList<>();
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
   private final Set<Integer> partitionedNodes = ConcurrentHashMap.newKeySet();
-  private volatile BiConsumer<Integer, String> requestListener = (_, _) -> {};
+  private final Map<Integer, Queue<Runnable>> delayedRequestsByNode = new ConcurrentHashMap<>();
+  private volatile ResponseListener responseListener = (_, _, _) -> {};
 
   private volatile BiFunction<String, byte[], byte[]> requestFilter = (_, body) -> body;
 
   public TestCluster(Path directory, int nodeCount) {
+    this(directory, nodeCount, Duration.ofSeconds(30));
+  }
+
+  public TestCluster(Path directory, int nodeCount, Duration loadTimeout) {
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount);
     cluster.waitUntilSettled();
     for (int index = 0; index < nodeCount; index++) {
@@ -63,7 +76,7 @@ public final class TestCluster implements AutoCloseable {
           new LoadService(
               writers.getLast(),
               scanners.getLast(),
-              Duration.ofSeconds(30),
+              loadTimeout,
               () -> !partitionedNodes.contains(nodeIndex)));
     }
   }
@@ -82,7 +95,32 @@ public final class TestCluster implements AutoCloseable {
 
   /** Calls {@code listener} with the node index and method name after each handled request. */
   public void setRequestListener(BiConsumer<Integer, String> listener) {
-    requestListener = listener;
+    setResponseListener((nodeIndex, methodName, _) -> listener.accept(nodeIndex, methodName));
+  }
+
+  public void setResponseListener(ResponseListener listener) {
+    responseListener = listener;
+  }
+
+  /** Requires that all nodes are running. */
+  public int getLeaderIndex() {
+    long leaderId = cluster.getNode(0).getClusterStatus().join().leaderId();
+    return IntStream.range(0, services.size())
+        .filter(index -> cluster.getGateway(index).getNodeId() == leaderId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Makes a node look paused to loaders: their requests time out at once, and are handled when it
+   * resumes. Its protocols keep running.
+   */
+  public void pauseNode(int index) {
+    delayedRequestsByNode.put(index, new ConcurrentLinkedQueue<>());
+  }
+
+  public void resumeNode(int index) {
+    delayedRequestsByNode.remove(index).forEach(Thread::startVirtualThread);
   }
 
   /** Lets {@code filter} replace the body of each request, given its method name. */
@@ -159,6 +197,10 @@ public final class TestCluster implements AutoCloseable {
     @Override
     public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
       try {
+        Queue<Runnable> delayedRequests = delayedRequestsByNode.get(index);
+        if (delayedRequests != null) {
+          delayedRequests.add(new FutureTask<>(() -> handleInterruptibly(methodName, body)));
+        }
         checkRunning();
         if (methodName.equals(LoadMethods.LIST_NODES.name())) {
           // In-process nodes have no URL, so their index stands for it.
@@ -172,7 +214,7 @@ public final class TestCluster implements AutoCloseable {
                       !partitionedNodes.contains(index)));
         }
         byte[] response = handleInterruptibly(methodName, body);
-        requestListener.accept(index, methodName);
+        responseListener.observeResponse(index, methodName, response);
         checkRunning();
         return response;
       } catch (IOException failure) {
@@ -201,8 +243,8 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private void checkRunning() throws IOException {
-      if (stoppedNodes.contains(index)) {
-        throw new IOException("node " + index + " is stopped");
+      if (stoppedNodes.contains(index) || delayedRequestsByNode.containsKey(index)) {
+        throw new IOException("node " + index + " does not answer");
       }
     }
 

@@ -53,6 +53,7 @@ public final class BulkCommit {
 
   private boolean isKeptAlive = true;
   private boolean isKeepAlivePending;
+  private volatile boolean isReleased;
 
   BulkCommit(GatewayContext context, LoadRequests requests) {
     this.context = context;
@@ -120,6 +121,34 @@ public final class BulkCommit {
         });
   }
 
+  /**
+   * Leaves the load to other instances, or to the leader's timeout. This one starts no further
+   * attempt, and aborts the load only if it has not yet returned its ID.
+   */
+  public void releaseLoad() {
+    isReleased = true;
+    context
+        .loop()
+        .execute(() -> {
+          if (!preparedLoadId.isDone()) {
+            startAbort(new StoreException(StoreException.Code.CANCELLED, "the load was released"));
+          }
+        });
+  }
+
+  /** Repeats {@code attempt} until it succeeds, fails for good, or this instance is released. */
+  private <T> CompletableFuture<T> retryUnlessReleased(Supplier<CompletableFuture<T>> attempt) {
+    return context
+        .retrier()
+        .retryAsync(
+            RetryPolicy.BULK,
+            () ->
+                isReleased
+                    ? CompletableFuture.failedFuture(
+                        new StoreException(StoreException.Code.CANCELLED, "the load was released"))
+                    : attempt.get());
+  }
+
   private void openLoad(long newLoadId) {
     loadId = newLoadId;
     openPosition = newLoadId;
@@ -168,7 +197,7 @@ public final class BulkCommit {
   private <T> void runStep(Supplier<CompletableFuture<T>> step, Consumer<T> nextStep) {
     Phase stepPhase = phase;
     Futures.onCompletion(
-        context.retrier().retryAsync(RetryPolicy.BULK, step),
+        retryUnlessReleased(step),
         context.loop(),
         result -> {
           if (phase == stepPhase) {
@@ -181,7 +210,7 @@ public final class BulkCommit {
   private void sendKeepAlive() {
     boolean isOpen =
         phase == Phase.PREPARING || phase == Phase.STAGING || phase == Phase.PUBLISHING;
-    if (!isOpen || !isKeptAlive || isKeepAlivePending) {
+    if (!isOpen || !isKeptAlive || isReleased || isKeepAlivePending) {
       return;
     }
     isKeepAlivePending = true;
@@ -242,18 +271,14 @@ public final class BulkCommit {
   /** Aborts the load unless it is published, and returns its timestamp if it is. */
   private CompletableFuture<Long> closeLoad(
       long closedLoadId, @Nullable IdempotencyKey key, long earliestPosition) {
-    return context
-        .retrier()
-        .retryAsync(
-            RetryPolicy.BULK,
-            () ->
-                requests
-                    .abortLoad(closedLoadId)
-                    .thenCompose(_ -> requests.findOutcome(closedLoadId, key, earliestPosition)));
+    return retryUnlessReleased(() ->
+        requests
+            .abortLoad(closedLoadId)
+            .thenCompose(_ -> requests.findOutcome(closedLoadId, key, earliestPosition)));
   }
 
   private StoreException interpretFailure(StoreException lookupFailure, StoreException refusal) {
-    if (lookupFailure.isTransient()) {
+    if (lookupFailure.isTransient() || isReleased) {
       return new StoreException(
           StoreException.Code.TIMEOUT,
           "the outcome of load %d is unknown: %s".formatted(loadId, refusal.getMessage()));

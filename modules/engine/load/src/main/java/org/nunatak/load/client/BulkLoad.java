@@ -126,12 +126,11 @@ public final class BulkLoad implements AutoCloseable {
             .map(document -> new DocumentSender(document, options, sessions, totals))
             .toList();
     group =
-        options.membership() == null
-            ? new GroupMember(
-                preferredNodes,
-                new Membership(UUID.randomUUID().toString(), 0, 1),
-                sessions::cancel)
-            : new GroupMember(nodes, options.membership(), sessions::cancel);
+        new GroupMember(
+            preferredNodes,
+            Objects.requireNonNullElseGet(
+                options.membership(), () -> new Membership(UUID.randomUUID().toString(), 0, 1)),
+            sessions::cancel);
   }
 
   /**
@@ -181,14 +180,19 @@ public final class BulkLoad implements AutoCloseable {
   private StagedData stageInput() throws InterruptedException {
     InputGraphs graphs = new InputGraphs(options, internTargetGraph());
     long loadId = 0;
+    boolean hasReportedInput = false;
     while (true) {
       phase = Phase.PARSING;
       sendMissingParts(graphs);
-      InputSummary summary =
-          graphs.createSummary(totals.getQuadCount(), totals.getInvalidLineCount());
+      if (!hasSentInput()) {
+        continue;
+      }
+      if (!hasReportedInput) {
+        hasReportedInput = true;
+        reportInput(graphs);
+      }
       // Reading the graphs last shortens the time in which a commit can conflict with the load.
-      if (needsRetraction() && hasSentInput()) {
-        checkReplacement(summary);
+      if (needsRetraction()) {
         retractGraphs(graphs.listReplacedGraphs());
       }
       if (loadId == 0) {
@@ -198,8 +202,7 @@ public final class BulkLoad implements AutoCloseable {
           continue;
         }
         phase = Phase.PREPARING;
-        loadId =
-            group.awaitLoadId(summary, new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+        loadId = group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
       }
       phase = Phase.STAGING;
       long stagedLoadId = loadId;
@@ -216,8 +219,7 @@ public final class BulkLoad implements AutoCloseable {
     if (earlyLoadId.get() == 0) {
       KeySampler sampler = new KeySampler();
       addSamples(session, sampler);
-      earlyLoadId.set(
-          group.awaitLoadId(null, new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT))));
+      earlyLoadId.set(group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT))));
     }
     session.stage(earlyLoadId.get());
     // The retracting session holds the snapshot that the publication is validated against.
@@ -228,16 +230,29 @@ public final class BulkLoad implements AutoCloseable {
 
   private long internTargetGraph() throws InterruptedException {
     String graphIri = options.graphIri();
-    if (graphIri == null) {
-      return IndexOrder.DEFAULT_GRAPH;
+    return graphIri == null
+        ? IndexOrder.DEFAULT_GRAPH
+        : callAnySession(LoadMethods.INTERN_GRAPH, new GraphName(graphIri));
+  }
+
+  /** Sends a request that is harmless to repeat, until a session outlasts it. */
+  private <Q, R> R callAnySession(RpcMethod<Q, R> method, Q request) throws InterruptedException {
+    R response = null;
+    while (response == null) {
+      response = callSession(sessions.acquireSession(0), method, request);
     }
-    Long graphId = null;
-    while (graphId == null) {
-      graphId =
-          callSession(
-              sessions.acquireSession(0), LoadMethods.INTERN_GRAPH, new GraphName(graphIri));
-    }
-    return graphId;
+    return response;
+  }
+
+  private void reportInput(InputGraphs graphs) throws InterruptedException {
+    long snapshot =
+        options.getLoaderCount() == 1
+            ? 0
+            : callAnySession(LoadMethods.GET_SNAPSHOT, Empty.INSTANCE);
+    InputSummary summary =
+        graphs.createSummary(totals.getQuadCount(), totals.getInvalidLineCount(), snapshot);
+    checkReplacement(summary);
+    group.reportInput(summary);
   }
 
   /** The group decides in any case; a single loader need not read the graphs first. */
@@ -250,6 +265,14 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private void retractGraphs(long[] graphIds) throws InterruptedException {
+    long snapshot = 0;
+    if (options.getLoaderCount() > 1) {
+      // The retractions of all loaders are validated against one snapshot.
+      // Sorting need not wait for them.
+      runOnSessions(session -> addSamples(session, new KeySampler()));
+      phase = Phase.PREPARING;
+      snapshot = group.awaitBaseSnapshot();
+    }
     RemoteSession session = sessions.acquireSession(0);
     retractingSession = session;
     replacedGraphCount = graphIds.length;
@@ -263,7 +286,7 @@ public final class BulkLoad implements AutoCloseable {
               callSession(
                   session,
                   LoadMethods.RETRACT_GRAPHS,
-                  new GraphRetraction(session.getSessionId(), batch)),
+                  new GraphRetraction(session.getSessionId(), batch, snapshot)),
               0L);
     }
   }
@@ -386,7 +409,7 @@ public final class BulkLoad implements AutoCloseable {
           case PREPARING ->
               memberCount == 1
                   ? Double.NaN
-                  : (double) group.getGroupState().sortedCount() / memberCount;
+                  : (double) group.getGroupState().parsedCount() / memberCount;
           case COMMITTING ->
               memberCount == 1
                   ? Double.NaN

@@ -4,12 +4,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
@@ -17,11 +17,12 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.protocol.Futures;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Reports a loader's state to its group about once a second and at once when it changes. All
- * members use the first node that answers, in the same order. Thread-safe.
+ * Reports a loader's state to its group about once a second and at once when it changes. Any node
+ * takes the reports, so it stays with one for as long as that answers. Thread-safe.
  */
 final class GroupMember implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
@@ -30,18 +31,27 @@ final class GroupMember implements AutoCloseable {
 
   private final List<LoadConnection> nodes;
   private final Consumer<StoreException> failureListener;
+  private final CompletableFuture<Long> baseSnapshot = new CompletableFuture<>();
   private final CompletableFuture<Long> loadId = new CompletableFuture<>();
   private final CompletableFuture<Long> timestamp = new CompletableFuture<>();
   private final Membership membership;
   private final long processId = ThreadLocalRandom.current().nextLong();
   private int sequenceNumber;
+  private boolean hasSeenAllMembers;
   private @Nullable InputSummary input;
   private @Nullable Samples samples;
+  private @Nullable GroupLoad load;
   private @Nullable StagedData stagedData;
   private @Nullable String abortReason;
   private @Nullable Thread reporter;
-  private volatile GroupState groupState = new GroupState(0, 0, 0, 0, null);
 
+  /** Once set, nothing more is reported. */
+  private boolean hasEnded;
+
+  private volatile int nodeIndex;
+  private volatile GroupState groupState = new GroupState(0, 0, 0, 0, null, 0, null);
+
+  /** Prefers earlier {@code nodes}. */
   GroupMember(
       List<LoadConnection> nodes, Membership membership, Consumer<StoreException> failureListener) {
     this.nodes = nodes;
@@ -54,13 +64,23 @@ final class GroupMember implements AutoCloseable {
     return groupState;
   }
 
+  /** Reports, once, that the whole input is parsed. */
+  synchronized void reportInput(InputSummary summary) {
+    input = summary;
+    reportState();
+  }
+
+  /** Waits until all members of a joined load have parsed their input. */
+  long awaitBaseSnapshot() {
+    return Futures.await(baseSnapshot);
+  }
+
   /**
-   * Returns the ID of the load. With the {@code summary} of the whole input, it waits until all
-   * members have sorted theirs; without, the load begins at once.
+   * Returns the ID of the load. After {@link #reportInput}, it waits until all members have sorted
+   * their input; before, only until all have joined.
    */
-  long awaitLoadId(@Nullable InputSummary summary, Samples newSamples) {
+  long awaitLoadId(Samples newSamples) {
     synchronized (this) {
-      input = summary != null ? summary : input;
       samples = newSamples;
       reportState();
     }
@@ -78,85 +98,142 @@ final class GroupMember implements AutoCloseable {
 
   /** Makes the group abort the load, unless it is committed, and waits briefly for that. */
   void abort(String reason) {
-    if (!timestamp.isDone()) {
-      synchronized (this) {
-        stagedData = null;
-        abortReason = reason;
-        reportState();
-      }
-      timestamp
-          .handle((_, _) -> 0)
-          .completeOnTimeout(0, REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
+    synchronized (this) {
+      abortReason = reason;
+      reportState();
     }
+    awaitCompletion(timestamp, REQUEST_TIMEOUT);
+  }
+
+  private static void awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    future
+        .handle((_, _) -> 0)
+        .completeOnTimeout(0, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** Starts a new reporter, since the previous one may be waiting for a response. */
   private synchronized void reportState() {
-    long knownLoadId = loadId.state() == Future.State.SUCCESS ? loadId.resultNow() : 0;
+    if (hasEnded) {
+      return;
+    }
     MemberState newState =
         new MemberState(
             membership,
             processId,
             ++sequenceNumber,
+            hasSeenAllMembers,
             input,
-            knownLoadId == 0 ? samples : null,
-            knownLoadId,
-            stagedData,
+            load == null ? samples : null,
+            load,
+            abortReason == null ? stagedData : null,
             abortReason);
     reporter =
         Thread.ofPlatform().name("load-group").daemon().start(() -> reportUntilReplaced(newState));
   }
 
   private synchronized boolean isCurrentReporter() {
-    return Thread.currentThread().equals(reporter) && !timestamp.isDone();
+    return Thread.currentThread().equals(reporter) && !hasEnded;
   }
 
   private void reportUntilReplaced(MemberState reportedState) {
     long lastResponseNanos = System.nanoTime();
-    for (int nodeIndex = 0; isCurrentReporter(); ) {
+    while (isCurrentReporter()) {
+      int usedIndex = nodeIndex;
+      StoreException outcome = null;
       try {
-        acceptState(
-            nodes.get(nodeIndex).call(LoadMethods.SYNCHRONIZE, reportedState, REQUEST_TIMEOUT));
+        outcome =
+            acceptState(
+                nodes.get(usedIndex).call(LoadMethods.SYNCHRONIZE, reportedState, REQUEST_TIMEOUT));
         lastResponseNanos = System.nanoTime();
-        nodeIndex = reportedState.membership().count() == 1 ? nodeIndex : 0;
       } catch (StoreException failure) {
         if (RemoteSession.isCausedByInput(failure)) {
-          fail(failure);
+          outcome = giveUp(failure.getCode(), String.valueOf(failure.getMessage()));
         } else if (System.nanoTime() - lastResponseNanos > OUTAGE_TIMEOUT.toNanos()) {
-          String outcome =
-              reportedState.stagedData() == null
-                  ? "nothing was loaded"
-                  : "the outcome of the load is unknown";
-          fail(
-              new StoreException(
+          outcome =
+              giveUp(
                   StoreException.Code.TIMEOUT,
-                  "no node answers (%s); %s".formatted(failure.getMessage(), outcome)));
+                  "no node answers (%s)".formatted(failure.getMessage()));
+        } else if (isCurrentReporter()) {
+          Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+          nodeIndex = findRespondingNode(usedIndex);
         }
-        nodeIndex = (nodeIndex + 1) % nodes.size();
-        Uninterruptibles.sleepUninterruptibly(nodeIndex == 0 ? RETRY_DELAY : Duration.ZERO);
+      }
+      if (outcome != null) {
+        fail(outcome);
       }
     }
   }
 
-  private void acceptState(GroupState newState) {
+  /**
+   * Returns the first node after {@code failedIndex} that answers. The probes overlap, so that a
+   * row of dead nodes does not keep this member silent until the load times out.
+   */
+  private int findRespondingNode(int failedIndex) {
+    CompletableFuture<Integer> respondingIndex = new CompletableFuture<>();
+    for (int offset = 1; offset <= nodes.size() && !respondingIndex.isDone(); offset++) {
+      int index = (failedIndex + offset) % nodes.size();
+      CompletableFuture.runAsync(
+              () -> nodes.get(index).call(LoadMethods.LIST_NODES, Empty.INSTANCE, REQUEST_TIMEOUT),
+              Thread::startVirtualThread)
+          .thenRun(() -> respondingIndex.complete(index));
+      awaitCompletion(respondingIndex, RETRY_DELAY);
+    }
+    return respondingIndex.getNow((failedIndex + 1) % nodes.size());
+  }
+
+  /** Returns the failure of the load, if {@code newState} ends this member with one. */
+  private synchronized @Nullable StoreException acceptState(GroupState newState) {
+    // The response to an earlier report may be about a load that was not chosen.
+    if (hasEnded || (load != null && !load.equals(newState.load()))) {
+      return null;
+    }
     groupState = newState;
     if (newState.failure() != null) {
-      fail(new StoreException(newState.failure().code(), newState.failure().message()));
+      hasEnded = true;
+      return new StoreException(newState.failure().code(), newState.failure().message());
     }
-    if (newState.loadId() != 0 && loadId.complete(newState.loadId())) {
+    if (newState.baseSnapshot() != 0) {
+      baseSnapshot.complete(newState.baseSnapshot());
+    }
+    if (!hasSeenAllMembers
+        && membership.count() > 1
+        && newState.joinedCount() == membership.count()) {
+      hasSeenAllMembers = true;
+      reportState();
+    }
+    if (load == null && newState.load() != null) {
+      load = newState.load();
+      loadId.complete(load.loadId());
       reportState();
     }
     if (newState.timestamp() != 0) {
+      hasEnded = true;
       timestamp.complete(newState.timestamp());
     }
+    return null;
+  }
+
+  /**
+   * Ends this member without an outcome from its group. Until it has reported its staged data, no
+   * node can publish the load. Returns null if a later report supersedes the failed one.
+   */
+  private synchronized @Nullable StoreException giveUp(StoreException.Code code, String reason) {
+    if (!isCurrentReporter()) {
+      return null;
+    }
+    hasEnded = true;
+    return stagedData == null
+        ? new StoreException(code, reason + "; nothing was loaded")
+        : new StoreException(
+            StoreException.Code.TIMEOUT, reason + "; the outcome of the load is unknown");
   }
 
   private void fail(StoreException failure) {
+    failureListener.accept(failure);
+    baseSnapshot.completeExceptionally(failure);
     loadId.completeExceptionally(failure);
-    if (timestamp.completeExceptionally(failure)) {
-      failureListener.accept(failure);
-    }
+    timestamp.completeExceptionally(failure);
   }
 
   @Override

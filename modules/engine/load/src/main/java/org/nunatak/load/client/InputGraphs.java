@@ -35,13 +35,15 @@ final class InputGraphs {
     }
   }
 
-  synchronized InputSummary createSummary(long statementCount, long invalidLineCount) {
+  synchronized InputSummary createSummary(
+      long statementCount, long invalidLineCount, long snapshot) {
     return new InputSummary(
         streamGraphIds(hasTargetGraph, true).limit(MAX_SUMMARY_GRAPH_COUNT).toArray(),
         statementCount,
         invalidLineCount,
         options.replacesGraph() ? new ReplacedGraph(options.graphIri(), targetGraphId) : null,
-        options.replacesNamedGraphs());
+        options.replacesNamedGraphs(),
+        snapshot);
   }
 
   /** Returns the graphs to replace in ascending order. */

@@ -17,7 +17,8 @@ import org.nunatak.runtime.StoreException;
  * parses and sorts them, and later stages them. A session lives in the node's memory: after any
  * failure the loader abandons it and sends its parts to another. The loaders of one load are a
  * group, which meets on one node to begin the load and to publish it. Each member repeats its whole
- * state in every {@link #SYNCHRONIZE} request, so any node can take over.
+ * state in every {@link #SYNCHRONIZE} request, so any node can take over. While one does, two nodes
+ * may host the group, so neither decides what the members must agree on: see {@link GroupLoad}.
  */
 public final class LoadMethods {
   public static final RpcMethod<Empty, NodeList> LIST_NODES =
@@ -42,6 +43,10 @@ public final class LoadMethods {
   /** Returns the number of statements. */
   public static final RpcMethod<GraphRetraction, Long> RETRACT_GRAPHS =
       RpcMethod.of("retract", GraphRetraction.class, Long.class);
+
+  /** Returns the timestamp of the current snapshot. */
+  public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
+      RpcMethod.of("snapshot", Empty.class, Long.class);
 
   /** Takes the timestamp of a commit. */
   public static final RpcMethod<Long, Long> COUNT_RETRACTIONS =
@@ -106,8 +111,12 @@ public final class LoadMethods {
 
   public record GraphName(String iri) {}
 
-  /** Retracts the current contents of some graphs, given in ascending order. */
-  public record GraphRetraction(long sessionId, long[] graphIds) {}
+  /**
+   * Retracts the contents of some graphs, given in ascending order.
+   *
+   * @param snapshot the timestamp at which they are read, or 0 for the current one
+   */
+  public record GraphRetraction(long sessionId, long[] graphIds, long snapshot) {}
 
   /** {@code graphIri} is null for the default graph. */
   public record ReplacedGraph(@Nullable String graphIri, long graphId) {}
@@ -116,13 +125,15 @@ public final class LoadMethods {
    * What a loader has found in its input, and what it replaces.
    *
    * @param graphIds a bounded number of the graphs in which it has statements, its target first
+   * @param snapshot of a joined loader, the current snapshot when it had parsed its input
    */
   public record InputSummary(
       long[] graphIds,
       long statementCount,
       long invalidLineCount,
       @Nullable ReplacedGraph replacedGraph,
-      boolean replacesNamedGraphs) {}
+      boolean replacesNamedGraphs,
+      long snapshot) {}
 
   public record Samples(List<KeySample> samples) {}
 
@@ -134,14 +145,25 @@ public final class LoadMethods {
   public record Membership(String groupName, int index, int count) {}
 
   /**
+   * A load that was begun for exactly the given processes, and is published only with the data of
+   * all of them. Shard 0 chooses the first that a node offers it. The other shards are told only of
+   * one that a member has reported, so all stage into the same.
+   *
+   * @param processIds by the index of their shard
+   */
+  public record GroupLoad(long loadId, List<Long> processIds) {}
+
+  /**
    * The progress of a loader.
    *
    * @param processId a random ID that distinguishes two processes with one membership
    * @param sequenceNumber orders the states of one process, whose requests may overtake each other
-   * @param input present once all input is sorted
-   * @param samples present once the loader needs a {@code loadId}, until it has one; without {@code
-   *     input}, they ask the group not to wait for the other loaders
-   * @param loadId 0 until the group has begun the load
+   * @param hasSeenAllMembers whether a group has said that all have joined, so that a later one
+   *     takes a missing member for silent
+   * @param input present once all input is parsed
+   * @param samples present once the loader needs a {@code load}, until it has one; without {@code
+   *     input}, they ask the group not to wait for the input of the other loaders
+   * @param load the first load that the loader was told of, which never changes
    * @param stagedData present once all input is staged
    * @param failure present if the loader has failed, which aborts the load
    */
@@ -149,20 +171,30 @@ public final class LoadMethods {
       Membership membership,
       long processId,
       int sequenceNumber,
+      boolean hasSeenAllMembers,
       @Nullable InputSummary input,
       @Nullable Samples samples,
-      long loadId,
+      @Nullable GroupLoad load,
       @Nullable StagedData stagedData,
       @Nullable String failure) {}
 
   /**
    * The progress of a group.
    *
-   * @param loadId 0 until the ranges are prepared for staging
+   * @param baseSnapshot where replaced graphs are read: the latest snapshot of the members' inputs,
+   *     or 0 until all are parsed
+   * @param load present once its ranges are prepared for staging. The outcome says nothing about
+   *     any other load
    * @param timestamp the commit timestamp, or 0 until the load is published
    */
   public record GroupState(
-      int sortedCount, int stagedCount, long loadId, long timestamp, @Nullable Failure failure) {}
+      int joinedCount,
+      int parsedCount,
+      int stagedCount,
+      long baseSnapshot,
+      @Nullable GroupLoad load,
+      long timestamp,
+      @Nullable Failure failure) {}
 
   public record Failure(StoreException.Code code, String message) {}
 

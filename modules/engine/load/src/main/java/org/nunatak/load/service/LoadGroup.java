@@ -17,6 +17,7 @@ import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.protocol.LoadMethods.Failure;
+import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
@@ -31,32 +32,39 @@ import org.nunatak.runtime.StoreException;
 /**
  * The loaders of one load. It begins the load once all have sorted their input, or one asks for it,
  * and publishes it once all have staged theirs. It holds nothing that the members do not repeat, so
- * it may be lost at any time. Thread-safe.
+ * it may be lost at any time, and it yields to the {@link GroupLoad} that they report. Thread-safe.
  */
 final class LoadGroup {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration CONTACT_TIMEOUT = POLL_TIMEOUT.multipliedBy(2);
 
-  private record Member(MemberState state, long lastContactNanos) {}
-
   private final BulkCommits commits;
   private final Duration memberTimeout;
   private final int memberCount;
   private final String user;
   private final long startNanos = System.nanoTime();
-  private final Map<Integer, Member> members = new TreeMap<>();
+  private final Map<Integer, MemberState> statesByShard = new TreeMap<>();
+
+  /** Also has the shards that have joined on another node and not yet reported here. */
+  private final Map<Integer, Long> contactNanosByShard = new TreeMap<>();
+
   private final KeySampler sampler = new KeySampler();
   private final Set<Integer> sampledMembers = new HashSet<>();
   private long lastContactNanos = startNanos;
   private @Nullable BulkCommit commit;
 
-  /** 0 until segments can be staged. */
-  private long loadId;
+  /** That of {@link #commit}, once segments can be staged. */
+  private @Nullable GroupLoad load;
+
+  /** Whether a member has reported {@link #load}, after which it does not change. */
+  private boolean isLoadChosen;
 
   /** Whether the publication or the abort has been requested. */
   private boolean isEnding;
 
+  private boolean isReleased;
+  private @Nullable StoreException abortCause;
   private long timestamp;
   private @Nullable Failure failure;
 
@@ -68,24 +76,71 @@ final class LoadGroup {
     this.memberTimeout = memberTimeout;
   }
 
-  synchronized GroupState synchronize(MemberState state) throws InterruptedException {
+  int getMemberCount() {
+    return memberCount;
+  }
+
+  synchronized GroupState synchronize(MemberState state) {
+    checkNotReleased();
+    Membership membership = state.membership();
+    checkMembership(membership);
+    boolean hadBaseSnapshot = getBaseSnapshot() != 0;
+    if (state.load() != null) {
+      chooseLoad(state.load(), membership);
+    }
     addMember(state);
     if (!isEnding) {
       advance(state);
     }
-    if (timestamp == 0 && failure == null && (loadId == 0 || state.loadId() != 0)) {
-      TimeUnit.NANOSECONDS.timedWait(this, POLL_TIMEOUT.toNanos());
+    if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
+      notifyAll();
+    } else if (timestamp == 0
+        && failure == null
+        && Objects.equals(getOfferedLoad(membership), state.load())) {
+      awaitChange();
+      checkNotReleased();
     }
-    return new GroupState(getInputs().size(), getStagedData().size(), loadId, timestamp, failure);
+    return new GroupState(
+        contactNanosByShard.size(),
+        getInputs().size(),
+        getStagedData().size(),
+        getBaseSnapshot(),
+        getOfferedLoad(membership),
+        timestamp,
+        failure);
+  }
+
+  private synchronized void awaitChange() {
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, POLL_TIMEOUT.toNanos());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   synchronized boolean isIdleFor(Duration timeout) {
     return System.nanoTime() - lastContactNanos > timeout.toNanos();
   }
 
-  private void addMember(MemberState state) {
-    Membership membership = state.membership();
-    Member previous = members.get(membership.index());
+  private @Nullable GroupLoad getOfferedLoad(Membership membership) {
+    return isLoadChosen || membership.index() == 0 ? load : null;
+  }
+
+  private long getBaseSnapshot() {
+    List<InputSummary> inputs = getInputs();
+    return inputs.size() < memberCount
+        ? 0
+        : inputs.stream().mapToLong(InputSummary::snapshot).max().orElse(0);
+  }
+
+  private void checkNotReleased() {
+    if (isReleased) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "the node no longer coordinates the load");
+    }
+  }
+
+  private void checkMembership(Membership membership) {
     if (membership.count() != memberCount
         || membership.index() < 0
         || membership.index() >= memberCount) {
@@ -95,39 +150,83 @@ final class LoadGroup {
               .formatted(
                   membership.index(), membership.count(), membership.groupName(), memberCount));
     }
-    if (previous != null && previous.state.processId() != state.processId()) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "another process has, or just had, shard %d of the load '%s'; use a new name for each load"
-              .formatted(membership.index(), membership.groupName()));
+  }
+
+  private static StoreException createNameConflict(Membership membership) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT,
+        "another process has, or just had, shard %d of the load '%s'; use a new name for each load"
+            .formatted(membership.index(), membership.groupName()));
+  }
+
+  private void chooseLoad(GroupLoad reportedLoad, Membership membership) {
+    if (!reportedLoad.equals(load)) {
+      if (isLoadChosen || reportedLoad.processIds().size() != memberCount) {
+        throw createNameConflict(membership);
+      }
+      resumeLoad(reportedLoad);
+    }
+    if (!isLoadChosen) {
+      isLoadChosen = true;
+      notifyAll();
+    }
+  }
+
+  /** Replaces a load that was begun here but not chosen, and its outcome, by {@code chosenLoad}. */
+  private void resumeLoad(GroupLoad chosenLoad) {
+    BulkCommit unusedCommit = commit;
+    load = chosenLoad;
+    isEnding = false;
+    timestamp = 0;
+    failure = null;
+    statesByShard
+        .entrySet()
+        .removeIf(
+            entry -> entry.getValue().processId() != chosenLoad.processIds().get(entry.getKey()));
+    observeCommit(commits.resumeLoad(chosenLoad.loadId()));
+    if (unusedCommit != null) {
+      unusedCommit.abortLoad(
+          new StoreException(StoreException.Code.CANCELLED, "the loaders chose another load"));
+    }
+    if (abortCause != null) {
+      startAbort(abortCause);
+    }
+  }
+
+  private void addMember(MemberState state) {
+    int shard = state.membership().index();
+    MemberState previous = statesByShard.get(shard);
+    if ((previous != null && previous.processId() != state.processId())
+        || (load != null && load.processIds().get(shard) != state.processId())) {
+      throw createNameConflict(state.membership());
     }
     lastContactNanos = System.nanoTime();
-    MemberState retainedState =
-        new MemberState(
-            membership,
-            state.processId(),
-            state.sequenceNumber(),
-            state.input(),
-            null,
-            state.loadId(),
-            state.stagedData(),
-            null);
-    boolean isOutdated =
-        previous != null && previous.state.sequenceNumber() > state.sequenceNumber();
-    members.put(
-        membership.index(),
-        new Member(
-            previous != null && isOutdated ? previous.state : retainedState, lastContactNanos));
-    if (state.samples() != null && sampledMembers.add(membership.index())) {
+    contactNanosByShard.put(shard, lastContactNanos);
+    if (state.hasSeenAllMembers()) {
+      for (int other = 0; contactNanosByShard.size() < memberCount; other++) {
+        contactNanosByShard.putIfAbsent(other, lastContactNanos);
+      }
+    }
+    if (previous == null || previous.sequenceNumber() < state.sequenceNumber()) {
+      statesByShard.put(
+          shard,
+          new MemberState(
+              state.membership(),
+              state.processId(),
+              state.sequenceNumber(),
+              state.hasSeenAllMembers(),
+              state.input(),
+              null,
+              state.load(),
+              state.stagedData(),
+              null));
+    }
+    if (state.samples() != null && sampledMembers.add(shard)) {
       sampler.addSamples(state.samples().samples());
     }
   }
 
   private void advance(MemberState state) {
-    if (commit == null && state.loadId() != 0) {
-      loadId = state.loadId();
-      observeCommit(commits.resumeLoad(loadId));
-    }
     String problem = findProblem(state);
     List<InputSummary> inputs = getInputs();
     String refusal = inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
@@ -137,29 +236,47 @@ final class LoadGroup {
       startAbort(new StoreException(StoreException.Code.INVALID_INPUT, refusal));
     } else if (commit == null) {
       boolean requestsEarlyStart = state.samples() != null && state.input() == null;
-      if (requestsEarlyStart || sampledMembers.size() == memberCount) {
-        observeCommit(
-            commits.beginLoad(
-                sampler.getSamples(BulkWriter.SAMPLE_COUNT), RetryPolicy.BULK.outageTimeout()));
+      if (statesByShard.size() == memberCount
+          && (requestsEarlyStart || sampledMembers.size() == memberCount)) {
+        beginLoad();
       }
-    } else if (loadId != 0 && getStagedData().size() == memberCount) {
+    } else if (getStagedData().size() == memberCount) {
       isEnding = true;
       publishLoad(commit, getStagedData());
     }
   }
 
+  private void beginLoad() {
+    List<Long> processIds = statesByShard.values().stream().map(MemberState::processId).toList();
+    BulkCommit newCommit =
+        commits.beginLoad(
+            sampler.getSamples(BulkWriter.SAMPLE_COUNT), RetryPolicy.BULK.outageTimeout());
+    observeCommit(newCommit);
+    newCommit
+        .getLoadId()
+        .thenAccept(loadId -> offerLoad(newCommit, new GroupLoad(loadId, processIds)));
+  }
+
   private void observeCommit(BulkCommit newCommit) {
     commit = newCommit;
-    newCommit.getLoadId().thenAccept(this::setLoadId);
-    newCommit.getOutcome().whenComplete(this::setOutcome);
+    newCommit
+        .getOutcome()
+        .whenComplete((commitTimestamp, error) -> setOutcome(newCommit, commitTimestamp, error));
   }
 
-  private synchronized void setLoadId(long preparedLoadId) {
-    loadId = preparedLoadId;
-    notifyAll();
+  private synchronized void offerLoad(BulkCommit source, GroupLoad preparedLoad) {
+    if (source.equals(commit)) {
+      load = preparedLoad;
+      notifyAll();
+    }
   }
 
-  private synchronized void setOutcome(@Nullable Long commitTimestamp, @Nullable Throwable error) {
+  /** Ignores the outcome of a {@code source} that has been replaced. */
+  private synchronized void setOutcome(
+      @Nullable BulkCommit source, @Nullable Long commitTimestamp, @Nullable Throwable error) {
+    if (!Objects.equals(source, commit)) {
+      return;
+    }
     isEnding = true;
     if (error == null) {
       timestamp = requireNonNull(commitTimestamp);
@@ -195,8 +312,8 @@ final class LoadGroup {
   }
 
   private List<InputSummary> getInputs() {
-    return members.values().stream()
-        .map(member -> member.state.input())
+    return statesByShard.values().stream()
+        .map(MemberState::input)
         .filter(Objects::nonNull)
         .toList();
   }
@@ -205,15 +322,13 @@ final class LoadGroup {
     if (state.failure() != null) {
       return "shard %d failed: %s".formatted(state.membership().index(), state.failure());
     }
-    if (state.loadId() != 0 && state.loadId() != loadId) {
-      return "the loaders have begun two different loads";
-    }
-    if (members.size() < memberCount && lastContactNanos - startNanos > JOIN_TIMEOUT.toNanos()) {
+    if (contactNanosByShard.size() < memberCount
+        && lastContactNanos - startNanos > JOIN_TIMEOUT.toNanos()) {
       return "only the shards %s of %d joined within %d minutes"
-          .formatted(members.keySet(), memberCount, JOIN_TIMEOUT.toMinutes());
+          .formatted(contactNanosByShard.keySet(), memberCount, JOIN_TIMEOUT.toMinutes());
     }
-    for (Map.Entry<Integer, Member> entry : members.entrySet()) {
-      if (lastContactNanos - entry.getValue().lastContactNanos > memberTimeout.toNanos()) {
+    for (Map.Entry<Integer, Long> entry : contactNanosByShard.entrySet()) {
+      if (lastContactNanos - entry.getValue() > memberTimeout.toNanos()) {
         return "the loader of shard %d was silent for %d s"
             .formatted(entry.getKey(), memberTimeout.toSeconds());
       }
@@ -230,14 +345,16 @@ final class LoadGroup {
 
   /** Leaves the load to another node, or to the leader's timeout. */
   synchronized void releaseLoad() {
+    isReleased = true;
     if (commit != null) {
-      commit.setKeptAlive(false);
+      commit.releaseLoad();
     }
+    notifyAll();
   }
 
   private List<StagedData> getStagedData() {
-    return members.values().stream()
-        .map(member -> member.state.stagedData())
+    return statesByShard.values().stream()
+        .map(MemberState::stagedData)
         .filter(Objects::nonNull)
         .toList();
   }
@@ -252,8 +369,9 @@ final class LoadGroup {
 
   private void startAbort(StoreException cause) {
     isEnding = true;
+    abortCause = cause;
     if (commit == null) {
-      setOutcome(null, cause);
+      setOutcome(null, null, cause);
     } else {
       commit.abortLoad(cause);
     }

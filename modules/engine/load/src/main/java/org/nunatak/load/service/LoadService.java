@@ -22,13 +22,13 @@ import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods;
-import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.RetractionCounter;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.rpc.RpcMethod;
@@ -39,7 +39,6 @@ import org.nunatak.term.TermBatch;
 /** Serves the {@link LoadMethods} on one node. Thread-safe. */
 public final class LoadService implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 256;
-  private static final int MAX_GROUP_COUNT = 1024;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
 
   /** A node counts as cut off after this fraction of the timeout without contact to the cluster. */
@@ -70,7 +69,7 @@ public final class LoadService implements AutoCloseable {
           Thread.ofPlatform().name("load-timer").daemon().factory());
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
   private final Map<Long, LoadSession> sessions = new ConcurrentHashMap<>();
-  private final Map<String, LoadGroup> groups = new ConcurrentHashMap<>();
+  private final LoadGroups groups;
   private volatile long lastReadyNanos = System.nanoTime();
 
   /**
@@ -90,6 +89,7 @@ public final class LoadService implements AutoCloseable {
     this.timeout = timeout;
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
+    groups = new LoadGroups(gateway, timeout, this::isPartitioned);
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -105,7 +105,9 @@ public final class LoadService implements AutoCloseable {
     bind(
         LoadMethods.RETRACT_GRAPHS,
         (request, _, _) ->
-            getSession(request.sessionId()).retractGraphs(request.graphIds(), graphScanner));
+            getSession(request.sessionId())
+                .retractGraphs(request.graphIds(), request.snapshot(), graphScanner));
+    bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(
         LoadMethods.COUNT_RETRACTIONS,
         (timestamp, _, _) -> retractionCounter.countRetractions(timestamp));
@@ -114,9 +116,7 @@ public final class LoadService implements AutoCloseable {
         LoadMethods.STAGE_SESSION,
         (request, _, _) -> getSession(request.sessionId()).stage(request.loadId()));
     bind(LoadMethods.CLOSE_SESSION, (sessionId, _, _) -> closeSession(sessionId));
-    bind(
-        LoadMethods.SYNCHRONIZE,
-        (state, _, user) -> getGroup(state.membership(), user).synchronize(state));
+    bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> groups.synchronize(state, user));
   }
 
   private <Q, R> void bind(RpcMethod<Q, R> method, Handler<Q, R> handler) {
@@ -183,7 +183,7 @@ public final class LoadService implements AutoCloseable {
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 
-  private static void checkCount(String subject, int count, int limit) {
+  static void checkCount(String subject, int count, int limit) {
     if (count >= limit) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
@@ -209,6 +209,16 @@ public final class LoadService implements AutoCloseable {
         .retryBlocking(RetryPolicy.BULK, () -> gateway.getDictionary().internTerms(terms))[0];
   }
 
+  private long requestTimestamp() {
+    long ticket = gateway.getSnapshotTicket();
+    return Futures.await(
+        gateway
+            .getRetrier()
+            .retryAsync(
+                RetryPolicy.BULK,
+                () -> gateway.requestTimestamp(ticket, LoadSession.SNAPSHOT_TIMEOUT)));
+  }
+
   private Empty closeSession(long sessionId) {
     LoadSession session = sessions.remove(sessionId);
     if (session != null) {
@@ -217,32 +227,11 @@ public final class LoadService implements AutoCloseable {
     return Empty.INSTANCE;
   }
 
-  private LoadGroup getGroup(Membership membership, String user) {
-    checkNotPartitioned();
-    dropIdleGroups();
-    return groups.computeIfAbsent(
-        membership.groupName(),
-        _ -> {
-          checkCount("loads", groups.size(), MAX_GROUP_COUNT);
-          return new LoadGroup(gateway.getBulkCommits(), membership.count(), timeout, user);
-        });
-  }
-
-  /** A group ends before its members time out, since they may all have moved to another node. */
-  private void dropIdleGroups() {
-    groups.forEach((name, group) -> {
-      if (group.isIdleFor(timeout.dividedBy(2)) && groups.remove(name, group)) {
-        group.releaseLoad();
-      }
-    });
-  }
-
   private void maintainState() {
     if (isNodeReady.getAsBoolean()) {
       lastReadyNanos = System.nanoTime();
     }
-    dropIdleGroups();
-    groups.values().forEach(LoadGroup::keepAlive);
+    groups.maintainGroups();
     sessions.forEach((sessionId, session) -> {
       if (session.isIdleFor(timeout)) {
         Thread.startVirtualThread(() -> closeSession(sessionId));
@@ -254,7 +243,7 @@ public final class LoadService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     retractionCounter.close();
-    groups.values().forEach(LoadGroup::releaseLoad);
+    groups.close();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }
 }

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
@@ -29,7 +30,7 @@ import org.nunatak.storage.key.IndexOrder;
 /** The parts that one loader has sent to this node. Thread-safe. */
 final class LoadSession implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
-  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
 
@@ -104,13 +105,11 @@ final class LoadSession implements AutoCloseable {
   }
 
   /** Returns the number of statements. All calls read the same snapshot. */
-  long retractGraphs(long[] graphIds, GraphScanner scanner) {
+  long retractGraphs(long[] graphIds, long timestamp, GraphScanner scanner) {
     if (getBaseSnapshot() == 0) {
       keepSnapshot(
           Futures.await(
-              gateway
-                  .getRetrier()
-                  .retryAsync(RetryPolicy.BULK, () -> gateway.openSnapshot(SNAPSHOT_TIMEOUT))));
+              gateway.getRetrier().retryAsync(RetryPolicy.BULK, () -> openSnapshot(timestamp))));
     }
     writer.markReplacement();
     LongAdder retractedCount = new LongAdder();
@@ -122,6 +121,19 @@ final class LoadSession implements AutoCloseable {
           retractedCount.add(quads.length / WIDTH);
         });
     return retractedCount.sum();
+  }
+
+  private CompletableFuture<Snapshot> openSnapshot(long timestamp) {
+    if (timestamp == 0) {
+      return gateway.openSnapshot(SNAPSHOT_TIMEOUT);
+    }
+    // It is collected only if no session holds it, so the load no longer depends on it.
+    return gateway
+        .openSnapshotAt(timestamp, SNAPSHOT_TIMEOUT)
+        .exceptionallyCompose(error ->
+            StoreException.from(error).getCode() == StoreException.Code.SNAPSHOT_COLLECTED
+                ? gateway.openSnapshot(SNAPSHOT_TIMEOUT)
+                : CompletableFuture.failedFuture(error));
   }
 
   private synchronized void keepSnapshot(Snapshot snapshot) {

@@ -1,0 +1,48 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.simulatedruntime.Simulation;
+
+class ReleasedLoadTest {
+  private final SettledCluster settled =
+      SettledCluster.startCluster(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS));
+  private final Simulation simulation = settled.context().simulation();
+  private final Loaders loaders = settled.workload().getLoaders();
+
+  @Test
+  void aReturningNodeDoesNotAbortALoadThatAnotherHasTakenOver() {
+    List<Member> members = settled.context().cluster().listMembers();
+    Session session = members.getFirst().getSession();
+    Member cutOff = members.getLast();
+    Change change = simulation.await(settled.workload().getWriters().createChange(session, 40, 0));
+    Loaders.Load load = simulation.await(loaders.beginLoad(session, change));
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(loaders.stageChange(session, load.loadId(), change));
+
+    simulation.getNetwork().partition(List.of(cutOff.getMachine()));
+    cutOff
+        .getSession()
+        .call(
+            "publish and release",
+            gateway -> {
+              BulkCommit commit = gateway.getBulkCommits().resumeLoad(load.loadId());
+              commit.publishLoad(receipts, null, null, "loader");
+              commit.releaseLoad();
+              return CompletableFuture.completedFuture(true);
+            });
+    // The node returns after it would have given up the publication, but not yet the abort.
+    simulation.runFor(Duration.ofSeconds(90));
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(session.getNode().getGateway().getClusterState().isLoadOpen(load.loadId())).isTrue();
+  }
+}
