@@ -1,0 +1,18 @@
+# Bug 14: After a clock jump, a time names the wrong snapshot
+
+**Found by** an independent tester of power and clock faults (a model).
+
+**Symptom.** The leader's clock was an hour ahead for a few seconds without any commit. Later, `revert --to TIME` retracted 21 commits from before that time.
+
+**Cause.** Checkpoints have times too, and the search ended at the first record of any kind with a later time.
+
+**Fix.** Only a commit or a publication ends the search. The result stands if some retained record before it has a time up to the requested one;
+otherwise a released commit may be later, and the answer is 410. The opposite error existed by the code: a checkpoint under a clock that was
+behind vouched for released commits with later times. A checkpoint now gets at least the time of the last commit that its leader knows. After a
+restart with no commit in the retained log, the leader knows none.
+
+**Test.** `CommitHistoryTest` expected the snapshot before the first later *record*, which is the bug. It now expects the first later commit, and
+has further leaders that write only a checkpoint. It failed without the fix. A first version made every handover a double one, and with one seed
+all commits then had the same leader; single and double handovers now alternate.
+
+**Scenario.** `power-checkpoint-time` failed on 0.2.0. It passes, with its control.
