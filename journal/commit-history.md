@@ -32,7 +32,7 @@ watermark, so that a slow reader of the feed finds the entries of its pinned sna
   could not tell "two minutes ago" from a time before a released commit.
 - **Times are not forced to increase.** With `max(previous, clock)`, one leader with a clock a year ahead
   would give all later commits that time. Instead, a time names the snapshot before the *first* later
-  record, so it never includes a commit with a later time. `CommitHistoryTest` checks this with leaders
+  commit, so it never includes a commit with a later time. `CommitHistoryTest` checks this with leaders
   whose clocks differ by days.
 - **An update's base snapshot stays a number.** It is part of the request digest of an idempotency key,
   and decides aborts.

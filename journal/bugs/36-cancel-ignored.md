@@ -12,4 +12,5 @@ The same holds for large updates.
 
 **Test.** `CancellationTest` cancels each of the three operations at every read of its deadline. It failed without `beginCommit`.
 
-**Scenario.** `operator-cancel-ignored` failed on 0.2.0, and its control passes. CANCELRESULT
+**Scenario.** `operator-cancel-ignored` failed on 0.2.0, and its control passes. With the fix it passed 3 of 7 runs. The others ended
+with SETUP, because it requires the load to be still open after the cancellation, which now aborts it (logged in two of them). A copy without that condition passed 3 of 3.

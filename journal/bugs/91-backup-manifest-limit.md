@@ -8,6 +8,6 @@
 
 **Fix.** It streams the body, and reserves request memory for it. The limit of one frame remains, 256 MiB.
 
-**Test.** `AdminCommandsTest.exportsFollowsBacksUpAndRestores` now runs with a limit of 1k, which every request for a backup exceeds. TEST91
+**Test.** `AdminCommandsTest.exportsFollowsBacksUpAndRestores` now runs with a limit of 1k, which every request for a backup exceeds. It failed with that limit on the route.
 
 **Scenario.** `followup-backup-manifest-limit` failed on 0.2.0. It passes, with its control.
