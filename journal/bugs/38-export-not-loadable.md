@@ -1,0 +1,19 @@
+# Bug 38: Invalid IRIs get stored, and `load` refuses the export
+
+**Found by** an independent tester of other stores' bug reports, and one of clients (a model).
+
+**Symptom.** `IRI("_:b1")` and `SERVICE` stored IRIs without a scheme. RDF 1.2 terms from a `SERVICE` gave 500, also with `SILENT`.
+
+**Cause.** Neither the result of Jena's `IRI` nor the terms of a response were checked. SPARQL also accepted a space or bracket in an IRI as
+a `\U` escape.
+
+**Fix.** `IRI` checks its result, `LoadableTerms` checks the terms of a `SERVICE`, and both SPARQL parsers refuse those escapes. For terms
+that are already stored, the export and the change feed write a valid replacement. Not covered: an update can store a literal that is larger
+than the term limit of loads.
+
+**Cost.** The export scans each IRI once more. It does not reproduce an invalid term exactly; a backup does.
+
+**Test.** `ExportRoundTripTest` is a seeded property test of eleven write routes; those of `IRI` and `SERVICE` failed without the fix. So
+did `RemoteAccessTest.serviceFailsForATermThatALoadRefuses` and `ResultWritersTest.exportRepairsTermsThatALoadRefuses`.
+
+**Scenario.** `reports-export-not-loadable`, `clients-service-unchecked-terms` failed on 0.2.0. They pass, with their controls.
