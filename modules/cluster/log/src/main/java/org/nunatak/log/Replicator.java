@@ -25,6 +25,10 @@ final class Replicator {
   private long firstValidEpoch;
 
   private long incarnation;
+
+  /** The incarnation whose status request last discarded the progress. */
+  private long requestingIncarnation;
+
   private long nextPosition;
   private long receivedPosition;
   private long syncedPosition;
@@ -140,14 +144,16 @@ final class Replicator {
 
   void handleRejection(Message.Rejection rejection) {
     if (rejection.epoch() == epoch) {
-      resendTicks = Timing.RESEND_TICKS;
+      // The resend interval stays, because a shorter one could outdate the next rejection.
       rewindTo(Math.max(receivedPosition + 1, rejection.nextPosition()));
     }
   }
 
   /** Discards what the follower has acknowledged, unless {@code newIncarnation} acknowledged it. */
   void handleIncarnation(long newIncarnation) {
-    if (incarnation != newIncarnation) {
+    // Requests repeat, and a new epoch for each would outdate every answer on a slow link.
+    if (newIncarnation != (incarnation == 0 ? requestingIncarnation : incarnation)) {
+      requestingIncarnation = newIncarnation;
       forgetProgress();
     }
   }
