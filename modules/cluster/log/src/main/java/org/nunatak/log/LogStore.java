@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 
 /**
  * A member's entries and durable state. Changes are visible at once and become durable in order.
@@ -19,6 +21,7 @@ final class LogStore {
 
   private final EventLoop loop;
   private final Executor ioExecutor;
+  private final Consumer<Throwable> haltHandler;
   private final LogOptions options;
   private final LogFiles files;
   private final LogWriter writer;
@@ -47,6 +50,7 @@ final class LogStore {
     this.loop = loop;
     this.options = options;
     ioExecutor = environment.getIoExecutor();
+    haltHandler = environment::halt;
     files = new LogFiles(directory, environment.getBackgroundExecutor(), options);
     try {
       state = recoverFiles(files, outline, initialVoters);
@@ -250,9 +254,20 @@ final class LogStore {
     if (entries != null) {
       return entries;
     }
-    // From the cache's first position on, the disk may still hold superseded entries.
-    return files.readEntries(
-        position, Math.min(lastPosition, cache.getFirstPosition() - 1), byteLimit);
+    try {
+      // From the cache's first position on, the disk may still hold superseded entries.
+      return files.readEntries(
+          position, Math.min(lastPosition, cache.getFirstPosition() - 1), byteLimit);
+    } catch (CorruptDataException failure) {
+      if (outline.getVoters().getPeers().size() == 1) {
+        // The only copy would not open again, so the node keeps serving what it can.
+        throw failure;
+      }
+      // The other voters take over, and the next start replaces the log.
+      haltHandler.accept(failure);
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE, "this voter's log is damaged: " + failure.getMessage());
+    }
   }
 
   void close() {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 
 /** A voter whose files are damaged, missing or replaced never helps to lose a committed entry. */
@@ -210,6 +212,22 @@ final class VoterFilesTest {
     lagging.start(false);
 
     cluster.commitEntries(1, List.of(victim, lagging));
+  }
+
+  @Test
+  void haltsWhenItReadsADamagedEntry() {
+    cluster.commitEntries(1, cluster.nodes);
+    int offset = disk.findLastUsedOffset(SEGMENT);
+    cluster.commitEntries(100, cluster.nodes);
+    List<Throwable> haltCauses = new ArrayList<>();
+    victim.machine.setHaltHandler(haltCauses::add);
+
+    disk.corruptByte(SEGMENT, offset);
+
+    assertThatThrownBy(() -> victim.log.read(1, Integer.MAX_VALUE))
+        .isInstanceOfSatisfying(
+            StoreException.class, failure -> assertThat(failure.isTransient()).isTrue());
+    assertThat(haltCauses).singleElement().isInstanceOf(CorruptDataException.class);
   }
 
   /** Commits entries that only the leader and the victim hold, and kills the victim. */
