@@ -241,7 +241,9 @@ final class MembershipClient {
     // The files of an earlier identity are kept until its replicas have all been replaced.
     boolean deletesOldStores =
         !areOldStoresDeleted
-            && state.getNodes().stream().noneMatch(node -> node.state() == NodeInfo.State.LOST);
+            && state.getNodes().stream().noneMatch(node -> node.state() == NodeInfo.State.LOST)
+            && joinRequest.directoryNodeIds().stream()
+                .noneMatch(id -> id != self.getNodeId() && state.findNode(id) != null);
     boolean writesMarker = state.getReplicationFactor() == 1 && !isMarkedUnreplicated;
     if (!isChanged && !deletesOldStores && !writesMarker) {
       return CompletableFuture.completedFuture(null);
@@ -251,21 +253,25 @@ final class MembershipClient {
     isMarkedUnreplicated |= writesMarker;
     Disk disk = environment.getDisk();
     return CompletableFuture.runAsync(
-        () -> {
-          if (writesMarker) {
-            UnreplicatedMarker.writeMarker(disk);
-          }
-          if (isChanged) {
-            updated.write(disk);
-            recordPeers(updated.knownPeers());
-          }
-          for (String name : NodeIdentity.listStoreDirectories(disk)) {
-            if (deletesOldStores && !name.equals(updated.getStoreDirectoryName())) {
-              disk.delete(name);
-            }
-          }
-        },
-        environment.getIoExecutor());
+            () -> {
+              if (writesMarker) {
+                UnreplicatedMarker.writeMarker(disk);
+              }
+              if (isChanged) {
+                updated.write(disk);
+                recordPeers(updated.knownPeers());
+              }
+              for (String name : NodeIdentity.listStoreDirectories(disk)) {
+                if (deletesOldStores && !name.equals(updated.getStoreDirectoryName())) {
+                  disk.delete(name);
+                }
+              }
+            },
+            environment.getIoExecutor())
+        .exceptionally(failure -> {
+          environment.halt(failure);
+          return null;
+        });
   }
 
   /** Another node has admitted these peers, so this one can only refuse its next start. */

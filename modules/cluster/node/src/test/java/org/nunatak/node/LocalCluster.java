@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterSettings;
@@ -31,6 +32,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final ClusterSettings settings;
   private final List<Peer> addresses = new ArrayList<>();
+  private final CompletableFuture<Throwable> haltFuture = new CompletableFuture<>();
   private final Map<Integer, Member> membersByIndex = new TreeMap<>();
 
   private LocalCluster(Path directory, ClusterSettings settings) {
@@ -68,7 +70,11 @@ public final class LocalCluster implements AutoCloseable {
     }
     SystemEnvironment environment =
         new SystemEnvironment(
-            new FileDisk(directory.resolve("node-" + index)), _ -> transport.close());
+            new FileDisk(directory.resolve("node-" + index)),
+            cause -> {
+              haltFuture.complete(cause);
+              transport.close();
+            });
     NodeSettings nodeSettings =
         new NodeSettings(
             HOST,
@@ -99,6 +105,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public Node getNode(int index) {
     return requireNonNull(membersByIndex.get(index), "the node is not running").node();
+  }
+
+  /** Completes with the cause of the first halt of a node. */
+  public CompletableFuture<Throwable> getHaltFuture() {
+    return haltFuture;
   }
 
   public Gateway getGateway(int index) {

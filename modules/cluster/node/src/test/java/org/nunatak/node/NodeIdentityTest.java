@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,5 +42,23 @@ class NodeIdentityTest {
 
     assertThatThrownBy(() -> RELEASED_FORMAT.readFile(disk, "identity"))
         .isInstanceOf(UnsupportedFormatException.class);
+  }
+
+  @Test
+  void aNodeThatCannotUpdateItsIdentityHalts() {
+    LocalCluster.start(directory, 1).close();
+    try (LocalCluster cluster = LocalCluster.start(directory, 1)) {
+      // No file can be renamed over a directory.
+      Disk disk = new FileDisk(directory.resolve("node-0"));
+      disk.delete("identity");
+      disk.openDirectory("identity");
+
+      cluster.startNode(1);
+
+      assertThat(cluster.getHaltFuture())
+          .succeedsWithin(Duration.ofMinutes(1))
+          .asString()
+          .contains("identity");
+    }
   }
 }

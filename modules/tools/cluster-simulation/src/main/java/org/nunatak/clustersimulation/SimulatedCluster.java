@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
@@ -41,6 +43,7 @@ final class SimulatedCluster {
   private long termCacheBytes = TERM_MEMORY_BYTES;
   private boolean isReshaping;
   private boolean isOneMachine = true;
+  private int absentSeedCount;
   private int seedCount = SEED_NODE_COUNT;
 
   SimulatedCluster(Scenario scenario, Simulation simulation, Recorder recorder) {
@@ -76,6 +79,11 @@ final class SimulatedCluster {
   /** Sets the length of the join list of nodes that start from now on. */
   void setSeedCount(int count) {
     seedCount = count;
+  }
+
+  /** Puts addresses without a machine first in the join list of nodes that start from now on. */
+  void setAbsentSeedCount(int count) {
+    absentSeedCount = count;
   }
 
   /** Sets whether the nodes take their peers for processes on their own machine. */
@@ -193,8 +201,11 @@ final class SimulatedCluster {
   private NodeSettings createSettings(Member member) {
     SimulatedNode machine = member.getMachine();
     List<Peer> seeds =
-        listSeedMembers().stream()
-            .map(seed -> seed.getMachine().createPeer(Peer.ANY_NODE))
+        Stream.concat(
+                IntStream.range(0, absentSeedCount)
+                    .mapToObj(
+                        index -> new Peer(Peer.ANY_NODE, "absent" + index, machine.getPort())),
+                listSeedMembers().stream().map(seed -> seed.getMachine().createPeer(Peer.ANY_NODE)))
             .toList();
     return new NodeSettings(
         machine.getHost(),

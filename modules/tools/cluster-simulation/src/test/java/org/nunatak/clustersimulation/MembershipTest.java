@@ -92,6 +92,16 @@ final class MembershipTest {
     assertThat(founder.getSession()).isNull();
   }
 
+  @Test
+  void aNodeJoinsThroughTheEndOfALongJoinList() {
+    startCluster(3);
+    cluster.setAbsentSeedCount(40);
+
+    cluster.addMember();
+
+    assertThat(recovery.awaitSettled().nodes()).hasSize(4);
+  }
+
   /** The voters change just after the emptied node has begun to copy the log. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
