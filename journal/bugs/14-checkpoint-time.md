@@ -7,12 +7,12 @@
 **Cause.** Checkpoints have times too, and the search ended at the first record of any kind with a later time.
 
 **Fix.** Only a commit or a publication ends the search. The result stands if some retained record before it has a time up to the requested one;
-otherwise a released commit may be later, and the answer is 410. The opposite error existed by the code: a checkpoint under a clock that was
-behind vouched for released commits with later times. A checkpoint now gets at least the time of the last commit that its leader knows. After a
-restart with no commit in the retained log, the leader knows none.
+otherwise a released commit may be later, and the answer is 410. A second tester showed the opposite error: a checkpoint under a clock that was
+behind vouched for released commits with later times. A checkpoint now gets at least the time of the last commit before it. After a
+restart with no commit in the retained log, the first retained checkpoint stands for that commit (`TimeIndexTest`). If its time was ahead, earlier times get 410 until the next commit.
 
 **Test.** `CommitHistoryTest` expected the snapshot before the first later *record*, which is the bug. It now expects the first later commit, and
 has further leaders that write only a checkpoint. It failed without the fix. A first version made every handover a double one, and with one seed
 all commits then had the same leader; single and double handovers now alternate.
 
-**Scenario.** `power-checkpoint-time` failed on 0.2.0. It passes, with its control.
+**Scenario.** `power-checkpoint-time` failed on 0.2.0. It passes, with its control, as does the second tester's `tester-core-time-before-history`.

@@ -42,6 +42,8 @@ public final class TimeIndex {
     block.minimumEpochMillis = Math.min(block.minimumEpochMillis, epochMillis);
     if (isCommit(attributed)) {
       block.maximumCommitEpochMillis = Math.max(block.maximumCommitEpochMillis, epochMillis);
+    }
+    if (isCommit(attributed) || lastCommitEpochMillis == Long.MIN_VALUE) {
       lastCommitEpochMillis = epochMillis;
     }
   }
@@ -51,7 +53,10 @@ public final class TimeIndex {
     return !(attributed.record() instanceof LogRecord.Checkpoint);
   }
 
-  /** Returns the time of the last commit or publication, or {@link Long#MIN_VALUE}. */
+  /**
+   * Returns the time of the last commit or publication. If the log had released it before this node
+   * started, returns that of the first checkpoint, which is no earlier.
+   */
   public long getLastCommitEpochMillis() {
     return lastCommitEpochMillis;
   }
