@@ -168,7 +168,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             OutboundConnection.NO_CALL_ID,
             dispatcher.createHeader(peer, method),
             payload);
-    if (method.trafficClass() != TrafficClass.CONTROL || !returnPaths.trySend(frame)) {
+    if (method.trafficClass() != TrafficClass.CONTROL || !returnPaths.trySend(peer, frame)) {
       getConnection(peer, method).sendRequest(frame);
     }
   }
@@ -189,7 +189,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return current;
     }
     OutboundConnection created =
-        new OutboundConnection(dispatcher, pendingCalls, queueBudget, method.trafficClass());
+        new OutboundConnection(
+            dispatcher,
+            pendingCalls,
+            queueBudget,
+            method.trafficClass(),
+            isOpen -> returnPaths.recordOwnConnection(peer, isOpen));
     OutboundConnection selected =
         connections.merge(
             route,

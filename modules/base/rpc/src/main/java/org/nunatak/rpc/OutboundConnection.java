@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that this node opened. It queues requests until it is established. */
@@ -34,6 +35,7 @@ final class OutboundConnection extends Connection {
   private final Dispatcher dispatcher;
   private final PendingCalls pendingCalls;
   private final boolean combinesCalls;
+  private final Consumer<Boolean> stateListener;
   private volatile @Nullable RequestWindow window;
   private int responseCount;
   private volatile boolean isAwaitingAnswer;
@@ -42,15 +44,20 @@ final class OutboundConnection extends Connection {
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
 
+  /**
+   * {@code stateListener} receives true when the connection is established, and false when it ends.
+   */
   OutboundConnection(
       Dispatcher dispatcher,
       PendingCalls pendingCalls,
       QueueBudget budget,
-      TrafficClass trafficClass) {
+      TrafficClass trafficClass,
+      Consumer<Boolean> stateListener) {
     super(
         budget,
         frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
     this.dispatcher = dispatcher;
+    this.stateListener = stateListener;
     this.pendingCalls = pendingCalls;
     combinesCalls = trafficClass == TrafficClass.INTERACTIVE;
   }
@@ -82,6 +89,7 @@ final class OutboundConnection extends Connection {
 
   @Override
   void handleClose(String reason) {
+    stateListener.accept(false);
     failureReason = reason;
     closeTimeNanos = System.nanoTime();
     super.handleClose(reason);
@@ -91,6 +99,7 @@ final class OutboundConnection extends Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     super.channelActive(context);
+    stateListener.accept(true);
     if (combinesCalls) {
       window =
           new RequestWindow(

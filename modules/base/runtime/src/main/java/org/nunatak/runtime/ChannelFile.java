@@ -26,8 +26,10 @@ final class ChannelFile implements DiskFile {
 
   private final Path path;
   private final AsynchronousFileChannel channel;
+  private final SyncMonitor syncMonitor;
 
-  ChannelFile(Path path, Set<StandardOpenOption> options) {
+  ChannelFile(Path path, Set<StandardOpenOption> options, SyncMonitor syncMonitor) {
+    this.syncMonitor = syncMonitor;
     this.path = path;
     channel =
         IoOperation.run(() ->
@@ -66,6 +68,10 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void sync() {
+    syncMonitor.runSync(this::forceContents);
+  }
+
+  private void forceContents() {
     try {
       channel.force(false);
     } catch (IOException failure) {

@@ -58,4 +58,9 @@ public interface Disk {
   void syncDirectory();
 
   long getUsableBytes();
+
+  /** Returns whether an fsync in this directory tree has stalled; see {@link SyncMonitor}. */
+  default boolean isStalled() {
+    return false;
+  }
 }

@@ -23,6 +23,11 @@ public interface Environment {
   /** Returns the data directory of this node. */
   Disk getDisk();
 
+  /** Returns whether an fsync does not return, in which case the node counts as failed. */
+  default boolean isDiskStalled() {
+    return getDisk().isStalled();
+  }
+
   /** Returns a thread-safe source of randomness. */
   RandomGenerator getRandom();
 

@@ -25,26 +25,32 @@ public final class FileDisk implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   private final Path directory;
+  private final SyncMonitor syncMonitor;
 
   /**
    * Opens {@code directory}, creating it and its parents if they are absent, and makes its name
    * durable.
    */
   public FileDisk(Path directory) {
+    this(directory, new SyncMonitor(System::nanoTime));
+  }
+
+  private FileDisk(Path directory, SyncMonitor syncMonitor) {
+    this.syncMonitor = syncMonitor;
     this.directory = directory.toAbsolutePath();
     Path parent = this.directory.getParent();
     if (parent == null) {
       return;
     }
     if (!Files.isDirectory(this.directory)) {
-      FileDisk parentDisk = new FileDisk(parent);
+      FileDisk parentDisk = new FileDisk(parent, syncMonitor);
       IoOperation.run(() -> Files.createDirectories(this.directory));
       parentDisk.syncDirectory();
       return;
     }
     // Whoever created the directory may not have synced its parent.
     try {
-      ChannelFile.syncDirectory(parent);
+      syncMonitor.runSync(() -> ChannelFile.syncDirectory(parent));
     } catch (UncheckedIOException failure) {
       // The parent of a mount point may be unreadable or on a file system without fsync.
       LOGGER.warn(
@@ -54,19 +60,20 @@ public final class FileDisk implements Disk {
 
   @Override
   public FileDisk openDirectory(String name) {
-    return new FileDisk(resolveName(name));
+    return new FileDisk(resolveName(name), syncMonitor);
   }
 
   @Override
   public DiskFile openFile(String name) {
     return new ChannelFile(
         resolveName(name),
-        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+        syncMonitor);
   }
 
   @Override
   public DiskFile openFileForReading(String name) {
-    return new ChannelFile(resolveName(name), Set.of(StandardOpenOption.READ));
+    return new ChannelFile(resolveName(name), Set.of(StandardOpenOption.READ), syncMonitor);
   }
 
   @Override
@@ -140,7 +147,12 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncDirectory() {
-    ChannelFile.syncDirectory(directory);
+    syncMonitor.runSync(() -> ChannelFile.syncDirectory(directory));
+  }
+
+  @Override
+  public boolean isStalled() {
+    return syncMonitor.isStalled();
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.SyncMonitor;
 
 /** One run of a node's program. Its pending tasks vanish when it stops. */
 final class SimulatedProcess implements Environment {
@@ -21,6 +22,7 @@ final class SimulatedProcess implements Environment {
   private final Simulation simulation;
   private final SimulatedNode node;
   private final SplittableRandom random;
+  private final SyncMonitor syncMonitor;
   private final OverloadController overloadController;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetNanos;
@@ -30,6 +32,7 @@ final class SimulatedProcess implements Environment {
   SimulatedProcess(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
     this.node = node;
+    syncMonitor = new SyncMonitor(simulation::getNanoTime);
     random = new SplittableRandom(simulation.getRandom().nextLong());
     // As with System.nanoTime, the origin is arbitrary and differs between processes.
     clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
@@ -43,7 +46,20 @@ final class SimulatedProcess implements Environment {
 
   @Override
   public Executor createSyncExecutor(String name) {
-    return new SimulatedEventLoop(node::getIoLatency);
+    Executor loop = new SimulatedEventLoop(node::getIoLatency);
+    // A simulated fsync takes its time before it runs.
+    return task -> {
+      long syncNumber = syncMonitor.beginSync();
+      loop.execute(() -> {
+        syncMonitor.endSync(syncNumber);
+        task.run();
+      });
+    };
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return syncMonitor.isStalled();
   }
 
   @Override

@@ -23,12 +23,6 @@ public final class Balancer implements Placement {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
   private static final long IDLE_ROUND_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /**
-   * How long balancing waits after a node joins or returns, so that nodes added together form
-   * groups.
-   */
-  private static final long MEMBERSHIP_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
-
   /** A node that stores nothing is removed after this many repair delays of silence. */
   private static final int REMOVAL_DELAY_FACTOR = 5;
 
@@ -37,12 +31,13 @@ public final class Balancer implements Placement {
   private final InitialLayout initialLayout = new InitialLayout();
 
   private final AnnouncedLoads loads = new AnnouncedLoads();
+  private final MembershipDelay membership;
   private ClusterState lastState = ClusterState.EMPTY;
   private long lastRoundNanos;
-  private long lastMembershipChangeNanos;
 
   public Balancer(ClusterSettings settings) {
     this.settings = settings;
+    membership = new MembershipDelay(settings.repairDelay());
   }
 
   @Override
@@ -62,9 +57,8 @@ public final class Balancer implements Placement {
             settings,
             estimator.updateEstimates(observation),
             loads.getSortedSamples());
-    if (plan.hasUnreachableNode() || state.getNodes().size() > lastState.getNodes().size()) {
-      lastMembershipChangeNanos = nowNanos;
-    }
+    membership.addObservation(
+        nowNanos, plan.hasUnreachableNode(), state.getNodes().size() > lastState.getNodes().size());
     lastState = state;
     lastRoundNanos = nowNanos;
 
@@ -111,8 +105,7 @@ public final class Balancer implements Placement {
     if (mayMoveVoters && initialLayout.planLayout(plan)) {
       return;
     }
-    boolean isMembershipSteady =
-        plan.nowNanos - lastMembershipChangeNanos >= MEMBERSHIP_DELAY_NANOS;
+    boolean isMembershipSteady = membership.isSteady();
     if (mayMoveVoters && isMembershipSteady && plan.groups != null && hasEstimates(plan)) {
       plan.groups.planRegrouping(plan);
     }

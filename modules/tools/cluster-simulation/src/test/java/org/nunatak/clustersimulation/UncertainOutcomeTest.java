@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
@@ -29,26 +30,29 @@ final class UncertainOutcomeTest {
   @Test
   void aRefusalAfterARepeatedLookupLeavesTheFirstAttemptUnknown() {
     startCluster(ClusterSettings.DEFAULTS.logByteLimit());
-    AtomicInteger attemptCount = new AtomicInteger();
-    client
-        .getTransport()
-        .setSubmissionDelay(() ->
-            switch (attemptCount.incrementAndGet()) {
-              case 1 -> new CompletableFuture<>();
-              // A new leader asks for another lookup of the new term.
-              case 2 -> CompletableFuture.completedFuture(null);
-              default ->
-                  CompletableFuture.failedFuture(
-                      new StoreException(StoreException.Code.UNAVAILABLE, "refused"));
-            });
+    AtomicBoolean isLookupRepeated = new AtomicBoolean();
+    settled
+        .context()
+        .cluster()
+        .addSubmissionListener((_, _, response) ->
+            isLookupRepeated.compareAndSet(false, response instanceof Submission.LookupRequired));
+    client.getTransport().setSubmissionDelay(CompletableFuture::new);
     CompletableFuture<Long> commit =
         client.call(
             "commit", gateway -> gateway.commit(createTransaction(), Duration.ofMinutes(1)));
     simulation.runFor(Duration.ofSeconds(1));
+    // The new leader asks for another lookup of the new term, after which it refuses the commit.
+    client
+        .getTransport()
+        .setSubmissionDelay(() ->
+            isLookupRepeated.get()
+                ? CompletableFuture.failedFuture(
+                    new StoreException(StoreException.Code.UNAVAILABLE, "refused"))
+                : CompletableFuture.completedFuture(null));
     leader.getNode().prepareShutdown();
 
     assertThat(awaitResult(commit)).isEqualTo(StoreException.Code.TIMEOUT);
-    assertThat(attemptCount).hasValueGreaterThan(2);
+    assertThat(isLookupRepeated).isTrue();
   }
 
   @Test

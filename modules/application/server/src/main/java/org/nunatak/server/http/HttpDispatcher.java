@@ -295,7 +295,7 @@ public final class HttpDispatcher {
       request.connection().close();
       return DISCONNECTED_STATUS;
     }
-    HttpException error = toHttpException(failure);
+    HttpException error = toHttpException(failure, exchange);
     if (error.getStatus() == 500) {
       LOGGER.error("{} {} failed", route.method(), route.path(), failure);
     }
@@ -309,7 +309,7 @@ public final class HttpDispatcher {
     return error.getStatus();
   }
 
-  private static HttpException toHttpException(Throwable failure) {
+  private static HttpException toHttpException(Throwable failure, HttpExchange exchange) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof HttpException httpException) {
       return httpException;
@@ -319,7 +319,7 @@ public final class HttpDispatcher {
         switch (storeException.getCode()) {
           case INVALID_INPUT -> 400;
           case CONFLICT -> 409;
-          case SNAPSHOT_COLLECTED -> 410;
+          case SNAPSHOT_COLLECTED -> exchange.isWithinOwnSnapshotLifetime() ? 503 : 410;
           case LIMIT_EXCEEDED -> 413;
           case KEY_REUSED -> 422;
           case UNAVAILABLE, WRONG_NODE -> 503;

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.SnapshotService;
@@ -65,6 +67,7 @@ public final class HttpExchange {
   private @Nullable Continuation continuation;
   private String operation = "other";
   private String description = "";
+  private volatile Duration ownSnapshotLifetime = Duration.ZERO;
   private Cancellable keyWatch = () -> {};
   private long snapshotTicket = SnapshotService.NO_TICKET;
 
@@ -385,6 +388,16 @@ public final class HttpExchange {
 
   ResponseBody getResponseBody() {
     return responseBody;
+  }
+
+  /** Records that the node chooses the snapshot of this request, and should keep it that long. */
+  public void setOwnSnapshotLifetime(Duration lifetime) {
+    ownSnapshotLifetime = lifetime;
+  }
+
+  /** Returns whether only a pause or a partition of this node can have cost it its snapshot. */
+  boolean isWithinOwnSnapshotLifetime() {
+    return getElapsedNanos() < TimeUnit.NANOSECONDS.convert(ownSnapshotLifetime);
   }
 
   /** Sets what {@link #releaseResources} cancels, before the handler starts. */

@@ -102,7 +102,8 @@ public record GraphStoreRoutes(
               List.of(),
               List.of(),
               /* isUnionTheDefault= */ false,
-              baseIri));
+              baseIri,
+              settings.maximumQueryAge));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.server.protocol;
 
+import java.time.Duration;
 import java.util.List;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpException;
@@ -20,7 +21,8 @@ final class ProtocolOptions {
       List<String> defaultGraphs,
       List<String> namedGraphs,
       boolean isUnionTheDefault,
-      String baseIri) {
+      String baseIri,
+      Duration maximumQueryAge) {
     Parameters parameters = exchange.getParameters();
     boolean hasDataset = !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();
     boolean unionGraph =
@@ -30,6 +32,9 @@ final class ProtocolOptions {
     if (unionGraph && hasDataset) {
       throw new HttpException(
           400, "union-graph=true cannot be combined with parameters that name graphs");
+    }
+    if (parameters.get("snapshot") == null) {
+      exchange.setOwnSnapshotLifetime(maximumQueryAge);
     }
     return new RequestOptions(
         deadline,

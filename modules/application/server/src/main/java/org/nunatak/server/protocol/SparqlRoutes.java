@@ -225,7 +225,8 @@ public record SparqlRoutes(
         readGraphIris(exchange, defaultGraphParameter),
         readGraphIris(exchange, namedGraphParameter),
         settings.unionGraph,
-        ProtocolOptions.BASE_IRI);
+        ProtocolOptions.BASE_IRI,
+        settings.maximumQueryAge);
   }
 
   private static List<String> readGraphIris(HttpExchange exchange, String parameterName) {

@@ -99,6 +99,18 @@ class HttpDispatcherTest {
         .isEqualTo(expectedStatus == 503);
   }
 
+  @ParameterizedTest
+  @CsvSource({"PT1H,503", "PT0S,410"})
+  void asksForARetryIfTheSnapshotThatTheNodeChoseIsCollectedEarly(
+      Duration lifetime, int expectedStatus) throws Exception {
+    addHandler(exchange -> {
+      exchange.setOwnSnapshotLifetime(lifetime);
+      throw new StoreException(StoreException.Code.SNAPSHOT_COLLECTED, "reason");
+    });
+
+    assertThat(client.sendRequest("GET", "/test").statusCode()).isEqualTo(expectedStatus);
+  }
+
   @Test
   void abortsAResponseThatFailsAfterItsFirstByte() {
     addHandler(exchange -> {

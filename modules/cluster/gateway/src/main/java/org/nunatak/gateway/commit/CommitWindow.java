@@ -35,6 +35,7 @@ final class CommitWindow {
   static final class Permit {
     final CompletableFuture<Void> grant = new CompletableFuture<>();
     private long deadlineNanos;
+    private long grantNanos;
   }
 
   private final LongSupplier clock;
@@ -71,12 +72,18 @@ final class CommitWindow {
     grantPermits();
   }
 
-  /** Applies the timeouts. Must be called periodically. */
-  void expirePermits() {
+  /**
+   * Applies the timeouts. Must be called periodically.
+   *
+   * @param isRangeUnavailable whether slow commits may be waiting for a range, and not for the
+   *     leader
+   */
+  void expirePermits(boolean isRangeUnavailable) {
+    Duration permitTimeout = isRangeUnavailable ? TARGET_DELAY : PERMIT_TIMEOUT;
     List<Permit> refused;
     synchronized (this) {
       long nowNanos = clock.getAsLong();
-      grantedPermits.removeIf(permit -> nowNanos - permit.deadlineNanos >= 0);
+      grantedPermits.removeIf(permit -> nowNanos - permit.grantNanos >= permitTimeout.toNanos());
       refused =
           waitingPermits.stream().filter(permit -> nowNanos - permit.deadlineNanos >= 0).toList();
       refused.forEach(waitingPermits::remove);
@@ -109,7 +116,7 @@ final class CommitWindow {
       return null;
     }
     Permit permit = waitingPermits.removeFirst();
-    permit.deadlineNanos = nowNanos + PERMIT_TIMEOUT.toNanos();
+    permit.grantNanos = nowNanos;
     grantedPermits.add(permit);
     return permit;
   }

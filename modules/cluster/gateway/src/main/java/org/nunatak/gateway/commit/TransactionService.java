@@ -16,7 +16,9 @@ import org.nunatak.gateway.dictionary.TermEncoder;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.RequestBinding;
@@ -80,7 +82,15 @@ public final class TransactionService {
 
   private void expirePermits() {
     context.loop().schedule(CommitWindow.TARGET_DELAY, this::expirePermits);
-    window.expirePermits();
+    window.expirePermits(isRangeUnavailable());
+  }
+
+  private boolean isRangeUnavailable() {
+    ClusterState state = context.getState();
+    LeaderTracker tracker = context.leaderTracker();
+    return state.getNodes().stream().anyMatch(node -> tracker.isSuspected(node.getNodeId()))
+        && state.getRangeMap().getRanges().stream()
+            .anyMatch(range -> !range.hasMajority(nodeId -> !tracker.isSuspected(nodeId)));
   }
 
   private CompletableFuture<Long> startCommit(

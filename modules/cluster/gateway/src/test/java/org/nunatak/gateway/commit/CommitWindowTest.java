@@ -31,6 +31,17 @@ class CommitWindowTest {
   }
 
   @Test
+  void commitsLeaveTheWindowAtOnceWhileARangeIsUnavailable() {
+    List<CommitWindow.Permit> permits = requestPermits(100);
+
+    advanceClock(CommitWindow.TARGET_DELAY);
+    assertThat(countGrants(permits)).isEqualTo(BASE_PERMIT_COUNT);
+
+    window.expirePermits(true);
+    assertThat(countGrants(permits)).isEqualTo(2 * BASE_PERMIT_COUNT);
+  }
+
+  @Test
   void blockedCommitsLeaveTheWindow() {
     List<CommitWindow.Permit> permits = requestPermits(100);
 
@@ -59,7 +70,7 @@ class CommitWindowTest {
 
   private void advanceClock(Duration duration) {
     nowNanos += duration.toNanos();
-    window.expirePermits();
+    window.expirePermits(false);
   }
 
   private static long countGrants(List<CommitWindow.Permit> permits) {

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.admission;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
@@ -29,8 +30,8 @@ public final class WriteAdmission {
   private static final Duration PAUSE_LIMIT = Duration.ofSeconds(10);
   private static final int GRAPHS_PER_RECORD = 1 << 16;
 
-  /** Holds back the commits that would invalidate a large update again. */
-  private record Pause(ChangeScope scope, CompletableFuture<Void> end) {}
+  /** Holds back the commits and loads that would invalidate a large update again. */
+  private record Pause(ChangeScope scope, long startNanos, CompletableFuture<Void> end) {}
 
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
@@ -130,13 +131,9 @@ public final class WriteAdmission {
                       null)));
     }
     guard.checkWritable(record);
-    if (record instanceof LogRecord.Commit commit) {
-      for (Pause pause : pausesById.values()) {
-        if (pause.scope().containsAny(commit.adds())
-            || pause.scope().containsAny(commit.retractions())) {
-          return pause.end().thenCompose(_ -> submit(submission));
-        }
-      }
+    Pause pause = findBlockingPause(record);
+    if (pause != null) {
+      return pause.end().thenCompose(_ -> submit(submission));
     }
     if (!isValidated(submission)) {
       if (submission.condition() instanceof Submission.Fence fence) {
@@ -251,12 +248,36 @@ public final class WriteAdmission {
     };
   }
 
+  /** A load may change any statement. It waits only for pauses that are older than its own. */
+  private @Nullable Pause findBlockingPause(LogRecord.Outcome record) {
+    for (Map.Entry<TransactionId, Pause> entry : pausesById.entrySet()) {
+      Pause pause = entry.getValue();
+      if (record instanceof LogRecord.Publish publish) {
+        boolean isOwnOrClosed =
+            entry.getKey().equals(record.id()) || !context.getState().isLoadOpen(publish.loadId());
+        return isOwnOrClosed ? null : pause;
+      }
+      if (record instanceof LogRecord.Commit commit
+          && (pause.scope().containsAny(commit.adds())
+              || pause.scope().containsAny(commit.retractions()))) {
+        return pause;
+      }
+    }
+    return null;
+  }
+
   private void startPause(TransactionId id, Submission.Fence fence) {
     Pause previous = pausesById.get(id);
+    long nowNanos = context.loop().getNanoTime();
     Pause pause =
-        new Pause(fence.scope(), previous == null ? new CompletableFuture<>() : previous.end());
+        previous == null
+            ? new Pause(fence.scope(), nowNanos, new CompletableFuture<>())
+            : new Pause(fence.scope(), previous.startNanos(), previous.end());
     pausesById.put(id, pause);
-    Duration duration = Duration.ofMillis(Math.min(fence.pauseMillis(), PAUSE_LIMIT.toMillis()));
+    Duration duration =
+        Comparators.min(
+            Duration.ofMillis(fence.pauseMillis()),
+            PAUSE_LIMIT.minusNanos(nowNanos - pause.startNanos()));
     context.loop().schedule(duration, () -> endPause(id, pause));
   }
 

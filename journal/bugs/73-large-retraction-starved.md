@@ -1,0 +1,20 @@
+# Bug 73: a large `DROP` never committed beside uploads to other graphs
+
+Found by an independent tester of the core (a model).
+
+## Cause
+
+The leader does not know which statements a load changes, so each publication invalidates every validation in progress. The pause that protects a repeated validation held back only small commits.
+
+## Fix
+
+A pause also holds back the publication of other loads. A load waits only for pauses that are older than its own, so two large retractions cannot wait for each other.
+A renewed pause now ends 10 s after its first start; a lead had noted that renewals could hold a commit for longer.
+
+Sending the graphs and predicates of each load's adds to the leader would spare unrelated loads the wait. It hashes every loaded statement and changes the loaders' protocol, which this case did not justify.
+
+Cost: a load or an update of more than 50,000 statements can wait up to 10 s for each large retraction that is being validated.
+
+## Tests
+
+`LargeRetractionTest`. Scenario `core-large-retraction-starved`.

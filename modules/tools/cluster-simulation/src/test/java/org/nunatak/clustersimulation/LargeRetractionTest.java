@@ -1,0 +1,65 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.simulatedruntime.Simulation;
+
+final class LargeRetractionTest {
+  private final SettledCluster settled =
+      SettledCluster.startCluster(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS));
+  private final RunContext context = settled.context();
+  private final Simulation simulation = context.simulation();
+  private final Writers writers = settled.workload().getWriters();
+  private final Loaders loaders = new Loaders(context, writers);
+  private final Session client = context.cluster().listSessions().getFirst();
+
+  @Test
+  void commitsWhileOtherLoadsArePublishedFasterThanItValidates() {
+    List<Supplier<CompletableFuture<Void>>> publications = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      publications.add(stageLoad(createChange()));
+    }
+    long base = simulation.await(writers.runPlainTransaction(client));
+    Supplier<CompletableFuture<Void>> retraction =
+        stageLoad(
+            new Change(
+                base, List.of(createChange().getMarker()), List.of(createChange().getMarker())));
+    for (Session session : context.cluster().listSessions()) {
+      session.getTransport().setSubmissionDelay(() -> context.delay(Duration.ofMillis(300)));
+    }
+
+    List<CompletableFuture<Void>> others = new ArrayList<>();
+    CompletableFuture<Void> retracted = null;
+    for (Supplier<CompletableFuture<Void>> publication : publications) {
+      others.add(publication.get());
+      simulation.runFor(Duration.ofMillis(100));
+      if (others.size() == 5) {
+        retracted = retraction.get();
+      }
+    }
+
+    assertThat(retracted).isCompleted();
+    others.forEach(simulation::await);
+  }
+
+  private Change createChange() {
+    Change change = simulation.await(writers.createChange(client, 1, 0));
+    return new Change(0, List.of(change.getMarker()), List.of());
+  }
+
+  /** Returns what starts the publication. */
+  private Supplier<CompletableFuture<Void>> stageLoad(Change change) {
+    Loaders.Load load = simulation.await(loaders.beginLoad(client, change));
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(loaders.stageChange(client, load.loadId(), change));
+    return () -> loaders.publishLoad(load, receipts);
+  }
+}
