@@ -3,6 +3,8 @@ package org.nunatak.rpc;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.FileDescriptorBudget;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.slf4j.Logger;
@@ -42,6 +45,8 @@ final class Sockets implements AutoCloseable {
   private final ServerSocketChannel listener;
   private final InetSocketAddress address;
   private final Thread acceptor;
+  private final AcceptedSockets acceptedSockets =
+      new AcceptedSockets(FileDescriptorBudget.INTERNAL_CONNECTION_LIMIT);
 
   /** A refused peer tries again every few milliseconds, so repeated warnings are suppressed. */
   private final Cache<String, Boolean> recentWarnings =
@@ -143,9 +148,16 @@ final class Sockets implements AutoCloseable {
       try {
         SocketChannel accepted = listener.accept();
         socket = accepted;
-        setupExecutor.execute(() -> adoptSocket(accepted, connectionFactory));
+        if (acceptedSockets.tryAdd(accepted)) {
+          setupExecutor.execute(() -> adoptSocket(accepted, connectionFactory));
+        } else {
+          closeSocket(accepted);
+          logWarning(
+              "refusing connections on %s: %d are open, a quarter of the limit of open files"
+                  .formatted(address, FileDescriptorBudget.INTERNAL_CONNECTION_LIMIT));
+        }
       } catch (IOException | RejectedExecutionException failure) {
-        closeSocket(socket);
+        closeAcceptedSocket(socket);
         if (listener.isOpen()) {
           LOGGER.warn("cannot accept a connection on {}: {}", address, failure.toString());
           Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
@@ -160,17 +172,32 @@ final class Sockets implements AutoCloseable {
       TrafficClass trafficClass = Preamble.receive(socket.socket());
       Connection connection = connectionFactory.apply(trafficClass);
       DirectSocketChannel channel = createChannel(socket);
-      connection.initializeChannel(
-          channel,
-          tls == null ? null : tls.serverContext().newHandler(channel.alloc(), handshakeExecutor));
-      threads.getGroup(trafficClass).register(channel);
+      SslHandler tlsHandler =
+          tls == null ? null : tls.serverContext().newHandler(channel.alloc(), handshakeExecutor);
+      connection.initializeChannel(channel, tlsHandler);
+      channel.closeFuture().addListener(_ -> acceptedSockets.removeSocket(socket));
+      Future<?> registration = threads.getGroup(trafficClass).register(channel);
+      acceptedSockets.attachChannel(socket, channel);
+      Future<?> setup = tlsHandler == null ? registration : tlsHandler.handshakeFuture();
+      setup.addListener(_ -> {
+        if (setup.isSuccess()) {
+          acceptedSockets.markEstablished(socket);
+        }
+      });
     } catch (ProtocolException failure) {
       logWarning(
           "refusing a connection from %s: %s"
               .formatted(socket.socket().getInetAddress().getHostAddress(), failure.getMessage()));
-      closeSocket(socket);
+      closeAcceptedSocket(socket);
     } catch (IOException | RuntimeException failure) {
+      closeAcceptedSocket(socket);
+    }
+  }
+
+  private void closeAcceptedSocket(@Nullable SocketChannel socket) {
+    if (socket != null) {
       closeSocket(socket);
+      acceptedSockets.removeSocket(socket);
     }
   }
 

@@ -255,6 +255,34 @@ class NettyTransportTest {
     assertFailure(client.call(tlsPeer, ECHO, new byte[1], TIMEOUT), Code.TIMEOUT);
   }
 
+  @Test
+  void closesUnfinishedHandshakesToAdmitAPeer() throws Exception {
+    TestAuthority authority = new TestAuthority("cluster");
+    NettyTransport.Options options =
+        NettyTransport.Options.of(HOST, 0).withTls(authority.issueCertificate(authority));
+    Peer tlsPeer = new Peer(3, HOST, startTransport(3, options).getPort());
+    NettyTransport earlierPeer = startTransport(4, options);
+    earlierPeer.call(tlsPeer, ECHO, new byte[1], TIMEOUT).join();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 300; index++) {
+        sockets.add(new Socket(HOST, tlsPeer.port()));
+        Preamble.send(sockets.getLast(), TrafficClass.INTERACTIVE);
+      }
+
+      // The handshake timeout would close the connection after 10 s.
+      sockets.getFirst().setSoTimeout(3000);
+      sockets.getFirst().getInputStream().readAllBytes();
+      assertThat(earlierPeer.call(tlsPeer, ECHO, new byte[1], TIMEOUT).join()).hasSize(1);
+      assertThat(startTransport(5, options).call(tlsPeer, ECHO, new byte[1], TIMEOUT).join())
+          .hasSize(1);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
   private NettyTransport startTransport(long nodeId, NettyTransport.Options options) {
     NettyTransport transport = new NettyTransport(options);
     transports.add(transport);

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -29,14 +28,12 @@ import org.nunatak.server.http.ConnectionTimeouts.Wait;
 import org.nunatak.server.http.RequestPool.Tier;
 
 /**
- * Reserves the memory that one connection holds outside any {@link HttpExchange}, and closes the
+ * Reserves the input that one connection holds outside any {@link HttpExchange}, and closes the
  * connection when its client stalls. It runs on the connection's event loop. For a small request it
  * only counts: it reads no clock and does not touch the pool.
  */
 final class ConnectionGuard extends ChannelDuplexHandler {
   private static final String DECODER_NAME = "httpDecoder";
-  private static final int PLAIN_CONNECTION_BYTES = 6 << 10;
-  private static final int TLS_CONNECTION_BYTES = 48 << 10;
 
   /** The input that the bytes of a connection include. */
   static final int INCLUDED_INPUT_BYTES = 2 << 10;
@@ -70,7 +67,6 @@ final class ConnectionGuard extends ChannelDuplexHandler {
   private final ConnectionTimeouts timeouts;
   private final Reservation reservation;
 
-  private int connectionBytes;
   private long reservedInputBytes;
   private long unparsedBytes;
   private int lastReadBytes;
@@ -97,12 +93,11 @@ final class ConnectionGuard extends ChannelDuplexHandler {
   }
 
   /** Guards a new connection, or answers it with 503 if it does not fit. */
-  static void install(
-      Channel channel, RequestPool pool, ConnectionTimeouts timeouts, boolean hasFileDescriptors) {
-    new ConnectionGuard(channel, pool, timeouts).start(hasFileDescriptors);
+  static void install(Channel channel, RequestPool pool, ConnectionTimeouts timeouts) {
+    new ConnectionGuard(channel, pool, timeouts).start();
   }
 
-  private void start(boolean hasFileDescriptors) {
+  private void start() {
     ChannelPipeline pipeline = channel.pipeline();
     ((ByteToMessageDecoder) pipeline.get(DECODER_NAME)).setCumulator(ConnectionGuard::appendOnHeap);
     pipeline.addBefore(DECODER_NAME, null, new InputCounter());
@@ -120,10 +115,7 @@ final class ConnectionGuard extends ChannelDuplexHandler {
           isRefused = true;
           reservation.shrinkTo(0);
         });
-    connectionBytes =
-        pipeline.get(SslHandler.class) == null ? PLAIN_CONNECTION_BYTES : TLS_CONNECTION_BYTES;
-    if (!isRefused
-        && !(hasFileDescriptors && reservation.tryGrow(connectionBytes, Tier.CONNECTION))) {
+    if (!isRefused && !ConnectionAdmission.isAdmitted(channel)) {
       refuseConnection();
     }
   }
@@ -206,7 +198,7 @@ final class ConnectionGuard extends ChannelDuplexHandler {
       return;
     }
     if (neededBytes < reservedInputBytes) {
-      reservation.shrinkTo(connectionBytes + neededBytes);
+      reservation.shrinkTo(neededBytes);
     } else if (!reservation.tryGrow(neededBytes - reservedInputBytes, Tier.MEDIUM)) {
       // A body in progress, or a head that is already dispatched, is bounded by its exchange.
       if (requestCount - responseCount != 1 || unparsedBytes > lastReadBytes) {

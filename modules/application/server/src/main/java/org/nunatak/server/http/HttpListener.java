@@ -1,13 +1,11 @@
 package org.nunatak.server.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -15,14 +13,12 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.ThreadClass;
@@ -36,13 +32,6 @@ public final class HttpListener {
   private static final int HEADER_BYTES_LIMIT = 32 << 10;
   private static final int ACCEPT_BACKLOG = 4096;
 
-  /** Half of the process's file descriptors stay for the store, which halts without them. */
-  private static final long CONNECTION_COUNT_LIMIT =
-      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-          ? system.getMaxFileDescriptorCount() / 2
-          : Long.MAX_VALUE;
-
-  private final AtomicInteger connectionCount = new AtomicInteger();
   private final Vertx vertx;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
@@ -60,14 +49,19 @@ public final class HttpListener {
       HttpDispatcher dispatcher)
       throws IOException {
     vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(eventLoopCount)
-                .setPreferNativeTransport(true)
-                .setWorkerPoolSize(1)
-                .setInternalBlockingPoolSize(1)
-                .setDisableTCCL(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Vertx.builder()
+            .with(
+                new VertxOptions()
+                    .setEventLoopPoolSize(eventLoopCount)
+                    .setWorkerPoolSize(1)
+                    .setInternalBlockingPoolSize(1)
+                    .setDisableTCCL(true)
+                    .setFileSystemOptions(
+                        new FileSystemOptions().setClassPathResolvingEnabled(false)))
+            .withTransport(
+                new AcceptorTransport(
+                    new ConnectionAdmission(dispatcher.getPool(), keyManagers != null)))
+            .build();
     HttpServerOptions options =
         new HttpServerOptions()
             .setHttp2ClearTextEnabled(false)
@@ -93,7 +87,10 @@ public final class HttpListener {
                         vertx
                             .createHttpServer(options)
                             .connectionHandler(connection ->
-                                guardConnection(connection, dispatcher.getPool(), timeouts))
+                                ConnectionGuard.install(
+                                    ((ConnectionBase) connection).channel(),
+                                    dispatcher.getPool(),
+                                    timeouts))
                             .requestHandler(dispatcher::dispatchRequest)
                             .exceptionHandler(e -> LOGGER.debug("connection failed", e));
                     servers.add(server);
@@ -119,14 +116,6 @@ public final class HttpListener {
         .toList()
         .forEach(shutdown -> shutdown.await());
     vertx.close().await();
-  }
-
-  private void guardConnection(
-      HttpConnection connection, RequestPool pool, ConnectionTimeouts timeouts) {
-    Channel channel = ((ConnectionBase) connection).channel();
-    boolean hasFileDescriptors = connectionCount.incrementAndGet() <= CONNECTION_COUNT_LIMIT;
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    ConnectionGuard.install(channel, pool, timeouts, hasFileDescriptors);
   }
 
   static Channel getChannel(HttpServerRequest request) {

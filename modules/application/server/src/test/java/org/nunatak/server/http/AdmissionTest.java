@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +16,17 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.server.security.ClusterCredentials;
 import org.nunatak.server.settings.Ports;
 
 /** The memory bound and the timeouts of connections. Every test ends with an empty pool. */
@@ -186,6 +191,24 @@ class AdmissionTest {
     assertThat(readStatus(openSocket(SMALL_REQUEST))).isEqualTo(200);
   }
 
+  @Test
+  void limitsConnectionsThatHaveNotFinishedTheirHandshake(@TempDir Path directory)
+      throws Exception {
+    ClusterCredentials credentials = new ClusterCredentials(directory);
+    credentials.createCredentials(List.of());
+    startListener(LONG_TIMEOUT, LONG_TIMEOUT, credentials.getNodeCredentials().readKeyManagers());
+
+    // The pool has room for 153 connections with TLS, and 128 more may await their refusal.
+    for (int index = 0; index < 400; index++) {
+      openSocket("");
+    }
+
+    // The handshake timeout would close the connection after 10 s.
+    sockets.getLast().setSoTimeout(5000);
+    assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+    assertThat(pool.getUsedBytes()).isGreaterThan(POOL_BYTES / 2);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "NONE, 9999, true, false",
@@ -208,6 +231,12 @@ class AdmissionTest {
   }
 
   private void startListener(Duration idleTimeout, Duration stallTimeout) throws IOException {
+    startListener(idleTimeout, stallTimeout, null);
+  }
+
+  private void startListener(
+      Duration idleTimeout, Duration stallTimeout, @Nullable KeyManagerFactory keyManagers)
+      throws IOException {
     routes.add("GET", "/small", Role.READ, exchange -> exchange.setStatus(200));
     routes.add(
         "GET",
@@ -229,7 +258,7 @@ class AdmissionTest {
             "127.0.0.1",
             port,
             1,
-            null,
+            keyManagers,
             new ConnectionTimeouts(idleTimeout, stallTimeout),
             dispatcher);
   }
