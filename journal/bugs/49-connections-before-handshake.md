@@ -17,7 +17,8 @@ clients without a certificate lock peers out, so a new socket displaces the olde
 The test showed that Netty does not close a channel whose input was shut down locally.
 
 **Cost.** A connection past the limit gets 503 only while few others wait for theirs, and is otherwise closed. A node accepts at
-most a quarter of its limit of open files from peers. Clients that fill the HTTP limit still keep other clients out.
+most a quarter of its limit of open files from peers. Clients that fill the HTTP limit still keep other clients out, and their
+reserved memory can displace large uploads: in the scenario, 31 of 33 got 503.
 
 **Tests.** `AdmissionTest.limitsConnectionsThatHaveNotFinishedTheirHandshake` and
 `NettyTransportTest.closesUnfinishedHandshakesToAdmitAPeer` failed before the fix.

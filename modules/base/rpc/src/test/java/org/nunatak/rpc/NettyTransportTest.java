@@ -266,7 +266,7 @@ class NettyTransportTest {
     List<Socket> sockets = new ArrayList<>();
     try {
       for (int index = 0; index < 300; index++) {
-        sockets.add(new Socket(HOST, tlsPeer.port()));
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), tlsPeer.port()));
         Preamble.send(sockets.getLast(), TrafficClass.INTERACTIVE);
       }
 

@@ -80,6 +80,9 @@ final class PlanRun {
     if (planned.plan().limit() == 0) {
       return;
     }
+    if (planned.plan().size().needsReservation()) {
+      memory.reserveBytes(planned.plan().size().planBytes());
+    }
     sink.startRows(running);
     try {
       runOnce(sink, true);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests as programs generate them, with thousands of repeated parts. */
 class LongRequestTest {
@@ -57,6 +58,24 @@ class LongRequestTest {
     assertThatThrownBy(
             () -> cluster.selectLines("SELECT * { FILTER(1" + "/1".repeat(200_000) + ") }"))
         .hasMessageContaining("too long a chain");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(:q|%s)+", "(:q/%s)*"})
+  void refusesNestedClosuresWhosePlanExceedsTheMemoryLimit(String level) {
+    assertThat(cluster.selectLines("SELECT * { :s1 %s ?o }".formatted(nestPath(level, 6))))
+        .hasSize(1);
+    assertThatThrownBy(
+            () -> cluster.selectLines("SELECT * { :s1 %s ?o }".formatted(nestPath(level, 40))))
+        .hasMessageContaining("exceeds its memory limit");
+  }
+
+  private static String nestPath(String level, int depth) {
+    String path = ":p";
+    for (int index = 0; index < depth; index++) {
+      path = level.formatted(path);
+    }
+    return path;
   }
 
   @Test

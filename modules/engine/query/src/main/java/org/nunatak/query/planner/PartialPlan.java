@@ -19,6 +19,8 @@ import org.nunatak.query.table.SlotSet;
  * The steps that a pipeline has so far, with estimates. Immutable, so alternatives share prefixes.
  * Steps are created only for the plan that wins.
  *
+ * @param stepAccount runs before each step is created, and throws past a limit. A plan that is part
+ *     of several pipelines is built for each, so the steps can far outnumber the patterns
  * @param stepAdder appends the steps to a list
  * @param rowCount the estimated output rows in one execution of the query
  * @param cost the estimated work of the steps, in nanoseconds
@@ -28,6 +30,7 @@ import org.nunatak.query.table.SlotSet;
  * @param partitionSlot the variable by which a cluster would divide the output among its nodes
  */
 record PartialPlan(
+    Runnable stepAccount,
     Consumer<List<Step>> stepAdder,
     double rowCount,
     double cost,
@@ -43,8 +46,9 @@ record PartialPlan(
 
   private static final double MAX_ROW_COUNT = 1e30;
 
-  static PartialPlan createUnit(int slotCount) {
+  static PartialPlan createUnit(int slotCount, Runnable stepAccount) {
     return new PartialPlan(
+        stepAccount,
         _ -> {},
         1,
         0,
@@ -66,12 +70,22 @@ record PartialPlan(
   /** Returns an empty plan whose input is the output of this one. */
   PartialPlan startBranch() {
     return new PartialPlan(
-        _ -> {}, rowCount, 0, certain, possible, substituted, origins, isUnit, partitionSlot);
+        stepAccount,
+        _ -> {},
+        rowCount,
+        0,
+        certain,
+        possible,
+        substituted,
+        origins,
+        isUnit,
+        partitionSlot);
   }
 
   /** Returns an empty plan whose input is {@code passedSlots} of the output of this one. */
   PartialPlan startNested(SlotSet passedSlots, SlotSet newlySubstituted) {
     return new PartialPlan(
+        stepAccount,
         _ -> {},
         rowCount,
         0,
@@ -88,15 +102,18 @@ record PartialPlan(
     // The lambda must not capture this plan, whose origins would then live as long as its
     // successors.
     Consumer<List<Step>> previousAdder = stepAdder;
+    Runnable account = stepAccount;
     double inputRowCost = stepCost / rowCount;
     Consumer<List<Step>> adder =
         steps -> {
           previousAdder.accept(steps);
+          account.run();
           steps.add(factory.get());
           steps.getLast().setEstimatedRowCount(rows);
           steps.getLast().setInputRowCost(inputRowCost);
         };
     return new PartialPlan(
+        stepAccount,
         adder,
         rows,
         cost + stepCost,
@@ -112,6 +129,7 @@ record PartialPlan(
   PartialPlan addBranch(PartialPlan branch, double inputRowCount) {
     double scale = rowCount / inputRowCount;
     return new PartialPlan(
+            stepAccount,
             stepAdder.andThen(branch.stepAdder),
             Math.clamp(branch.rowCount * scale, MIN_ROW_COUNT, MAX_ROW_COUNT),
             cost + branch.cost * scale,
@@ -126,6 +144,7 @@ record PartialPlan(
 
   PartialPlan bindSlots(SlotSet newCertain, SlotSet newPossible) {
     return new PartialPlan(
+        stepAccount,
         stepAdder,
         rowCount,
         cost,
@@ -166,7 +185,16 @@ record PartialPlan(
       }
     }
     return new PartialPlan(
-        stepAdder, rowCount, cost, certain, possible, substituted, merged, isUnit, partitionSlot);
+        stepAccount,
+        stepAdder,
+        rowCount,
+        cost,
+        certain,
+        possible,
+        substituted,
+        merged,
+        isUnit,
+        partitionSlot);
   }
 
   /** Takes the values of {@code slot} to be a sample of those of {@code sourceSlot}. */
@@ -182,7 +210,16 @@ record PartialPlan(
     Origin origin = origins[slot];
     marked[slot] = origin == null ? null : new Origin(origin.estimate(), origin.position(), true);
     return new PartialPlan(
-        stepAdder, rowCount, cost, certain, possible, substituted, marked, isUnit, partitionSlot);
+        stepAccount,
+        stepAdder,
+        rowCount,
+        cost,
+        certain,
+        possible,
+        substituted,
+        marked,
+        isUnit,
+        partitionSlot);
   }
 
   /** Returns the substituted variables that {@code pattern} mentions. */
@@ -192,6 +229,7 @@ record PartialPlan(
 
   PartialPlan addExchange(ExchangeCost exchange) {
     return new PartialPlan(
+        stepAccount,
         stepAdder,
         rowCount,
         cost + exchange.cost(),
@@ -206,6 +244,15 @@ record PartialPlan(
   PartialPlan withRowCount(double newRowCount) {
     double rows = Math.clamp(newRowCount, MIN_ROW_COUNT, MAX_ROW_COUNT);
     return new PartialPlan(
-        stepAdder, rows, cost, certain, possible, substituted, origins, isUnit, partitionSlot);
+        stepAccount,
+        stepAdder,
+        rows,
+        cost,
+        certain,
+        possible,
+        substituted,
+        origins,
+        isUnit,
+        partitionSlot);
   }
 }

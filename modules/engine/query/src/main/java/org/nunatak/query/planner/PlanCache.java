@@ -134,7 +134,7 @@ public final class PlanCache {
                 now);
       }
       if (entries.size() >= MAX_PLAN_COUNT
-          || entries.size() * entry.plan.size().getPlanBytes() > MAX_CACHED_PLAN_BYTES) {
+          || entries.size() * entry.plan.size().planBytes() > MAX_CACHED_PLAN_BYTES) {
         entries.remove(entries.keySet().stream().findAny().orElse(key));
       }
       entries.put(key, entry);
@@ -160,7 +160,7 @@ public final class PlanCache {
     CostModel costs =
         new CostModel(
             inputs, measurements, deadline, estimatesByQuad, Planner.stopsEarly(query.pattern()));
-    Supplier<Plan> planning = () -> Planner.planQuery(query, costs, memoryAccount);
+    Supplier<Plan> planning = () -> Planner.planQuery(query, costs, deadline, memoryAccount);
     return patternCount <= MAX_ORDINARY_PATTERN_COUNT
         ? planning.get()
         : DeepStack.runTask(planning, Execution.STACK_OVERFLOW_MESSAGE);

@@ -8,13 +8,18 @@ import org.nunatak.query.execution.Step;
  * so the heap grows with the square of the patterns.
  *
  * @param depth the number of steps through which one row passes, each of which is a nested call
+ * @param planBytes the estimated heap of all steps, also of those in the alternative pipelines of a
+ *     path, which {@code stepCount} omits
  */
-public record PlanSize(int stepCount, int slotCount, int depth) {
+public record PlanSize(int stepCount, int slotCount, int depth, long planBytes) {
   /** The stack of any thread has room for this many steps. */
   private static final int MAX_ORDINARY_DEPTH = 256;
 
   /** The operators of an ordinary plan are within the allowance of their thread. */
   private static final long MAX_ORDINARY_OPERATOR_BYTES = 4 << 20;
+
+  /** An ordinary plan is within the reservation of its request. */
+  private static final long MAX_ORDINARY_PLAN_BYTES = 64 << 10;
 
   private static final int STEP_BYTES = 512;
   private static final int OPERATOR_BYTES = 4096;
@@ -22,25 +27,30 @@ public record PlanSize(int stepCount, int slotCount, int depth) {
   /** An operator has about four arrays of references to columns, and some short columns. */
   private static final int OPERATOR_BYTES_PER_SLOT = 24;
 
-  static PlanSize measurePipeline(Pipeline pipeline, int slotCount) {
+  static PlanSize measurePipeline(Pipeline pipeline, int slotCount, long planBytes) {
     int stepCount = 0;
     int depth = 0;
     for (Step step : pipeline.steps()) {
       int childDepth = 0;
       for (Pipeline child : step.getChildren()) {
-        PlanSize childSize = measurePipeline(child, slotCount);
+        PlanSize childSize = measurePipeline(child, slotCount, 0);
         stepCount += childSize.stepCount;
         childDepth = Math.max(childDepth, childSize.depth);
       }
       stepCount++;
       depth += 1 + childDepth;
     }
-    return new PlanSize(stepCount, slotCount, depth);
+    return new PlanSize(stepCount, slotCount, depth, planBytes);
   }
 
-  /** Returns an estimate of the heap of the steps, with their lists of live slots. */
-  long getPlanBytes() {
-    return stepCount * (STEP_BYTES + (long) slotCount * Integer.BYTES);
+  /** Returns an estimate of the heap of one step, with its list of live slots. */
+  static long estimateStepBytes(int slotCount) {
+    return STEP_BYTES + (long) slotCount * Integer.BYTES;
+  }
+
+  /** Returns whether a query that runs the plan must reserve {@link #planBytes}. */
+  public boolean needsReservation() {
+    return planBytes > MAX_ORDINARY_PLAN_BYTES;
   }
 
   /** Returns an estimate of the heap of one thread's operators. */

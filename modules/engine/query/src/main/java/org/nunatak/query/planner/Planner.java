@@ -35,6 +35,7 @@ import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
+import org.nunatak.runtime.Deadline;
 
 /**
  * Turns a logical query into a plan. A pattern is joined with the rows before it either by passing
@@ -66,24 +67,35 @@ final class Planner {
   private final CostModel costs;
 
   private final PartialPlan unit;
+  private final Deadline deadline;
   private final LongConsumer memoryAccount;
   private final AggregationPlanner aggregations;
   private final EqualityPlanner equalities;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
+  private long planBytes;
 
-  private Planner(Symbols symbols, CostModel costs, LongConsumer memoryAccount) {
+  private Planner(Symbols symbols, CostModel costs, Deadline deadline, LongConsumer memoryAccount) {
+    this.deadline = deadline;
     this.memoryAccount = memoryAccount;
     this.symbols = symbols;
     this.costs = costs;
     this.equalities = new EqualityPlanner(costs);
     this.aggregations = new AggregationPlanner(this, symbols);
 
-    this.unit = PartialPlan.createUnit(symbols.getSlotCount());
+    this.unit = PartialPlan.createUnit(symbols.getSlotCount(), this::reserveStep);
+  }
+
+  private void reserveStep() {
+    deadline.checkActive();
+    long stepBytes = PlanSize.estimateStepBytes(symbols.getSlotCount());
+    memoryAccount.accept(stepBytes);
+    planBytes += stepBytes;
   }
 
   /** {@code memoryAccount} receives the bytes that planning retains, and throws past its limit. */
-  static Plan planQuery(LogicalQuery query, CostModel costs, LongConsumer memoryAccount) {
+  static Plan planQuery(
+      LogicalQuery query, CostModel costs, Deadline deadline, LongConsumer memoryAccount) {
     Pattern pattern = query.pattern();
     long offset = 0;
     long limit = Long.MAX_VALUE;
@@ -92,11 +104,11 @@ final class Planner {
       offset = slice.offset();
       limit = slice.limit();
     }
-    Planner planner = new Planner(query.symbols(), costs, memoryAccount);
+    Planner planner = new Planner(query.symbols(), costs, deadline, memoryAccount);
     PartialPlan plan = planner.joinPattern(planner.unit, pattern);
     Pipeline pipeline = plan.buildPipeline();
-    PlanSize size = PlanSize.measurePipeline(pipeline, query.symbols().getSlotCount());
-    memoryAccount.accept(size.getPlanBytes());
+    PlanSize size =
+        PlanSize.measurePipeline(pipeline, query.symbols().getSlotCount(), planner.planBytes);
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
 
