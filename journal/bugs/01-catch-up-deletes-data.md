@@ -61,4 +61,5 @@ Every other place that deletes data was reviewed:
   run. On release 0.2.0, 24 of seeds 0 to 99 fail: 9 in `RetainedData` and 15 in `Recovery`.
 
 `liveness-partition-destroys-range`, `liveness-pauses-destroy-ranges` and `leads-catch-up-then-disk-loss` failed on 0.2.0
-(the last in one of two runs), and pass now, as do their controls.
+(the last in one of two runs), and pass now, as do their controls. A tester of the core (a model) reproduced the `Reset`
+lead on real processes; that scenario passes too.

@@ -123,6 +123,7 @@ final class ClusterNode implements Node {
             sequencer::getSyncedPosition,
             settings.lexiconBytes(),
             settings.cluster());
+    replica.setVoteCheck(sequencer::canVote);
     sequencer.setSyncListener(replica::reportNewProgress);
     Relay.registerHandlers(environment, loop, transport, tracker, peer, replica::getClusterState);
     long copyCacheBytes = (long) (COPY_CACHE_FRACTION * (double) settings.cacheBytes());
@@ -239,6 +240,13 @@ final class ClusterNode implements Node {
     return gateway
         .getLeaderClient()
         .call(LeaderMethods.GET_SUMMARY, gateway.getNodeId(), REQUEST_TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmSettled() {
+    return gateway
+        .getLeaderClient()
+        .call(LeaderMethods.CONFIRM_SETTLED, Empty.INSTANCE, REQUEST_TIMEOUT);
   }
 
   @Override

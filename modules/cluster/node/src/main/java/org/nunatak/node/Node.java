@@ -28,6 +28,9 @@ public interface Node extends AutoCloseable {
   /** Asks the leader for a summary, whose size does not grow with the cluster. */
   CompletableFuture<ClusterSummary> getClusterSummary();
 
+  /** Asks the leader whether all nodes now have all their data, so that one of them may stop. */
+  CompletableFuture<Boolean> confirmSettled();
+
   /** Starts to move everything off all of these members, or none. They are removed afterwards. */
   CompletableFuture<Void> decommission(long... nodeIds);
 

@@ -41,6 +41,7 @@ public final class ClusterState {
     switch (record) {
       case LogRecord.Commit _,
           LogRecord.Abort _,
+          LogRecord.SetLineage _,
           LogRecord.Intern _,
           LogRecord.SkipStagedTerms _,
           LogRecord.InternStaged _,

@@ -9,6 +9,7 @@ import org.nunatak.rpc.Peer;
  * same path.
  *
  * @param term distinguishes successive leaderships of one node
+ * @param lineage the last leaderships of the log, which end with this one
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
  *     the retention period
@@ -22,6 +23,7 @@ import org.nunatak.rpc.Peer;
 public record Heartbeat(
     Peer leader,
     long term,
+    Lineage lineage,
     long committedPosition,
     long snapshot,
     long expiredKeyPosition,
@@ -40,6 +42,7 @@ public record Heartbeat(
     return new Heartbeat(
         leader,
         term,
+        lineage,
         committedPosition,
         snapshot,
         expiredKeyPosition,

@@ -85,6 +85,14 @@ public final class LeaderMethods {
   public static final RpcMethod<Long, ClusterSummary> GET_SUMMARY =
       RpcMethod.ofControl("leader.summary", Long.class, ClusterSummary.class);
 
+  /** Returns whether every node confirms that the cluster is settled, within about a second. */
+  public static final RpcMethod<Empty, Boolean> CONFIRM_SETTLED =
+      RpcMethod.ofControl("leader.confirmSettled", Empty.class, Boolean.class);
+
+  /** Returns whether a node has applied a prefix of the leader's log. */
+  public static final RpcMethod<Lineage.Point, Lineage.Verdict> CHECK_HISTORY =
+      RpcMethod.ofControl("leader.checkHistory", Lineage.Point.class, Lineage.Verdict.class);
+
   public static final RpcMethod<ProgressReport, Empty> REPORT_PROGRESS =
       RpcMethod.ofControl("leader.progress", ProgressReport.class, Empty.class);
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -41,6 +42,7 @@ public final class LeaderTracker {
   private final AtomicLong knownSnapshot = new AtomicLong();
   private volatile @Nullable Heartbeat lastHeartbeat;
   private volatile long lastHeartbeatNanos;
+  private volatile Predicate<Heartbeat> heartbeatFilter = _ -> true;
 
   public LeaderTracker(EventLoop loop, Transport transport) {
     this(loop, transport, new PeerHealth(loop::getNanoTime));
@@ -57,6 +59,11 @@ public final class LeaderTracker {
   /** Calls {@code listener} on the event loop with each heartbeat of the current leader. */
   public void addListener(Consumer<Heartbeat> listener) {
     listeners.add(listener);
+  }
+
+  /** Ignores the heartbeats that {@code filter}, which runs on the event loop, rejects. */
+  public void setHeartbeatFilter(Predicate<Heartbeat> filter) {
+    heartbeatFilter = filter;
   }
 
   /** Returns the leader, or null if none has been heard from recently. */
@@ -145,7 +152,8 @@ public final class LeaderTracker {
 
   private CompletableFuture<Empty> handleHeartbeat(Heartbeat heartbeat) {
     // A new leader commits an entry first, so a deposed one has the lower position.
-    if (getLeader() == null || heartbeat.committedPosition() >= getCommittedPosition()) {
+    if ((getLeader() == null || heartbeat.committedPosition() >= getCommittedPosition())
+        && heartbeatFilter.test(heartbeat)) {
       observeSnapshot(heartbeat.snapshot());
       lastHeartbeatNanos = loop.getNanoTime();
       lastHeartbeat = heartbeat;

@@ -9,6 +9,7 @@ import org.nunatak.rpc.RpcMethod;
  * there is nothing to return.
  *
  * @param afterHash the log hash at {@code afterPosition}
+ * @param afterLeadershipId see {@link Lineage.Point}
  * @param filterVersion the position at which the node's spans last changed, or {@link #UNFILTERED}
  * @param filter those spans; omitted while the server is expected to remember them
  */
@@ -16,6 +17,7 @@ public record LogFetch(
     long nodeId,
     long afterPosition,
     long afterHash,
+    long afterLeadershipId,
     long filterVersion,
     @Nullable List<Span> filter) {
 
@@ -31,7 +33,11 @@ public record LogFetch(
 
   /** Returns the request that follows this one at the same server. */
   public LogFetch continueAfter(long position, long hash) {
-    return new LogFetch(nodeId, position, hash, filterVersion, null);
+    return new LogFetch(nodeId, position, hash, Lineage.UNKNOWN_LEADERSHIP, filterVersion, null);
+  }
+
+  public Lineage.Point getPoint() {
+    return new Lineage.Point(afterLeadershipId, afterPosition, afterHash);
   }
 
   /** The answer to a fetch. */
@@ -56,7 +62,9 @@ public record LogFetch(
   public record Batch(List<Entry> entries, long position, long hash, boolean changesRanges)
       implements Advance {}
 
-  /** The node is new or behind the retained log, and must copy its data as of {@code position}. */
+  /**
+   * The node is new or behind the retained log, and must copy what it lacks at {@code position}.
+   */
   public record Reset(ClusterMetadata metadata, long position, long hash) implements Advance {}
 
   /** The server has nothing after the position yet. */
@@ -66,7 +74,7 @@ public record LogFetch(
   public record FilterRequired() implements Response {}
 
   /** The node has applied an entry that differs from the server's. */
-  public record Diverged(long expectedHash) implements Response {}
+  public record Diverged() implements Response {}
 
   /** The server cannot serve the position, so the node must fetch from another one. */
   public record Unavailable() implements Response {}

@@ -109,6 +109,12 @@ public sealed interface LogRecord extends LogPayload {
    */
   record ReplaceRanges(List<Range> ranges) implements LogRecord {}
 
+  /**
+   * Begins a leadership, whose mark {@code lineage} then still lacks, or repeats the lineage after
+   * a checkpoint.
+   */
+  record SetLineage(long leadershipId, Lineage lineage) implements LogRecord {}
+
   /** Advances the oldest readable snapshot. */
   record SetWatermark(long timestamp) implements LogRecord {}
 

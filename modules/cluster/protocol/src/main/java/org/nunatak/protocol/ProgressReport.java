@@ -10,6 +10,9 @@ import java.util.List;
  * @param appliedHash the log hash at {@code appliedPosition}
  * @param durablePosition all of this node's data up to here is fsynced, apart from {@code gaps}
  * @param resumePosition after a crash the node needs the log from this position on
+ * @param voterPosition how far the node has fsynced its own copy of the log, or 0 if it has none or
+ *     could not vote yet
+ * @param hasDamage whether the node has damaged files whose repair has not begun
  * @param oldestPinnedSnapshot the oldest snapshot in use, or {@code Long.MAX_VALUE}
  */
 public record ProgressReport(
@@ -21,6 +24,8 @@ public record ProgressReport(
     long durablePosition,
     long resumePosition,
     List<Gap> gaps,
+    long voterPosition,
+    boolean hasDamage,
     long oldestPinnedSnapshot) {
 
   /** Returns whether this report replaces {@code previous}, which is of the same node. */

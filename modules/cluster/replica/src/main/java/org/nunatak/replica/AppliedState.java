@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.SpanSet;
 
 /**
@@ -9,9 +10,15 @@ import org.nunatak.protocol.SpanSet;
  *
  * @param position every record up to here is applied
  * @param hash the log hash at {@code position}
+ * @param leadershipId see {@link Lineage.Point}
  * @param cluster the cluster state at {@code position} or shortly after it
  */
-record AppliedState(long position, long hash, ClusterState cluster, Coverage coverage) {
+record AppliedState(
+    long position, long hash, long leadershipId, ClusterState cluster, Coverage coverage) {
+  Lineage.Point getPoint() {
+    return new Lineage.Point(leadershipId, position, hash);
+  }
+
   /**
    * Returns whether each stored key in {@code spans} has a filled replica other than {@code
    * nodeId}.

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.StoreException;
@@ -132,13 +134,21 @@ final class CopyServer {
       }
       isComplete &= nextIndexes[index] >= termCounts[index];
     }
+    List<ShardDigest> digests =
+        IntStream.range(0, copy.needsDigests() ? shards.length : 0)
+            .mapToObj(index -> lexicon.computeDigest(shards[index], copy.firstIndexes()[index]))
+            .toList();
     // The shards may have been dropped during the read.
-    boolean isUnchanged = lexicon.getDropCount() == dropCount;
+    if (lexicon.getDropCount() != dropCount) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE, "the node has dropped a lexicon shard during the read");
+    }
     return new ReplicaMethods.CopiedTerms(
         batches,
+        digests,
         nextIndexes,
         Arrays.stream(termCounts).sum(),
-        isComplete && isUnchanged,
+        isComplete,
         chargeBytes(copy.limit(), byteCount));
   }
 

@@ -4,9 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 
@@ -29,10 +34,16 @@ final class LexiconCopy extends RangeCopy {
   /** Whether the fetched terms and the recorded ones are together complete. */
   private boolean isFetchedCompletely;
 
+  /** Whether the local terms are known to be those with which the source's shards begin. */
+  private boolean isPrefixChecked;
+
+  private boolean isCheckingPrefix;
+
   LexiconCopy(Shared shared, Gap part, Peer source) {
     super(shared, part, source);
     lexicon = context.storage().lexicon;
     nextIndexes = part.span().getShards().mapToLong(lexicon::getTermCount).toArray();
+    isPrefixChecked = Arrays.stream(nextIndexes).sum() == 0;
   }
 
   @Override
@@ -42,9 +53,10 @@ final class LexiconCopy extends RangeCopy {
     applier.startTermRecording();
     callSource(
         ReplicaMethods.COPY_TERMS,
-        new ReplicaMethods.TermCopy(part.span(), nextIndexes, applier.getState().position(), limit),
+        new ReplicaMethods.TermCopy(
+            part.span(), nextIndexes, !isPrefixChecked, applier.getState().position(), limit),
         limit,
-        this::addTerms);
+        isPrefixChecked ? this::addTerms : this::checkPrefix);
   }
 
   /** A load can mint terms faster than the throttle permits, so those are not throttled. */
@@ -55,17 +67,58 @@ final class LexiconCopy extends RangeCopy {
 
   @Override
   boolean hasCapacityForChunk() {
-    return !isFetchedCompletely && fetchedBatches.size() <= lastBatchCount;
+    return !isCheckingPrefix && !isFetchedCompletely && fetchedBatches.size() <= lastBatchCount;
   }
 
   @Override
   boolean isStoring() {
-    return !fetchedBatches.isEmpty();
+    return isCheckingPrefix || !fetchedBatches.isEmpty();
   }
 
   @Override
   void handleFailure(StoreException failure) {
     applier.stopTermRecording();
+  }
+
+  /** Adds the terms if the shards agree so far. Otherwise one ID would name two terms. */
+  private void checkPrefix(ReplicaMethods.CopiedTerms copied) {
+    isCheckingPrefix = true;
+    int[] shards = part.span().getShards().toArray();
+    Futures.onCompletion(
+        CompletableFuture.supplyAsync(
+            () ->
+                IntStream.range(0, shards.length)
+                    .mapToObj(index ->
+                        lexicon.computeDigest(
+                            shards[index], copied.digests().get(index).termCount()))
+                    .toList(),
+            context.environment().getBackgroundExecutor()),
+        context.loop(),
+        digests -> {
+          isCheckingPrefix = false;
+          if (isOpen()) {
+            compareDigests(shards, digests, copied.digests());
+            isPrefixChecked = true;
+            addTerms(copied);
+          }
+          shared.progressListener().run();
+        },
+        failure -> {
+          isCheckingPrefix = false;
+          handleLocalFailure(failure);
+        });
+  }
+
+  private void compareDigests(
+      int[] shards, List<ShardDigest> localDigests, List<ShardDigest> sourceDigests) {
+    for (int index = 0; index < shards.length; index++) {
+      if (!localDigests.get(index).equals(sourceDigests.get(index))) {
+        throw new DivergenceException(
+            "lexicon shard %d begins with %s here, and with %s on node %s"
+                .formatted(
+                    shards[index], localDigests.get(index), sourceDigests.get(index), source));
+      }
+    }
   }
 
   private void addTerms(ReplicaMethods.CopiedTerms copied) {

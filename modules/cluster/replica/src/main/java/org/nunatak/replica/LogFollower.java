@@ -10,7 +10,6 @@ import org.nunatak.protocol.LogSubscription.Source;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.DivergenceException;
 
 /** Applies this node's part of the log, from its relay or a voter. Confined to the apply loop. */
 final class LogFollower implements LogSubscription.Subscriber {
@@ -76,12 +75,22 @@ final class LogFollower implements LogSubscription.Subscriber {
     if (listener != null) {
       filterHolder = null;
       return new LogFetch(
-          context.self().nodeId(), state.position(), state.hash(), LogFetch.UNFILTERED, null);
+          context.self().nodeId(),
+          state.position(),
+          state.hash(),
+          state.leadershipId(),
+          LogFetch.UNFILTERED,
+          null);
     }
     List<Span> spans = source.equals(filterHolder) ? null : filter.getSpans();
     filterHolder = source;
     return new LogFetch(
-        context.self().nodeId(), state.position(), state.hash(), filterVersion, spans);
+        context.self().nodeId(),
+        state.position(),
+        state.hash(),
+        state.leadershipId(),
+        filterVersion,
+        spans);
   }
 
   @Override
@@ -97,11 +106,8 @@ final class LogFollower implements LogSubscription.Subscriber {
         context.writer().apply(advance);
       }
       case LogFetch.FilterRequired _ -> filterHolder = null;
-      case LogFetch.Diverged(long expectedHash) ->
-          throw new DivergenceException(
-              "the log has hash %016x at position %d, but this node applied hash %016x"
-                  .formatted(
-                      expectedHash, context.getState().position(), context.getState().hash()));
+      case LogFetch.Diverged _ ->
+          throw HistoryGuard.createDivergence(context.getState().getPoint());
       default -> {}
     }
   }

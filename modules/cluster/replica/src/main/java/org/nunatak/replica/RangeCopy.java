@@ -1,11 +1,13 @@
 package org.nunatak.replica;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -26,7 +28,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
   final ReplicaContext context;
   final RecordApplier applier;
   final Shared shared;
-  private final Peer source;
+  final Peer source;
   private boolean isFetching;
   private boolean hasFailed;
   private boolean isCancelled;
@@ -72,6 +74,16 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
   /** Ends the copy without closing its gap. */
   final void cancel() {
     isCancelled = true;
+  }
+
+  /** Ends the copy if it has met a damaged local file, which is recorded for repair. */
+  final void handleLocalFailure(Throwable failure) {
+    if (Throwables.getCausalChain(failure).stream()
+        .anyMatch(CorruptDataException.class::isInstance)) {
+      cancel();
+    } else {
+      context.environment().halt(failure);
+    }
   }
 
   /** Fetches a chunk, and passes it to {@code chunkHandler} if the part is still open. */

@@ -10,6 +10,7 @@ import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
@@ -53,15 +54,18 @@ final class RecordApplier {
       boolean isReplicated,
       StatementStore store,
       Lexicon lexicon,
-      ReplicaCheckpoint checkpoint) {
+      SavedCheckpoint saved) {
     this.isReplicated = isReplicated;
     this.nodeId = nodeId;
     this.store = store;
     this.lexicon = lexicon;
+    ReplicaCheckpoint checkpoint = saved.replica();
     ClusterState cluster = ClusterState.of(checkpoint.metadata());
     Coverage coverage =
         Coverage.of(cluster.getRangeMap().getStoredSpans(nodeId), checkpoint.gaps());
-    state = new AppliedState(checkpoint.position(), checkpoint.hash(), cluster, coverage);
+    state =
+        new AppliedState(
+            checkpoint.position(), checkpoint.hash(), saved.leadershipId(), cluster, coverage);
     checkpoint.stagedTerms().forEach(staged -> stagedBatches.addBatch(staged, SearchStarts.NONE));
     updateWatermark();
   }
@@ -81,16 +85,26 @@ final class RecordApplier {
   }
 
   void apply(LogFetch.Advance advance) {
+    long leadershipId = state.leadershipId();
     switch (advance) {
       case LogFetch.Batch batch -> {
         for (LogFetch.Entry entry : batch.entries()) {
-          applyRecord(LogRecord.decode(entry.payload()), entry.position());
+          LogRecord record = LogRecord.decode(entry.payload());
+          applyRecord(record, entry.position());
+          if (record instanceof LogRecord.SetLineage lineage) {
+            leadershipId = lineage.leadershipId();
+          }
         }
         flushVersions();
       }
-      case LogFetch.Reset reset -> applyReset(reset);
+      case LogFetch.Reset reset -> {
+        applyReset(reset);
+        leadershipId = Lineage.UNKNOWN_LEADERSHIP;
+      }
     }
-    state = new AppliedState(advance.position(), advance.hash(), state.cluster(), state.coverage());
+    state =
+        new AppliedState(
+            advance.position(), advance.hash(), leadershipId, state.cluster(), state.coverage());
   }
 
   /** Sets the action that turns damage into gaps, and returns whether it did. */
@@ -363,6 +377,7 @@ final class RecordApplier {
   }
 
   private void publish(ClusterState cluster, Coverage coverage) {
-    state = new AppliedState(state.position(), state.hash(), cluster, coverage);
+    state =
+        new AppliedState(state.position(), state.hash(), state.leadershipId(), cluster, coverage);
   }
 }

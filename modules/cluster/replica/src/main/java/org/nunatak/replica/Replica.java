@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
@@ -47,6 +48,7 @@ public final class Replica {
   private final ReadSampler sampler = new ReadSampler();
   private final long bootId;
   private final LongSupplier logSyncedPosition;
+  private volatile BooleanSupplier voteCheck = () -> false;
   private @Nullable ProgressReport lastReport;
   private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
 
@@ -86,6 +88,7 @@ public final class Replica {
             follower);
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::handleProgress);
+    leaderTracker.setHeartbeatFilter(new HistoryGuard(context)::acceptHeartbeat);
     new CopyServer(context, copyLimits).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler).scheduleReport();
@@ -96,6 +99,11 @@ public final class Replica {
   public void reportProgress(Heartbeat heartbeat, long oldestPin) {
     oldestPinnedSnapshot = oldestPin;
     sendProgress(heartbeat.isRelayed() ? heartbeat.relay() : null, true);
+  }
+
+  /** Sets the thread-safe test of whether this node could vote in an election of the log. */
+  public void setVoteCheck(BooleanSupplier check) {
+    voteCheck = check;
   }
 
   /** Tells the leader if more has become durable since the last report. */
@@ -263,6 +271,8 @@ public final class Replica {
             durablePosition,
             progress.resumePosition(),
             progress.gaps(),
+            voteCheck.getAsBoolean() ? logSyncedPosition.getAsLong() : 0,
+            repairer.hasUnrepairedDamage(),
             oldestPinnedSnapshot);
     return lastReport;
   }

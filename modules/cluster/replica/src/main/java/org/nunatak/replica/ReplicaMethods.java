@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
@@ -69,18 +70,29 @@ public final class ReplicaMethods {
     }
   }
 
-  /** Asks for the terms of each shard of {@code span} from its element of {@code firstIndexes}. */
-  record TermCopy(Span span, long[] firstIndexes, long minimumPosition, ChunkLimit limit) {}
+  /**
+   * Asks for the terms of each shard of {@code span} from its element of {@code firstIndexes}.
+   *
+   * @param needsDigests whether the receiver has yet to check the terms before those indexes
+   */
+  record TermCopy(
+      Span span,
+      long[] firstIndexes,
+      boolean needsDigests,
+      long minimumPosition,
+      ChunkLimit limit) {}
 
   /**
    * Terms in mint order.
    *
+   * @param digests for each shard, that of the source's terms before the first index; or none
    * @param nextIndexes for each shard, the index that follows {@code batches}
    * @param termCount the number of terms in all requested shards of the source
    * @param isComplete whether the terms include everything up to the minimum position
    */
   record CopiedTerms(
       List<TermBatch> batches,
+      List<ShardDigest> digests,
       long[] nextIndexes,
       long termCount,
       boolean isComplete,

@@ -109,8 +109,7 @@ final class ReplicaRecovery {
     Disk lexiconDirectory = disk.openDirectory(ReplicaDirectory.LEXICON);
     Lexicon lexicon = LexiconStore.open(environment, lexiconDirectory, lexiconBytes);
     closeActions.add(lexicon::close);
-    RecordApplier applier =
-        new RecordApplier(nodeId, isReplicated, store, lexicon, checkpoint.replica());
+    RecordApplier applier = new RecordApplier(nodeId, isReplicated, store, lexicon, checkpoint);
     if (verifiesAllFiles) {
       store.verifyAllFiles();
       lexicon.verifyAllFiles();
@@ -118,7 +117,8 @@ final class ReplicaRecovery {
     long[] termCounts = checkpoint.termCounts();
     if (termCounts == null) {
       checkLexiconWithoutCounts(store, lexicon, applier.getState());
-      store.replaceRecoveredMetadata(SavedCheckpoint.of(checkpoint.replica(), lexicon).encode());
+      store.replaceRecoveredMetadata(
+          SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.leadershipId()).encode());
     } else {
       reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
     }

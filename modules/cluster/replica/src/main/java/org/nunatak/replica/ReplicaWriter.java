@@ -237,7 +237,9 @@ final class ReplicaWriter {
     ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
     Futures.onCompletion(
         storage.store.checkpoint(
-            SavedCheckpoint.of(checkpoint, storage.lexicon).encode(), storage.lexicon.checkpoint()),
+            SavedCheckpoint.of(checkpoint, storage.lexicon, applier.getState().leadershipId())
+                .encode(),
+            storage.lexicon.checkpoint()),
         loop,
         _ -> {
           isCheckpointRunning = false;

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
@@ -14,26 +15,38 @@ import org.nunatak.term.TermIds;
  *
  * @param termCounts for each shard, the number of terms that the lexicon had made durable; null in
  *     a checkpoint of an earlier version of the program, which consists of {@code replica} alone
+ * @param leadershipId see {@link Lineage.Point}
  */
-record SavedCheckpoint(ReplicaCheckpoint replica, long @Nullable [] termCounts) {
-  static final SavedCheckpoint INITIAL =
-      new SavedCheckpoint(ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT]);
+record SavedCheckpoint(ReplicaCheckpoint replica, long @Nullable [] termCounts, long leadershipId) {
+  /** The contents of version 1. */
+  private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
-  private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 1);
+  static final SavedCheckpoint INITIAL =
+      new SavedCheckpoint(
+          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.NO_LEADERSHIP);
+
+  private static final FileFormat FIRST_FORMAT = new FileFormat("replica-checkpoint", 1);
+  private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 2);
   private static final Codec<SavedCheckpoint> CODEC = Codecs.of(SavedCheckpoint.class);
 
-  static SavedCheckpoint of(ReplicaCheckpoint replica, Lexicon lexicon) {
+  static SavedCheckpoint of(ReplicaCheckpoint replica, Lexicon lexicon, long leadershipId) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(termCounts, lexicon::getTermCount);
-    return new SavedCheckpoint(replica, termCounts);
+    return new SavedCheckpoint(replica, termCounts, leadershipId);
   }
 
   static SavedCheckpoint decode(byte[] bytes) {
     if (!FORMAT.hasHeader(bytes)) {
-      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null);
+      return new SavedCheckpoint(
+          ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.NO_LEADERSHIP);
+    }
+    byte[] payload = Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length);
+    if (Arrays.equals(FIRST_FORMAT.createHeader(), Arrays.copyOf(bytes, FileFormat.HEADER_BYTES))) {
+      FirstVersion first = Codecs.of(FirstVersion.class).decode(payload);
+      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.NO_LEADERSHIP);
     }
     FORMAT.checkHeader(bytes, "the checkpoint in the statement manifest");
-    return CODEC.decode(Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length));
+    return CODEC.decode(payload);
   }
 
   byte[] encode() {

@@ -1,6 +1,5 @@
 package org.nunatak.replica;
 
-import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +8,6 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.key.IndexOrder;
@@ -102,18 +100,10 @@ final class StatementCopy extends RangeCopy {
           closeFetchedParts();
           shared.progressListener().run();
         },
-        this::handleImportFailure);
-  }
-
-  /** The store has recorded a damaged local file, whose repair reopens the gap. */
-  private void handleImportFailure(Throwable failure) {
-    if (Throwables.getCausalChain(failure).stream()
-        .anyMatch(DamagedReplicaException.class::isInstance)) {
-      importCount--;
-      cancel();
-    } else {
-      context.environment().halt(failure);
-    }
+        failure -> {
+          importCount--;
+          handleLocalFailure(failure);
+        });
   }
 
   private void addFetchedPart(Gap fetched) {

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.nunatak.log.LogEntry;
 import org.nunatak.placement.PlacementAction;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.ProgressReport;
@@ -18,6 +18,7 @@ import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.admission.WriteAdmission;
 import org.nunatak.sequencer.coordination.HeartbeatSender;
+import org.nunatak.sequencer.coordination.LineageCoordinator;
 import org.nunatak.sequencer.coordination.LoadCoordinator;
 import org.nunatak.sequencer.coordination.MembershipCoordinator;
 import org.nunatak.sequencer.coordination.PlacementRunner;
@@ -51,6 +52,7 @@ final class Leadership {
   }
 
   private final SlowNodeDetector slowNodes;
+  private final LineageCoordinator lineage;
   private final HeartbeatSender heartbeats;
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
@@ -68,6 +70,7 @@ final class Leadership {
 
   Leadership(
       Peer self,
+      long leadershipId,
       Transport transport,
       LeaderContext context,
       SnapshotHistory history,
@@ -75,7 +78,8 @@ final class Leadership {
       Executor planningExecutor) {
 
     slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
-    heartbeats = new HeartbeatSender(self, transport, context, slowNodes);
+    lineage = new LineageCoordinator(context, leadershipId);
+    heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
     snapshots =
         new SnapshotCoordinator(transport, context, slowNodes, this::scheduleAcknowledgements);
@@ -86,7 +90,7 @@ final class Leadership {
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
     ranges = new RangeReconfigurer(context);
-    retention = new RetentionCoordinator(context, history, acknowledgements);
+    retention = new RetentionCoordinator(context, history, acknowledgements, lineage);
     placement = new PlacementRunner(context, planningExecutor, this::startActions);
     statusCollector = new StatusCollector(context, acknowledgements, membership);
   }
@@ -125,6 +129,7 @@ final class Leadership {
     context.nodes().refresh();
     slowNodes.setStolenFractions(context.nodes().getStolenFractions());
     acknowledgements.expirePending();
+    statusCollector.tick();
     if (phase == Phase.INCOMPLETE) {
       if (context.loop().getNanoTime() - incompleteSinceNanos
           > INCOMPLETE_HANDOVER_DELAY.toNanos()) {
@@ -157,18 +162,23 @@ final class Leadership {
     return statusCollector;
   }
 
-  void addProgress(ProgressReport report) {
-    // A node that reports after the majority can still reveal a rollback of most voters.
-    if (context.nodes().getProgress(report.nodeId()) == null
-        && isMember(report)
-        && !isInLog(report)) {
+  /** A node reports only after this has confirmed it, unless a heartbeat has. */
+  Lineage.Verdict checkHistory(Lineage.Point point) {
+    Lineage.Verdict verdict = lineage.checkHistory(point);
+    // A node that asks after the majority has reported can still reveal a rollback of most voters.
+    if (verdict == Lineage.Verdict.UNKNOWN
+        && point.position() > context.appender().getLastPosition()
+        && phase != Phase.INCOMPLETE) {
       LOGGER.error(
-          "node {} applied position {}, which this log lacks; giving up the leadership",
-          report.nodeId(),
-          report.appliedPosition());
+          "a node applied position {}, which this log lacks; giving up the leadership",
+          point.position());
       phase = Phase.INCOMPLETE;
       incompleteSinceNanos = context.loop().getNanoTime();
     }
+    return verdict;
+  }
+
+  void addProgress(ProgressReport report) {
     context.nodes().addProgress(report);
     if (phase == Phase.POLLING
         && context.nodes().isMajority(nodeId -> context.nodes().getProgress(nodeId) != null)) {
@@ -221,6 +231,7 @@ final class Leadership {
     acknowledgements.close(failure);
 
     loads.close(failure);
+    statusCollector.close(failure);
   }
 
   private void startActions(List<PlacementAction> actions) {
@@ -233,18 +244,6 @@ final class Leadership {
         membership.removeNode(nodeId);
       }
     }
-  }
-
-  private boolean isInLog(ProgressReport report) {
-    // An entry may be released already, or be committed and not yet delivered here.
-    List<LogEntry> entries = context.log().read(report.appliedPosition(), 0);
-    return entries.isEmpty()
-        ? report.appliedPosition() <= context.appender().getLastPosition()
-        : entries.getFirst().hash() == report.appliedHash();
-  }
-
-  private boolean isMember(ProgressReport report) {
-    return context.getState().findNode(report.nodeId()) != null;
   }
 
   private void sendHeartbeats() {

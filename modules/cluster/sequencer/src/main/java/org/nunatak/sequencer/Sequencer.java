@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
@@ -17,6 +18,7 @@ import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.InitialReplication;
 import org.nunatak.protocol.JoinRequest;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
@@ -67,6 +69,7 @@ public final class Sequencer implements AutoCloseable {
   private final CommitTimer timer;
   private final HistoryServer historyServer;
   private final LongSupplier wallClock;
+  private final RandomGenerator random;
 
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
@@ -101,6 +104,7 @@ public final class Sequencer implements AutoCloseable {
     timer = environment.getCommitTimer();
     this.settings = settings;
     snapshotDelegate = new SnapshotDelegate(environment.getRandom());
+    random = environment.getRandom();
     wallClock = environment::getEpochMillis;
     history = new SnapshotHistory(settings.retention());
 
@@ -126,6 +130,11 @@ public final class Sequencer implements AutoCloseable {
   /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */
   public long getSyncedPosition() {
     return log.getSyncedPosition();
+  }
+
+  /** Returns whether the local log has ruled out a rollback, and so may vote. Thread-safe. */
+  public boolean canVote() {
+    return log.hasRecoveredEntries() && log.getTerm() != Long.MAX_VALUE;
   }
 
   /** Sets the callback, which runs on the event loop, for an fsync of the local log. */
@@ -191,6 +200,14 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.FIND_SNAPSHOT, (_, query) -> historyServer.findSnapshot(query));
     register(LeaderMethods.JOIN, (_, request) -> join(request));
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
+    register(
+        LeaderMethods.CONFIRM_SETTLED, (leader, _) -> leader.getStatusCollector().confirmSettled());
+    transport.register(
+        LeaderMethods.CHECK_HISTORY,
+        loop,
+        point ->
+            CompletableFuture.completedFuture(
+                leadership == null ? Lineage.Verdict.UNKNOWN : leadership.checkHistory(point)));
     registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
     registerReport(LeaderMethods.REPORT_GROUP_PROGRESS, Leadership::addGroupProgress);
     registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
@@ -264,7 +281,14 @@ public final class Sequencer implements AutoCloseable {
               initialReplication,
               timer);
       leadership =
-          new Leadership(self.peer(), transport, context, history, peerHealth, planningExecutor);
+          new Leadership(
+              self.peer(),
+              random.nextLong(1, Long.MAX_VALUE),
+              transport,
+              context,
+              history,
+              peerHealth,
+              planningExecutor);
       leadership.tick();
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 
@@ -43,7 +44,13 @@ final class SingleLog {
   private void fetchEntries(Session session) {
     if (probedSessions.add(session)) {
       LogFetch request =
-          new LogFetch(OBSERVER_NODE_ID, history.getPosition(), hash, LogFetch.UNFILTERED, null);
+          new LogFetch(
+              OBSERVER_NODE_ID,
+              history.getPosition(),
+              hash,
+              Lineage.UNKNOWN_LEADERSHIP,
+              LogFetch.UNFILTERED,
+              null);
       session
           .getTransport()
           .callHandler(LogFetch.METHOD, request)

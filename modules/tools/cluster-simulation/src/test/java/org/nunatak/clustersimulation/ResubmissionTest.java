@@ -17,6 +17,7 @@ import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.Retrier;
@@ -82,7 +83,8 @@ final class ResubmissionTest {
           transport.send(
               peer,
               LeaderTracker.HEARTBEAT,
-              new Heartbeat(peer, term, 1, 1, 0, List.of(), 1, true, peer, relayBootId));
+              new Heartbeat(
+                  peer, term, Lineage.EMPTY, 1, 1, 0, List.of(), 1, true, peer, relayBootId));
           simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
         };
     sendHeartbeat.accept(1);

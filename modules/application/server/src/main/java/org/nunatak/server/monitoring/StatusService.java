@@ -61,9 +61,7 @@ public final class StatusService {
 
   /** Anybody may ask whether the cluster has settled, so the leader is asked at a bounded rate. */
   private final Supplier<Boolean> settledSupplier =
-      Suppliers.memoizeWithExpiration(
-          () -> fetchSummary().map(ClusterSummary::isSettled).orElse(false),
-          SETTLED_CACHE_DURATION);
+      Suppliers.memoizeWithExpiration(() -> confirmSettled(), SETTLED_CACHE_DURATION);
 
   public StatusService(
       Node node,
@@ -173,6 +171,10 @@ public final class StatusService {
 
   private ClusterMetadata getLocalMetadata() {
     return node.getGateway().getClusterState().getMetadata();
+  }
+
+  private boolean confirmSettled() {
+    return awaitLeader(node.confirmSettled()).orElse(false);
   }
 
   Optional<ClusterSummary> fetchSummary() {

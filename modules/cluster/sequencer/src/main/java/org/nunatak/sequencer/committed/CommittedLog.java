@@ -22,6 +22,7 @@ public final class CommittedLog {
 
   private final OutcomeIndex outcomes = new OutcomeIndex();
   private final ReplacementIndex replacements = new ReplacementIndex();
+  private final LineageTracker lineages = new LineageTracker();
   private final TimeIndex times = new TimeIndex();
   private final RecentRecords recentRecords = new RecentRecords();
 
@@ -29,6 +30,8 @@ public final class CommittedLog {
   private final NavigableMap<Long, Long> byteOffsetsByCheckpoint = new TreeMap<>();
 
   private long deliveredBytes;
+  private long lastChangePosition;
+  private long lastPublishPosition;
   private volatile Head head = new Head(0, 0, ClusterState.EMPTY);
 
   /** Applies {@code entries} and releases the part of {@code log} that they make obsolete. */
@@ -39,9 +42,11 @@ public final class CommittedLog {
       if (entry.position() != position + 1) {
         outcomes.forgetThrough(entry.position() - 1);
         releaseBefore(entry.position());
+        lineages.skipThrough(entry.position() - 1);
       }
       position = entry.position();
       if (entry.payload().length == 0) {
+        lineages.applyEmptyEntry(entry);
         continue;
       }
       LogPayload payload = LogPayload.CODEC.decode(entry.payload());
@@ -52,7 +57,10 @@ public final class CommittedLog {
       state = state.apply(record, position);
       recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
       replacements.applyRecord(record, position);
+      lineages.applyRecord(record, position);
+      lastPublishPosition = record instanceof LogRecord.Publish ? position : lastPublishPosition;
       if (record instanceof LogRecord.Outcome outcome) {
+        lastChangePosition = position;
         outcomes.add(outcome.id(), position);
       } else if (record instanceof LogRecord.RetainKeys keys) {
         outcomes.addRetainedKeys(keys, position);
@@ -66,6 +74,7 @@ public final class CommittedLog {
       }
       // Releasing the log cannot reduce these, so they do not count toward its limit.
       if (!(record instanceof LogRecord.RetainKeys
+          || record instanceof LogRecord.SetLineage
           || record instanceof LogRecord.RetainReplacement)) {
         deliveredBytes += entry.payload().length;
       }
@@ -82,6 +91,20 @@ public final class CommittedLog {
   /** Returns the record of a committed entry that has a payload. */
   public IndexedRecord getRecord(LogEntry entry) {
     return recentRecords.getRecord(entry, head.state().getRangeMap());
+  }
+
+  /** Returns the position of the last record that a client has submitted, or 0 if none is known. */
+  public long getLastChangePosition() {
+    return lastChangePosition;
+  }
+
+  /** Returns the position of the last publication of a load, or 0 if none is known. */
+  public long getLastPublishPosition() {
+    return lastPublishPosition;
+  }
+
+  public LineageTracker getLineages() {
+    return lineages;
   }
 
   public TimeIndex getTimes() {

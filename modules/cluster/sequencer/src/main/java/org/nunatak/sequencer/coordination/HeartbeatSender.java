@@ -36,6 +36,7 @@ public final class HeartbeatSender {
   private final Transport transport;
   private final LeaderContext context;
   private final SlowNodeDetector slowNodes;
+  private final LineageCoordinator lineage;
   private final long startNanos;
   private final Map<Long, Long> relayedReportNanosByNode = new HashMap<>();
   private final Map<Long, Peer> relaysByNode = new HashMap<>();
@@ -47,7 +48,12 @@ public final class HeartbeatSender {
   private long roundCount;
 
   public HeartbeatSender(
-      Peer self, Transport transport, LeaderContext context, SlowNodeDetector slowNodes) {
+      Peer self,
+      Transport transport,
+      LeaderContext context,
+      SlowNodeDetector slowNodes,
+      LineageCoordinator lineage) {
+    this.lineage = lineage;
     this.slowNodes = slowNodes;
     this.self = self;
     this.transport = transport;
@@ -82,6 +88,7 @@ public final class HeartbeatSender {
         new Heartbeat(
             self,
             context.log().getTerm(),
+            lineage.getRecentLineage(),
             position,
             snapshot,
             context.committedLog().getOutcomes().getExpiredPosition(),

@@ -22,11 +22,16 @@ public final class RetentionCoordinator {
   private final LeaderContext context;
   private final SnapshotHistory history;
   private final AcknowledgementTracker acknowledgements;
+  private final LineageCoordinator lineage;
   private long lastStepNanos;
   private boolean isCheckpointPending;
 
   public RetentionCoordinator(
-      LeaderContext context, SnapshotHistory history, AcknowledgementTracker acknowledgements) {
+      LeaderContext context,
+      SnapshotHistory history,
+      AcknowledgementTracker acknowledgements,
+      LineageCoordinator lineage) {
+    this.lineage = lineage;
     this.context = context;
     this.history = history;
     this.acknowledgements = acknowledgements;
@@ -43,7 +48,7 @@ public final class RetentionCoordinator {
             || canReleaseExcess();
     // After an upgrade from release 0.1.0, the history starts with this checkpoint.
     boolean hasHistory = context.committedLog().getTimes().getFirstPosition() != 0;
-    if ((hasHistory && !isDue) || isCheckpointPending) {
+    if ((hasHistory && !isDue) || isCheckpointPending || !lineage.isRecorded()) {
       return;
     }
     lastStepNanos = nowNanos;
@@ -58,6 +63,7 @@ public final class RetentionCoordinator {
             .appender()
             .append(
                 new LogRecord.Checkpoint(context.getState().getMetadata(), firstRetainedPosition));
+    lineage.appendLineage();
     isCheckpointPending = true;
     context
         .appender()

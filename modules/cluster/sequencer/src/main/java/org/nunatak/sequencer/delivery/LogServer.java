@@ -113,7 +113,7 @@ public final class LogServer {
         return alternative;
       }
     } else if (previous.getFirst().hash() != request.afterHash()) {
-      return new LogFetch.Diverged(previous.getFirst().hash());
+      return new LogFetch.Diverged();
     }
     List<LogFetch.Entry> entries = new ArrayList<>();
     LogEntry last = null;

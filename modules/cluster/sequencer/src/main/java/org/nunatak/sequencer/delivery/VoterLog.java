@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.sequencer.committed.CommittedLog;
@@ -40,6 +41,14 @@ public final class VoterLog implements ServedLog {
         && head.state().getRangeMap().getRanges().stream()
             .noneMatch(range -> range.voters().contains(request.nodeId()))) {
       return new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash());
+    }
+    Lineage lineage = committedLog.getLineages().getLineage();
+    if (lineage.checkPoint(request.getPoint()) == Lineage.Verdict.CONTRADICTED) {
+      return new LogFetch.Diverged();
+    }
+    // The lineage follows the checkpoint at which this voter's log has just been restarted.
+    if (lineage.marks().isEmpty() && request.afterLeadershipId() > 0) {
+      return new LogFetch.Unavailable();
     }
     return request.afterPosition() + 1 < log.getFirstPosition() ? createReset() : null;
   }

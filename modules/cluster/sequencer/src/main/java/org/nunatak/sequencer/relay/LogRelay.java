@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.LogSubscription;
@@ -115,8 +116,9 @@ final class LogRelay {
     public LogFetch createRequest(LogSubscription.Source source) {
       LogEntry last = log.getLastEntry();
       return last == null
-          ? new LogFetch(self.nodeId(), 0, 0, 0, null)
-          : new LogFetch(self.nodeId(), last.position(), last.hash(), 0, null);
+          ? new LogFetch(self.nodeId(), 0, 0, Lineage.UNKNOWN_LEADERSHIP, 0, null)
+          : new LogFetch(
+              self.nodeId(), last.position(), last.hash(), Lineage.UNKNOWN_LEADERSHIP, 0, null);
     }
 
     @Override

@@ -41,7 +41,7 @@ class ProgressBufferTest {
 
   private Duration addReport(long nodeId, long position) {
     return buffer.addReport(
-        new ProgressReport(nodeId, 1, position, position, 0, position, 0, List.of(), 0),
+        new ProgressReport(nodeId, 1, position, position, 0, position, 0, List.of(), 0, false, 0),
         ROUND_INTERVAL);
   }
 }

@@ -1,0 +1,53 @@
+# Bug 23: A node with commits that the cluster lacks rejoins, returns wrong terms, and halts the intact nodes
+
+**Found by** an independent tester of the leads (a model). A tester of the core (a model) later showed that a node without
+any range could put IDs of the lost history into a commit.
+
+**How it showed.** After a rollback of a voter had lost some commits, their other holder returned once the log was cut. It
+rejoined without a warning and returned other terms for 81 of 200 objects. One insertion through it halted both other
+nodes, again at every start.
+
+## Cause
+
+A node's history was checked only by the log hash at its position, so only while the log had that entry. A `Reset` was sent
+without a check, the node kept its lexicon, and the copy continued each shard from the local term count.
+
+## Fix
+
+- The log records its `Lineage`: for each leadership a random ID and its first position. The node saves the last ID that it
+  has applied. A voter sends a `Reset` only if the two agree.
+- A node ignores the heartbeats of a leader until `HistoryGuard` has established that its history is a prefix of that
+  leader's log. Without a leader it gets no snapshot and submits nothing, so its lexicon reaches no answer and no commit.
+- The leader gave up its leadership for 10 s whenever a node's position was not in its log. It now does so only if the node
+  is ahead and the cluster has committed nothing since the fork. Otherwise it tells the node, which stops.
+- A lexicon shard is continued from a peer only after the digests of their common prefix agree.
+
+## Options that were rejected
+
+- Digests alone, as the note suggested: they miss lost commits without new terms, and a node that copies no shard.
+- Dropping the lexicon on a `Reset`: it deletes the only copy of the lost commits, and breaks the rule of
+  [bug 1](01-catch-up-deletes-data.md).
+- Raft terms as the IDs: rolled-back voters can elect two leaders in one term.
+- Serving no range until the history is confirmed: several lookups use the local lexicon whether it is served or not.
+
+## What remains
+
+- The lineage has the last 1,024 leaderships, and begins with this release. A node whose position is before it, or that has
+  joined since the last checkpoint, is checked only by the log hash and by the digests.
+- Other nodes avoid an unconfirmed node, but may still read from it if no other replica of a range answers.
+- A wrongly predicted term ID from any other cause still halts the replicas: applying it would give wrong answers.
+
+## Cost
+
+One log record per leadership and per checkpoint. A node that has missed two leaderships follows the leader one heartbeat
+later. The checkpoint of the replica has version 2.
+
+## Tests
+
+`DivergedNodeTest` lets the node return to a log that is shorter, longer or cut, after a restart or a partition.
+`DivergedLexiconTest` gives a node the shards of another cluster. On the old code that test fails, and so does the case of
+the cut log; the other four cases passed there too, and guard the changed check.
+
+`leads-diverged-node-rejoins` passes, but shows nothing now: since the fix of bug 8, its rolled-back voter is caught, and the
+two nodes do not serve. A copy that rolls back both of them fails on 0.2.0, and passes now, as does its control: the
+returning node stops with the reason. The core tester's scenario of the node without a range passes too.

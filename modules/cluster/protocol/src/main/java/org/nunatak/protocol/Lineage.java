@@ -1,0 +1,74 @@
+package org.nunatak.protocol;
+
+import java.util.List;
+
+/**
+ * The leaderships that have written a log, oldest first. Each wrote one linear part of it, so this
+ * tells whether a node has applied a prefix of the log even after those entries are released.
+ */
+public record Lineage(List<Mark> marks) {
+  public static final Lineage EMPTY = new Lineage(List.of());
+
+  /** The leadership ID of a node that has applied only entries from before the first mark. */
+  public static final long NO_LEADERSHIP = 0;
+
+  /** The leadership ID of a node that has skipped entries and not applied a lineage since. */
+  public static final long UNKNOWN_LEADERSHIP = -1;
+
+  /**
+   * The start of a leadership.
+   *
+   * @param leadershipId random and positive, because rolled-back voters can repeat a Raft term
+   * @param firstPosition the position after the last record of the earlier leaderships
+   * @param hashes the log hash at each position from there to before the leadership's first record
+   */
+  public record Mark(long leadershipId, long firstPosition, long[] hashes) {}
+
+  /** The end of what a node has applied, and the leadership of its last lineage record. */
+  public record Point(long leadershipId, long position, long hash) {}
+
+  /** Whether a point is in the log. */
+  public enum Verdict {
+    CONFIRMED,
+    CONTRADICTED,
+    UNKNOWN
+  }
+
+  /** Compares {@code point}, which must not be in a later leadership, with these leaderships. */
+  public Verdict checkPoint(Point point) {
+    for (Mark mark : marks.reversed()) {
+      long offset = point.position() - mark.firstPosition();
+      if (offset >= mark.hashes().length) {
+        return point.leadershipId() == UNKNOWN_LEADERSHIP
+            ? Verdict.UNKNOWN
+            : toVerdict(point.leadershipId() == mark.leadershipId());
+      } else if (offset >= 0) {
+        return toVerdict(point.hash() == mark.hashes()[(int) offset]);
+      }
+    }
+    return Verdict.UNKNOWN;
+  }
+
+  /** Returns the position at which the successor of a leadership begins, or 0 if none is known. */
+  public long findEnd(long leadershipId) {
+    for (int index = 1; index < marks.size(); index++) {
+      if (marks.get(index - 1).leadershipId() == leadershipId) {
+        return marks.get(index).firstPosition();
+      }
+    }
+    return 0;
+  }
+
+  public long getLastLeadershipId() {
+    return marks.isEmpty() ? NO_LEADERSHIP : marks.getLast().leadershipId();
+  }
+
+  /** Returns the lineage of at most the last {@code count} leaderships. */
+  public Lineage selectLast(int count) {
+    return new Lineage(List.copyOf(marks.subList(Math.max(0, marks.size() - count), marks.size())));
+  }
+
+  private static Verdict toVerdict(boolean isConfirmed) {
+    return isConfirmed ? Verdict.CONFIRMED : Verdict.CONTRADICTED;
+  }
+}

@@ -1,0 +1,67 @@
+package org.nunatak.replica;
+
+import java.time.Duration;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Lineage;
+import org.nunatak.runtime.DivergenceException;
+
+/**
+ * Keeps this node from following a leader whose log lacks entries that the node has applied. Until
+ * it follows the leader, the node gets no snapshot from it, submits nothing to it and stays
+ * suspected. Thread-safe.
+ */
+final class HistoryGuard {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ReplicaContext context;
+  private volatile long confirmedLeadershipId = Lineage.NO_LEADERSHIP;
+  private volatile boolean isAsking;
+
+  HistoryGuard(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** Returns whether to follow the sender. If the heartbeat does not show that, asks the sender. */
+  boolean acceptHeartbeat(Heartbeat heartbeat) {
+    Lineage.Point point = context.getState().getPoint();
+    long leadershipId = heartbeat.lineage().getLastLeadershipId();
+    boolean isConfirmed =
+        switch (heartbeat.lineage().checkPoint(point)) {
+          case CONFIRMED -> true;
+          case CONTRADICTED -> false;
+          case UNKNOWN -> point.position() == 0 || leadershipId == confirmedLeadershipId;
+        };
+    if (isConfirmed) {
+      confirmedLeadershipId = leadershipId;
+    } else if (!isAsking) {
+      askLeader(heartbeat, point);
+    }
+    return isConfirmed;
+  }
+
+  private void askLeader(Heartbeat heartbeat, Lineage.Point point) {
+    isAsking = true;
+    Futures.onCompletion(
+        context
+            .transport()
+            .call(heartbeat.leader(), LeaderMethods.CHECK_HISTORY, point, CALL_TIMEOUT),
+        context.loop(),
+        verdict -> {
+          isAsking = false;
+          if (verdict == Lineage.Verdict.CONFIRMED) {
+            confirmedLeadershipId = heartbeat.lineage().getLastLeadershipId();
+          } else if (verdict == Lineage.Verdict.CONTRADICTED) {
+            throw createDivergence(point);
+          }
+        },
+        _ -> isAsking = false);
+  }
+
+  static DivergenceException createDivergence(Lineage.Point point) {
+    return new DivergenceException(
+        "the leader's log lacks the entry at position %d with hash %016x"
+            .formatted(point.position(), point.hash()));
+  }
+}

@@ -1,0 +1,130 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.runtime.DivergenceException;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/**
+ * Two of three nodes are rolled back and go on without commits that the third has. That loss is
+ * beyond the guarantees, so the checkers do not run.
+ */
+final class DivergedNodeTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int LOST_COMMIT_COUNT = 300;
+
+  private final RunContext context =
+      RunContext.create(
+          Scenario.createLarge(
+              1,
+              3,
+              new ClusterSettings(
+                  3,
+                  Duration.ofMinutes(1),
+                  Duration.ofMinutes(1),
+                  128 << 10,
+                  Duration.ofHours(1),
+                  Duration.ofSeconds(10),
+                  1 << 20,
+                  true)),
+          _ -> {});
+  private final Simulation simulation = context.simulation();
+  private final SimulatedCluster cluster = context.cluster();
+  private final List<Member> haltedMembers = new ArrayList<>();
+  private final List<Throwable> haltCauses = new ArrayList<>();
+  private long commitCount;
+
+  /** The cluster's log then ends before the node's position, includes it, or starts after it. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "400, false", "400, true", "4000, false"})
+  void stopsWithoutAnsweringOrDisturbingTheOthers(int laterCommitCount, boolean isPartitioned) {
+    Checkers checkers = Checkers.create(context);
+    cluster.start();
+    ClusterStatus status =
+        new Recovery(context, checkers, new Workload(context, checkers)).awaitSettled();
+    cluster.setHaltListener((member, cause) -> {
+      haltedMembers.add(member);
+      haltCauses.add(cause);
+    });
+    Member diverged = cluster.findMember(status.leaderId());
+    List<Member> others =
+        cluster.listMembers().stream().filter(member -> member != diverged).toList();
+    List<Runnable> rollbacks =
+        others.stream().map(member -> member.getMachine().getDisk().takeDeviceSnapshot()).toList();
+    Key lostQuad = createQuad(commitCount);
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    if (isPartitioned) {
+      simulation.getNetwork().partition(List.of(diverged.getMachine()));
+    } else {
+      diverged.getMachine().kill();
+    }
+    others.forEach(member -> member.getMachine().crash());
+    rollbacks.forEach(Runnable::run);
+    others.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+    commitQuads(others.getFirst(), laterCommitCount);
+    simulation.getNetwork().heal();
+    if (!isPartitioned) {
+      cluster.startMember(diverged);
+      simulation.runUntil(() -> diverged.getSession() != null, TIMEOUT);
+    }
+    CompletableFuture<Long> divergedCommit = commitQuad(diverged);
+    for (int count = 0; count < 30; count++) {
+      long startNanos = context.getNanoTime();
+      commitQuads(others.getLast(), 1);
+      assertThat(Duration.ofNanos(context.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(1));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(haltedMembers).containsExactly(diverged);
+    assertThat(Throwables.getCausalChain(haltCauses.getFirst()))
+        .hasAtLeastOneElementOfType(DivergenceException.class);
+    assertThat(divergedCommit).isCompletedExceptionally();
+    try (RecoveredReplica disk = RecoveredReplica.recoverReplica(diverged, context.scenario())) {
+      assertThat(disk.read().getServedSpans().isComplete()).isTrue();
+      assertThat(disk.read().getView().getLastChange(IndexOrder.SPO, lostQuad, Long.MAX_VALUE))
+          .isPositive();
+    }
+  }
+
+  private void commitQuads(Member member, int count) {
+    for (int index = 0; index < count; index++) {
+      simulation.await(commitQuad(member));
+    }
+  }
+
+  /** The quad has no minted term, so no lexicon reveals the loss. */
+  private CompletableFuture<Long> commitQuad(Member member) {
+    Transaction transaction =
+        new Transaction(
+            null,
+            "writer",
+            Transaction.CURRENT_SNAPSHOT,
+            Quads.flatten(List.of(createQuad(commitCount++))),
+            new long[0],
+            TermBatch.EMPTY);
+    return member.getSession().call("commit", gateway -> gateway.commit(transaction, TIMEOUT));
+  }
+
+  private static Key createQuad(long number) {
+    long id = TermIds.createId(TermIds.TAG_INTEGER, number);
+    return new Key(id, id, id, IndexOrder.DEFAULT_GRAPH);
+  }
+}
