@@ -21,3 +21,5 @@ covers the late segment.
 
 **Scenario.** `followup-joined-restart-exits-zero` failed on 0.2.0. It can no longer set up its trigger: it pauses shard 0 before the load
 begins and waits for shard 1 to stage. A copy with the two shard numbers exchanged fails on 0.2.0, and passes now, with its control.
+An independent tester of clients (a model) showed the same with a restart after the seal. That scenario, `tester-clients-restart-after-seal`,
+failed on 0.2.0 and passes, with its control.

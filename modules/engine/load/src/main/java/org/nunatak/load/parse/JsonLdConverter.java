@@ -2,7 +2,6 @@ package org.nunatak.load.parse;
 
 import static org.nunatak.load.parse.JsonLdEscapes.restoreText;
 
-import com.apicatalog.jcs.Jcs;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonNumber;
 import jakarta.json.JsonObject;
@@ -36,7 +35,7 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
     addNodes(isGraphWrapper ? expanded.asJsonObject().get("@graph") : expanded, null);
   }
 
-  private static List<JsonValue> listItems(@Nullable JsonValue value) {
+  static List<JsonValue> listItems(@Nullable JsonValue value) {
     if (value == null || value.getValueType() == JsonValue.ValueType.NULL) {
       return List.of();
     }
@@ -120,7 +119,7 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
     String type = object.containsKey("@type") ? restoreText(object.getString("@type")) : null;
     if ("@json".equals(type)) {
       return TermNodes.createTypedLiteral(
-          Jcs.canonize(JsonLdEscapes.restoreValue(value)), RDF.uri + "JSON");
+          CanonicalJson.formatValue(JsonLdEscapes.restoreValue(value)), RDF.uri + "JSON");
     }
     String datatype = type == null ? null : sink.resolveIri(null, type);
     if (value instanceof JsonNumber number) {
@@ -151,11 +150,7 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
 
   /** Returns the canonical form of the nearest double, or all digits outside its range. */
   private static String formatDouble(BigDecimal number) {
-    double nearest = number.doubleValue();
-    BigDecimal value =
-        Double.isFinite(nearest) && nearest != 0
-            ? BigDecimal.valueOf(nearest).stripTrailingZeros()
-            : number;
+    BigDecimal value = CanonicalJson.roundToDouble(number);
     String digits = value.unscaledValue().abs().toString();
     return "%s%c.%sE%d"
         .formatted(

@@ -26,19 +26,23 @@ final class JsonLdEscapes {
 
   private static final String REJECTED_ASCII = "%\"<>\\^`{|}[]";
 
-  // Letters are never hidden, so these markers of escapeBase stand for no character.
+  // Letters are never hidden, so these markers stand for no character.
   private static final char NO_AUTHORITY = ASCII_OFFSET + 'A';
   private static final char NO_SEGMENT = ASCII_OFFSET + 'S';
   private static final char FRAGMENT_BOUND = ASCII_OFFSET + 'F';
+
+  private static final char PREFIX_END = ASCII_OFFSET + 'E';
 
   /** Precedes a rootless path. Several segments keep it rootless after a few {@code ../}. */
   private static final String NO_ROOT = ("/" + NO_SEGMENT).repeat(8) + "/";
 
   private static final CharMatcher MARKERS =
-      CharMatcher.anyOf(new String(new char[] {NO_AUTHORITY, NO_SEGMENT, FRAGMENT_BOUND}));
+      CharMatcher.anyOf(
+          new String(new char[] {NO_AUTHORITY, NO_SEGMENT, FRAGMENT_BOUND, PREFIX_END}));
   private static final CharMatcher DELIMITERS = CharMatcher.anyOf(":/?#");
   private static final Pattern MARKED_COMPONENTS =
-      Pattern.compile("//%1$c(?:(?:/%2$c)++/)?+|/%2$c".formatted(NO_AUTHORITY, NO_SEGMENT));
+      Pattern.compile(
+          "//%1$c(?:(?:/%2$c)++/)?+|/%2$c|%3$c@".formatted(NO_AUTHORITY, NO_SEGMENT, PREFIX_END));
   private static final Pattern MARKED_FRAGMENT =
       Pattern.compile("#%1$c([^%1$c]*+)%1$c".formatted(FRAGMENT_BOUND));
   private static final Pattern AUTHORITY_WITHOUT_PATH =
@@ -86,7 +90,15 @@ final class JsonLdEscapes {
         escaped.append(character);
       }
     }
-    return escaped == null ? text : escaped.toString();
+    if (escaped == null) {
+      return text;
+    }
+    // A term is a prefix only if its IRI ends with a delimiter, so a hidden one needs a substitute.
+    char lastCharacter = escaped.charAt(escaped.length() - 1);
+    if (lastCharacter >= ASCII_OFFSET && "[]#:".indexOf(lastCharacter - ASCII_OFFSET) >= 0) {
+      escaped.append(PREFIX_END).append('@');
+    }
+    return escaped.toString();
   }
 
   private static boolean startsWithPathSegment(String text) {
@@ -112,7 +124,7 @@ final class JsonLdEscapes {
     String text = escapedText;
     if (MARKERS.matchesAnyOf(text)) {
       text = MARKED_FRAGMENT.matcher(text).replaceFirst(fragmentReplacement);
-      text = MARKED_COMPONENTS.matcher(text).replaceFirst("");
+      text = MARKED_COMPONENTS.matcher(text).replaceAll("");
     }
     StringBuilder restored = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); ) {

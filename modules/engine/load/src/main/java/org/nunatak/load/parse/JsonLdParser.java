@@ -26,6 +26,7 @@ final class JsonLdParser {
 
   private final RdfSource source;
   private final StatementSink sink;
+  private final JsonLdDropCheck dropCheck;
   private final JsonLdOptions options = new JsonLdOptions((url, _) -> loadContext(url));
 
   private boolean mayChangeBase;
@@ -36,6 +37,7 @@ final class JsonLdParser {
   JsonLdParser(RdfSource source, StatementSink sink) {
     this.source = source;
     this.sink = sink;
+    dropCheck = new JsonLdDropCheck(sink);
     // By default, statements with a sloppy or relative IRI are dropped without an error.
     options.setUriValidation(UriValidationPolicy.None);
     options.setUndefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail);
@@ -51,6 +53,7 @@ final class JsonLdParser {
       // Expansion discards positions, so errors can name only the start of a later document.
       sink.setPosition(documentCount == 0 ? 0 : reader.getDocumentLineNumber(), 0);
       JsonValue expanded = expandDocument(document);
+      dropCheck.checkDocument(document);
       mayChangeBase |= reader.hasBaseKey();
       new JsonLdConverter(sink, documentCount++, mayChangeBase ? null : source.baseIri())
           .addDocument(expanded);
@@ -99,7 +102,9 @@ final class JsonLdParser {
                         .formatted(url)));
     try {
       JsonReader reader = new JsonReader(new ByteArrayInputStream(context.document()), source);
-      Document document = JsonDocument.of(reader.readContextDocument());
+      JsonStructure contents = reader.readContextDocument();
+      dropCheck.addContexts(contents);
+      Document document = JsonDocument.of(contents);
       document.setDocumentUrl(escapedUrl);
       mayChangeBase |= reader.hasBaseKey();
       return document;

@@ -14,7 +14,6 @@ import org.apache.jena.riot.system.ParserProfileStd;
 import org.apache.jena.riot.system.PrefixMapFactory;
 import org.apache.jena.riot.system.StreamRDF;
 import org.apache.jena.riot.system.StreamRDFBase;
-import org.apache.jena.riot.tokens.Tokenizer;
 import org.apache.jena.riot.tokens.TokenizerText;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.util.Context;
@@ -44,7 +43,7 @@ final class TurtleParser extends ParserProfileStd {
   static void parseDocument(InputStream input, RdfSource source, StatementSink sink) {
     Context context = new Context();
     TurtleParser profile = new TurtleParser(source, sink, context);
-    Tokenizer tokenizer =
+    NestingLimitTokenizer tokenizer =
         new NestingLimitTokenizer(
             TokenizerText.create().source(input).errorHandler(ERROR_HANDLER).build(), source);
     StreamRDF output = new StatementForwarder(sink);
@@ -54,6 +53,7 @@ final class TurtleParser extends ParserProfileStd {
       } else {
         new LangTriG(tokenizer, profile, output, context).parse();
       }
+      tokenizer.checkDocumentEnd();
     } catch (RiotParseException error) {
       throw source.createSyntaxError(error.getLine(), error.getCol(), error.getOriginalMessage());
     }

@@ -59,6 +59,9 @@ class JsonLdParserTest {
           {'@id': '#a:b', 'u:p': 1, 'u:p': 1} → <http://example.org/a%20b/file#a:b> <u:p> 1 .
           {'@context': {'@base': 'u://h/o#', '@vocab': ''}, '@id': '', 'p': 1} → <u://h/o> <u://h/op> 1 .
           {'u:p': {'@type': '@json', '@value': {'@base': 'u://h#f'}}} → [] <u:p> '{"@base":"u://h#f"}'^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#JSON> .
+          {'@context': {'a': 'u://h#b#', 'b': 'u://h/['}, 'a:p': {'@id': 'b:o]'}} → [] <u://h#b#p> <u://h/[o]> .
+          {'@context': {'@base': 'u://[::1]'}, '@id': 'a', 'u:p': 'x]'} → <u://[::1]/a> <u:p> 'x]' .
+          {'@context': {'g': '@graph'}, 'g': [null, {'@context': {'g': 'u:p'}, 'g': 1}]} → [] <u:p> 1 .
           {'u:p': [0.30000000000000004, -1e21]} → [] <u:p> 3.0000000000000004E-1, -1.0E21 .
           {'u:p': [1e999999999, 1e-999999999]} → [] <u:p> 1.0E999999999, 1.0E-999999999 .
           """)
@@ -84,6 +87,11 @@ class JsonLdParserTest {
           {'@id': '@name', 'u:p': 1} → the form of a keyword
           {'@id': 'a b', 'u:p': 1} → U+0020: <http://example.org/a%20b/a b>
           {'@context': {'@base': null}, '@id': 'a', 'u:p': 1} → relative IRI <a>
+          {'@graph': [{'u:p': 1}, {'@list': [{'u:p': 2}]}]} → [{"u:p":2}] belongs to no property
+          {'@context': {'g': '@graph', 'v': {'@id': '@value'}}, 'u:p': {'g': {'v': 2}}} → 2 belongs to no property
+          [{'u:p': 1}, {'@set': ['x y']}] → "x y" belongs to no property
+          {'u:p': 1, '@included': [{'@value': 2}]} → 2 belongs to no property
+          {'@type': ['@name', 'u:C']} → the @type "@name" has the form of a keyword
           {'u:p': '\\uD800'} → surrogate
           """)
   void refusesWhatWouldBeLost(String document, String message) {
@@ -153,6 +161,27 @@ class JsonLdParserTest {
         .getFirst()
         .getSubject()
         .getURI();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '→',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [3.2e-9, 0.123456789, 1.5e-25, 6.02214076e23] → [3.2e-9,0.123456789,1.5e-25,6.02214076e+23]
+          [-0.0, 4.50, 2e-3, 1e-6, 1e-7, 1e20, 1E21] → [0,4.5,0.002,0.000001,1e-7,100000000000000000000,1e+21]
+          [333333333.33333329, -4.9e-324, 1.7976931348623157e308] → [333333333.3333333,-5e-324,1.7976931348623157e+308]
+          [9007199254740993, 1.5e999999999, 1.5e-999] → [9007199254740993,1.5e+999999999,1.5e-999]
+          {'b': [[], {}], 'a b': '\\u000F\\n\\/€', '@graph': [null, true]} → {'@graph':[null,true],'a b':'\\u000f\\n/€','b':[[],{}]}
+          """)
+  void keepsTheValuesOfJsonLiterals(String value, String expectedText) {
+    String document =
+        "{'@context': {'j': {'@id': 'u:j', '@type': '@json'}}, 'j': %s, 'u:p': {'@type': '@json', '@value': %1$s}}"
+            .formatted(value);
+    assertThat(ParsedQuads.parse(RdfFormat.JSON_LD, toJson(document)))
+        .extracting(quad -> quad.getObject().getLiteralLexicalForm())
+        .containsExactly(toJson(expectedText), toJson(expectedText));
   }
 
   /** A node map compares each value with all earlier ones, which would take over an hour. */

@@ -125,6 +125,13 @@ class RdfParserTest {
   }
 
   @Test
+  void refusesTurtleThatIsTruncatedAfterABlankNode() {
+    assertThat(parse(RdfFormat.TURTLE, "[ <u:p> 1 ] . PREFIX u: <u:>")).hasSize(1);
+    assertThatThrownBy(() -> parse(RdfFormat.TURTLE, "<u:s> <u:p> 1 .\n[ <u:p> 1 ]\n"))
+        .hasMessageStartingWith("input, line 2, column 11: ");
+  }
+
+  @Test
   void limitsNesting() {
     IntFunction<String> nest =
         depth -> "<u:s> <u:p> " + "[ <u:p> ".repeat(depth) + "1" + "]".repeat(depth) + ".";
