@@ -71,7 +71,7 @@ enum Arithmetic {
     AtomicValue value =
         leftValue == null || rightValue == null
             ? null
-            : TemporalValues.applyOperator(call, leftValue, rightValue);
+            : TemporalValues.applyOperator(new TimeArithmetic(this, call), leftValue, rightValue);
     return value == null ? null : XsdValues.storeValue(value, result);
   }
 

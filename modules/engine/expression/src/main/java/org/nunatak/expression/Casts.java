@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import net.sf.saxon.type.BuiltInAtomicType;
 import net.sf.saxon.value.AtomicValue;
@@ -116,8 +117,12 @@ final class Casts {
     return switch (target) {
       case DOUBLE -> result.setFloatingPoint(NumberType.DOUBLE, value);
       case FLOAT -> result.setFloatingPoint(NumberType.FLOAT, number.getFloat());
-      case INTEGER ->
-          source == NumberType.INTEGER ? result.setInteger(number.getExactValue()) : null;
+      case INTEGER -> {
+        if (!isExact && Double.isFinite(value)) {
+          yield result.setInteger(new BigDecimal(value).setScale(0, RoundingMode.DOWN));
+        }
+        yield source == NumberType.INTEGER ? result.setInteger(number.getExactValue()) : null;
+      }
       case DECIMAL -> {
         if (isExact) {
           yield number.isOversized() ? null : result.setDecimal(number.getDecimal());

@@ -48,7 +48,7 @@ final class TemporalValues {
         : seconds;
   }
 
-  private static BigDecimal getEpochSeconds(CalendarValue time) {
+  static BigDecimal getEpochSeconds(CalendarValue time) {
     DateTimeValue start = time.toDateTime();
     // The calendar repeats in cycles, and LocalDate has fewer years than XSD values do.
     long day =
@@ -110,7 +110,7 @@ final class TemporalValues {
    * so an xsd:duration takes part with its months first, and then with its seconds.
    */
   static @Nullable AtomicValue applyOperator(
-      XPathCall operator, AtomicValue left, AtomicValue right) {
+      TimeArithmetic operator, AtomicValue left, AtomicValue right) {
     if (isTooLarge(left) || isTooLarge(right)) {
       return null;
     }

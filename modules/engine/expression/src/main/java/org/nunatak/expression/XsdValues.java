@@ -2,6 +2,8 @@ package org.nunatak.expression;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.sf.saxon.lib.ConversionRules;
 import net.sf.saxon.str.StringView;
 import net.sf.saxon.type.BuiltInAtomicType;
@@ -23,6 +25,9 @@ import org.nunatak.term.XsdType;
 /** Converts between literals and Saxon's values of the XML Schema 1.1 datatypes. */
 final class XsdValues {
   private static final ConversionRules RULES = ConversionRules.DEFAULT;
+  private static final Pattern LONG_SECONDS =
+      Pattern.compile("(-?)PT([0-9]{10,18})((?:\\.[0-9]+)?S)");
+  private static final int SECONDS_PER_DAY = 86_400;
 
   private XsdValues() {}
 
@@ -83,14 +88,32 @@ final class XsdValues {
       // Saxon takes quadratic time in the number of digits.
       return null;
     }
+    String lexicalForm = type.isDurationType() ? carrySeconds(text.toString()) : text.toString();
     try {
-      return type.getStringConverter(RULES).convertString(StringView.of(text.toString()))
+      return type.getStringConverter(RULES).convertString(StringView.of(lexicalForm))
               instanceof AtomicValue value
           ? value
           : null;
     } catch (IllegalArgumentException | ArithmeticException outOfRange) {
       return null;
     }
+  }
+
+  /**
+   * Saxon refuses a field of 2^31 or more, as in a Unix time after 2038 that is written in seconds.
+   */
+  private static String carrySeconds(String duration) {
+    Matcher parts = LONG_SECONDS.matcher(duration);
+    if (!parts.matches()) {
+      return duration;
+    }
+    long seconds = Long.parseLong(parts.group(2));
+    return parts.group(1)
+        + "P"
+        + seconds / SECONDS_PER_DAY
+        + "DT"
+        + seconds % SECONDS_PER_DAY
+        + parts.group(3);
   }
 
   /** Returns the converter of the XPath cast of {@code value}, or null if XPath has none. */
