@@ -109,6 +109,34 @@ class PitfallsTest {
   }
 
   @Test
+  void groupKeyCannotReuseAVariableOfThePattern() {
+    String query = "SELECT ?v (COUNT(*) AS ?count) { ?s :p ?v } GROUP BY (?v + 1 AS ?v)";
+    assertThatThrownBy(() -> cluster.selectLines(query))
+        .hasMessageContaining("GROUP BY assigns to ?v");
+    assertThatThrownBy(() -> cluster.selectLines("SELECT * { " + query + " }"))
+        .hasMessageContaining("GROUP BY assigns to ?v");
+    assertThat(cluster.selectLines("SELECT ?v { ?s :p ?v } GROUP BY (?v AS ?v)")).hasSize(2);
+  }
+
+  @Test
+  void havingAndOrderReadASampleOfAnUngroupedVariable() {
+    assertThat(
+            cluster.selectLines(
+                "SELECT ?w { ?s :p ?v } GROUP BY (?v + 1 AS ?w) HAVING (?v + 1 = 4 && BOUND(?s))"))
+        .containsExactly("4");
+    String query = "SELECT ?s { ?s :q ?v } GROUP BY ?s ORDER BY %s(?v) LIMIT 1";
+    assertThat(cluster.selectLines(query.formatted("ASC"))).containsExactly(":b");
+    assertThat(cluster.selectLines("SELECT * { " + query.formatted("DESC") + " }"))
+        .containsExactly(":a");
+  }
+
+  @Test
+  void describeWithoutAPatternReadsItsValues() {
+    assertThat(cluster.constructGraph("DESCRIBE ?s VALUES ?s { :b }").size()).isEqualTo(2);
+    assertThat(cluster.constructGraph("DESCRIBE :b").size()).isEqualTo(2);
+  }
+
+  @Test
   void escapesAreDecodedOnce() {
     cluster.runUpdate(
         "INSERT DATA { :c :value '\\\\n', '\\\\u0041', '\\uD83E\\uDDEC', '\\U0001F9EC', '''a\r\nb''' }");

@@ -98,6 +98,7 @@ final class JenaParser extends SPARQLParser11 {
       parser.setQuery(query);
       parser.QueryUnit();
       SyntaxVarScope.check(query);
+      GroupScopes.applyRules(query);
     });
     return query;
   }
@@ -135,6 +136,13 @@ final class JenaParser extends SPARQLParser11 {
                 getPrologue().getBaseURI()));
       }
     }
+  }
+
+  @Override
+  protected Query endSubSelect(int line, int column) {
+    Query subquery = super.endSubSelect(line, column);
+    GroupScopes.applyRules(subquery);
+    return subquery;
   }
 
   private String resolveName(Token name) {

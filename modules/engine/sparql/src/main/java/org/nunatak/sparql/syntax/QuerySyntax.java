@@ -7,9 +7,9 @@ import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.algebra.Op;
-import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.core.Prologue;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.syntax.ElementGroup;
 
 /**
  * A parsed query.
@@ -34,9 +34,10 @@ public record QuerySyntax(Query query, Op pattern, List<Node> templateNodes, Lis
       query.getResultURIs().forEach(resource -> templateNodes.add(lifter.liftNode(resource)));
       templateNodes.addAll(query.getProjectVars());
     }
-    Op pattern =
-        lifter.liftPattern(
-            query.getQueryPattern() == null ? OpTable.unit() : Algebra.compile(query));
+    if (query.getQueryPattern() == null) {
+      query.setQueryPattern(new ElementGroup());
+    }
+    Op pattern = lifter.liftPattern(Algebra.compile(query));
     return new QuerySyntax(query, pattern, templateNodes, lifter.getParameters());
   }
 
