@@ -76,6 +76,16 @@ class RemoteAccessTest {
     allowed.createContext(
         "/partial", exchange -> sendText(exchange, 206, "text/turtle", "<urn:a> <urn:p> 1 ."));
     allowed.createContext(
+        "/cut",
+        exchange -> {
+          exchange.getResponseHeaders().add(exchange.getRequestURI().getQuery(), "S1TAT");
+          sendText(
+              exchange,
+              200,
+              ResultFormat.JSON.getMediaType(),
+              "{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}");
+        });
+    allowed.createContext(
         "/term",
         exchange ->
             sendText(
@@ -150,6 +160,14 @@ class RemoteAccessTest {
         .containsExactly("");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"X-SPARQL-MaxRows", "X-SQL-State"})
+  void serviceFailsForAResultThatIsMarkedAsPartial(String header) {
+    String query =
+        "SELECT * { SERVICE <%s/cut?%s> { ?s ?p ?o } }".formatted(getUrl(allowed), header);
+    assertThatThrownBy(() -> cluster.selectLines(query)).hasMessageContaining("is partial");
+  }
+
   @Test
   void serviceJoinsWithLocalSolutions() {
     cluster.runUpdate("INSERT DATA { :a :p 1; :q 'x' . :b :q 'y' }");
@@ -180,6 +198,10 @@ class RemoteAccessTest {
         "?g :kind 1 FILTER EXISTS { REMOTE { ?g :symbol ?n FILTER(?n = 'x' || ?n = 'y') } }",
         "{ SELECT (SUM(IF(EXISTS { REMOTE { ?g :symbol ?n } }, 1, 0)) AS ?c) { ?g :kind 1 } }",
         "?g :kind 1 BIND(IF(EXISTS { REMOTE { ?g :symbol ?n } }, ?g, UUID()) AS ?c) FILTER(?c = ?g)",
+        "?g :alias|:symbol ?n FILTER NOT EXISTS { REMOTE { ?h :symbol ?m FILTER(UCASE(?m) = UCASE($n)) } }",
+        "?g :kind 1 FILTER EXISTS { REMOTE { ?h :symbol ?m { ?k :alias ?a FILTER(?k = ?g) } { SELECT ?h { ?h ?p ?o } } } }",
+        "?g :alias ?n FILTER EXISTS { REMOTE { ?h :dose '5.'^^xsd:decimal OPTIONAL { ?h :symbol ?n } } }",
+        "?g :kind ?n REMOTE { ?g :kind 1 FILTER(!BOUND(?n)) }",
         "?g :blank ?b REMOTE { ?g :kind 1 OPTIONAL { ?g :symbol ?b } }"
       })
   void serviceHasTheMeaningOfItsPattern(String pattern) {

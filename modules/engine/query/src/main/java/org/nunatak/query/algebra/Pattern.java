@@ -1,6 +1,7 @@
 package org.nunatak.query.algebra;
 
 import java.util.List;
+import java.util.Map;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +76,16 @@ public sealed interface Pattern {
    * SERVICE, with the slot of each of its {@code variables}.
    *
    * @param inputSlots the variables that earlier patterns or VALUES bind, which every plan sends
+   * @param sensitiveVariables the variable of each sensitive slot of {@code scope}
    */
   record Service(
-      OpService op, int endpoint, List<Var> variables, int[] slots, SlotSet inputSlots, Scope scope)
+      OpService op,
+      int endpoint,
+      List<Var> variables,
+      int[] slots,
+      SlotSet inputSlots,
+      Map<Integer, Var> sensitiveVariables,
+      Scope scope)
       implements Pattern {}
 
   /** Evaluates {@code input} once for each named graph, with {@code graphSlot} substituted. */

@@ -1,9 +1,12 @@
 package org.nunatak.query.algebra;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.jena.graph.Triple;
@@ -22,6 +25,7 @@ import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpModifier;
+import org.apache.jena.sparql.algebra.op.OpN;
 import org.apache.jena.sparql.algebra.op.OpNull;
 import org.apache.jena.sparql.algebra.op.OpPath;
 import org.apache.jena.sparql.algebra.op.OpSequence;
@@ -234,6 +238,10 @@ final class PatternTranslator {
         OpVars.visibleVars(service.getSubOp()).stream().filter(v -> Var.isNamedVar(v)).toList();
     int[] slots = variables.stream().mapToInt(names::getOperand).toArray();
     int endpoint = names.getOperand(service.getService());
+    Map<Integer, Var> sensitiveVariables = new LinkedHashMap<>();
+    collectSensitiveVariables(service.getSubOp(), sensitiveVariables);
+    SlotSet sensitiveSlots = SlotSet.of(Ints.toArray(sensitiveVariables.keySet()));
+    SlotSet possibleSlots = SlotSet.of(slots).add(endpoint);
     return new Pattern.Service(
         service,
         endpoint,
@@ -242,12 +250,49 @@ final class PatternTranslator {
         Repeatability.isRepeatable(service)
             ? precedingSlots.intersect(SlotSet.of(slots))
             : SlotSet.EMPTY,
-        Scope.ofLeaf(
+        sensitiveVariables,
+        new Scope(
             // A SILENT failure has one solution, which binds nothing.
             service.getSilent()
                 ? SlotSet.EMPTY
                 : findCertainSlots(service.getSubOp()).intersect(SlotSet.of(slots)),
-            SlotSet.of(slots).add(endpoint)));
+            possibleSlots,
+            possibleSlots.union(sensitiveSlots),
+            SlotSet.EMPTY,
+            sensitiveSlots));
+  }
+
+  /** Adds the variables that the remote pattern {@code op} reads where they may be unbound. */
+  private void collectSensitiveVariables(Op op, Map<Integer, Var> variablesBySlot) {
+    List<Op> children =
+        switch (op) {
+          case OpModifier _, OpGroup _ -> List.of();
+          case Op1 unary -> List.of(unary.getSubOp());
+          case Op2 binary -> List.of(binary.getLeft(), binary.getRight());
+          case OpN operator -> operator.getElements();
+          default -> List.of();
+        };
+    children.forEach(child -> collectSensitiveVariables(child, variablesBySlot));
+    Set<Var> readVariables = new LinkedHashSet<>();
+    Iterable<Expr> readExpressions =
+        switch (op) {
+          case OpFilter filter -> filter.getExprs();
+          case OpExtend extend -> extend.getVarExprList().getExprs().values();
+          case OpLeftJoin join when join.getExprs() != null -> join.getExprs();
+          default -> List.of();
+        };
+    readExpressions.forEach(
+        expression -> MentionedVariables.collectVariables(expression, readVariables));
+    if (op instanceof OpLeftJoin || op instanceof OpMinus) {
+      MentionedVariables.collectVariables(children.getLast(), readVariables);
+    }
+    SlotSet certainSlots =
+        readVariables.isEmpty() ? SlotSet.EMPTY : findCertainSlots(children.getFirst());
+    for (Var variable : readVariables) {
+      if (Var.isNamedVar(variable) && !certainSlots.contains(names.getSlot(variable))) {
+        variablesBySlot.put(names.getSlot(variable), variable);
+      }
+    }
   }
 
   /**

@@ -26,8 +26,10 @@ import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -42,18 +44,24 @@ public final class ServiceStep extends Step {
    *
    * @param sentIndexes the indexes of the variables whose values are sent
    * @param blankIndexes the indexes of the variables that are bound to blank nodes
+   * @param substitutedIds the value of each substituted slot
    */
-  private record Target(long endpoint, IntList sentIndexes, IntList blankIndexes) {}
+  private record Target(
+      long endpoint, IntList sentIndexes, IntList blankIndexes, LongList substitutedIds) {}
 
   private final Pattern.Service service;
 
-  public ServiceStep(Pattern.Service service) {
+  private final int[] substitutedSlots;
+
+  /** {@code substitutedSlots} are those that an enclosing EXISTS has replaced. */
+  public ServiceStep(Pattern.Service service, SlotSet substitutedSlots) {
     this.service = service;
+    this.substitutedSlots = substitutedSlots.intersect(service.scope().sensitive()).toArray();
   }
 
   @Override
   protected Demand propagateDemand(Demand demand) {
-    return demand.addSlots(service.scope().possible());
+    return demand.addSlots(service.scope().possible().add(substitutedSlots));
   }
 
   @Override
@@ -88,7 +96,11 @@ public final class ServiceStep extends Step {
                   ? batch.getColumn(service.endpoint())[row]
                   : driver.getBindings().getConstant(service.endpoint()),
               new IntArrayList(),
-              new IntArrayList());
+              new IntArrayList(),
+              new LongArrayList());
+      for (int slot : substitutedSlots) {
+        target.substitutedIds.add(batch.getColumn(slot)[row]);
+      }
       LongList values = new LongArrayList();
       for (int index = 0; index < slots.length; index++) {
         long id = batch.getColumn(slots[index])[row];
@@ -172,7 +184,30 @@ public final class ServiceStep extends Step {
         .getExecution()
         .getServiceCaller()
         .callService(
-            driver.getBindings().terms().getNode(target.endpoint), op, inputs, unboundVariables);
+            driver.getBindings().terms().getNode(target.endpoint),
+            op,
+            new ServiceInputs(
+                inputs,
+                unboundVariables,
+                createSubstitution(driver.getBindings().terms(), target)));
+  }
+
+  private Binding createSubstitution(QueryTerms terms, Target target) {
+    BindingBuilder substitution = Binding.builder();
+    for (int index = 0; index < substitutedSlots.length; index++) {
+      Var variable = service.sensitiveVariables().get(substitutedSlots[index]);
+      long id = target.substitutedIds.getLong(index);
+      if (TermIds.isBlank(id)) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "EXISTS binds %s to a blank node, which cannot be sent to a SERVICE"
+                .formatted(variable));
+      }
+      if (id != TermIds.UNBOUND) {
+        substitution.add(variable, terms.getNode(id));
+      }
+    }
+    return substitution.build();
   }
 
   private List<Binding> createBindings(

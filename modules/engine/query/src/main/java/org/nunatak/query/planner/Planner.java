@@ -370,11 +370,12 @@ final class Planner {
   private static PartialPlan addService(PartialPlan input, Pattern.Service service) {
     boolean hasEndpoint =
         !Operands.isVariable(service.endpoint()) || input.possible().contains(service.endpoint());
+    SlotSet substitutedSlots = input.substituted();
     boolean hasInputs = input.possible().containsAll(service.inputSlots());
     boolean isCorrelated = input.possible().intersects(SlotSet.of(service.slots()));
     double rowCount = input.rowCount() * (isCorrelated ? 1 : ASSUMED_TABLE_ROW_COUNT);
     return input.addStep(
-        () -> new ServiceStep(service),
+        () -> new ServiceStep(service, substitutedSlots),
         rowCount,
         (SERVICE_CALL_NANOS + rowCount * SERVICE_ROW_NANOS)
             * (!hasEndpoint ? 1e40 : hasInputs ? 1 : 1e20));

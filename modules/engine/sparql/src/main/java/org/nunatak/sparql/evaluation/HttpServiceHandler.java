@@ -2,6 +2,7 @@ package org.nunatak.sparql.evaluation;
 
 import java.io.ByteArrayInputStream;
 import java.net.URLEncoder;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.ResultSet;
@@ -21,7 +23,9 @@ import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.nunatak.expression.BlankNodeLabels;
 import org.nunatak.load.parse.LoadableTerms;
 import org.nunatak.query.ServiceHandler;
+import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.sparql.syntax.ServiceSource;
 
@@ -30,10 +34,9 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
   private static final long RESPONSE_BYTE_LIMIT = 32 << 20;
 
   @Override
-  public List<Binding> callService(
-      Node endpoint, OpService service, List<Binding> inputs, List<Var> unboundVariables) {
+  public List<Binding> callService(Node endpoint, OpService service, ServiceInputs inputs) {
     String url = endpoint.isURI() ? endpoint.getURI() : endpoint.toString();
-    String query = ServiceSource.createQuery(service, inputs, unboundVariables);
+    String query = ServiceSource.createQuery(service, inputs);
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .header("Content-Type", "application/x-www-form-urlencoded")
@@ -49,11 +52,27 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
     HttpResponse<byte[]> response =
         client.sendRequest(
             url, request, HttpResponse.BodyHandlers.ofByteArray(), RESPONSE_BYTE_LIMIT, deadline);
+    checkComplete(url, response.headers());
     try {
       return readSolutions(response);
     } catch (RuntimeException exception) {
       // The JSON and XML readers throw several unrelated exception types.
       throw RemoteClient.createFailure(url, "invalid result: " + exception.getMessage());
+    }
+  }
+
+  /** Virtuoso answers 200 also if its row limit or its timeout has cut the result. */
+  private static void checkComplete(String url, HttpHeaders headers) {
+    Optional<String> rowLimit = headers.firstValue("X-SPARQL-MaxRows");
+    if (rowLimit.isPresent()) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the result of <%s> is partial: it has reached the endpoint's limit of %s rows"
+              .formatted(url, rowLimit.get()));
+    }
+    if (headers.allValues("X-SQL-State").contains("S1TAT")) {
+      throw RemoteClient.createFailure(
+          url, "the result is partial, because the endpoint timed out");
     }
   }
 

@@ -15,7 +15,11 @@ import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constan
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
@@ -24,13 +28,13 @@ import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueString;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.syntax.ElementFilter;
 import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementService;
 import org.apache.jena.sparql.util.NodeUtils;
+import org.nunatak.query.execution.ServiceInputs;
 
 /**
  * The text of the pattern of a SERVICE, which is what its endpoint receives. Jena's conversions
@@ -46,10 +50,13 @@ public final class ServiceSource extends NodeValueString {
   /** A BASE declaration if the pattern calls IRI or URI, and otherwise empty. */
   private final String prologue;
 
-  /** {@code patternText} includes the braces, and has absolute IRIs for all names. */
-  private ServiceSource(String prologue, String patternText) {
-    super(patternText);
+  /** The tokens of the pattern, including its braces, with absolute IRIs for all names. */
+  private final List<String> tokens;
+
+  private ServiceSource(String prologue, List<String> tokens) {
+    super(String.join(" ", tokens));
     this.prologue = prologue;
+    this.tokens = tokens;
   }
 
   /**
@@ -64,48 +71,47 @@ public final class ServiceSource extends NodeValueString {
     while (token.kind != LBRACE) {
       token = token.next;
     }
-    StringBuilder text = new StringBuilder(token.image);
+    List<String> tokens = new ArrayList<>(List.of(token.image));
     boolean readsBase = false;
     for (int depth = 1; depth > 0; ) {
       boolean isSuffix =
           token.kind == DATATYPE || token.next.kind == DATATYPE || token.next.kind == LANGTAG;
       token = token.next;
-      text.append(isSuffix ? "" : " ")
-          .append(
-              switch (token.kind) {
-                case IRIref, PNAME_NS, PNAME_LN -> formatIri(resolver.apply(token));
-                default -> token.image;
-              });
+      String image =
+          switch (token.kind) {
+            case IRIref, PNAME_NS, PNAME_LN -> formatIri(resolver.apply(token));
+            default -> token.image;
+          };
+      tokens.add(isSuffix ? tokens.removeLast() + image : image);
       depth += token.kind == LBRACE ? 1 : token.kind == RBRACE ? -1 : 0;
       readsBase |= token.kind == IRI || token.kind == URI;
     }
     String prologue = readsBase ? "BASE " + formatIri(baseIri) + "\n" : "";
     ElementGroup pattern = new ElementGroup();
     pattern.addElement(service.getElement());
-    pattern.addElement(new ElementFilter(new ServiceSource(prologue, text.toString())));
+    pattern.addElement(new ElementFilter(new ServiceSource(prologue, tokens)));
     return new ElementService(service.getServiceNode(), pattern, service.getSilent());
   }
 
-  /**
-   * Returns the query for the solutions of {@code service} that bind none of {@code
-   * unboundVariables}, joined with {@code inputs}, which all bind the same variables.
-   */
-  public static String createQuery(
-      OpService service, List<Binding> inputs, List<Var> unboundVariables) {
+  /** Returns the query that evaluates {@code service} with {@code inputs}. */
+  public static String createQuery(OpService service, ServiceInputs inputs) {
     ServiceSource source =
         requireNonNull(
             Iterables.getOnlyElement(
                 Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class)));
-    String pattern =
-        unboundVariables.isEmpty()
-            ? source.getString()
-            : unboundVariables.stream()
-                .map(variable -> "FILTER(!BOUND(" + variable + "))")
-                .collect(joining(" ", "{ " + source.getString() + " ", " }"));
-    List<Var> variables = ImmutableList.copyOf(inputs.getFirst().vars());
+    List<String> tokens = new ArrayList<>(source.tokens);
+    inputs.substitution().forEach((variable, term) -> substituteVariable(tokens, variable, term));
+    String pattern = String.join(" ", tokens);
+    if (!inputs.unboundVariables().isEmpty()) {
+      pattern =
+          inputs.unboundVariables().stream()
+              .map(variable -> "FILTER(!BOUND(" + variable + "))")
+              .collect(joining(" ", "{ " + pattern + " ", " }"));
+    }
+    List<Var> variables = ImmutableList.copyOf(inputs.rows().getFirst().vars());
     if (!variables.isEmpty()) {
       String rows =
-          inputs.stream()
+          inputs.rows().stream()
               .map(input ->
                   formatRow(variables.stream().map(input::get).map(ServiceSource::formatTerm)))
               .collect(joining("\n"));
@@ -114,6 +120,37 @@ public final class ServiceSource extends NodeValueString {
               .formatted(formatRow(variables.stream().map(Var::toString)), rows, pattern);
     }
     return source.prologue + "SELECT * WHERE " + pattern;
+  }
+
+  /**
+   * Binds {@code variable} at the start of each group that mentions it. Subqueries have a scope of
+   * their own.
+   */
+  private static void substituteVariable(List<String> tokens, Var variable, Node term) {
+    Set<String> spellings = Set.of("?" + variable.getName(), "$" + variable.getName());
+    IntArrayList openBraces = new IntArrayList();
+    BitSet mentioningBraces = new BitSet();
+    int subqueryDepth = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      String token = tokens.get(index);
+      if (token.startsWith("{")) {
+        if (subqueryDepth > 0 || tokens.get(index + 1).equalsIgnoreCase("SELECT")) {
+          subqueryDepth++;
+        } else {
+          openBraces.push(index);
+        }
+      } else if (token.equals("}")) {
+        if (subqueryDepth > 0) {
+          subqueryDepth--;
+        } else {
+          openBraces.popInt();
+        }
+      } else if (subqueryDepth == 0 && spellings.contains(token)) {
+        openBraces.forEach((int brace) -> mentioningBraces.set(brace));
+      }
+    }
+    String binding = " VALUES %s { %s }".formatted(variable, formatTerm(term));
+    mentioningBraces.stream().forEach(brace -> tokens.set(brace, tokens.get(brace) + binding));
   }
 
   private static String formatRow(Stream<String> cells) {
