@@ -1,0 +1,51 @@
+"""A file system that a test can change below the page cache."""
+
+import re
+from pathlib import Path
+
+from preconditions import SetupError, run_command
+
+BLOCK_SIZE = 4096
+
+
+class LoopDevice:
+    """An ext4 image that is mounted at mount_point."""
+
+    def __init__(self, mount_point: Path) -> None:
+        self.mount_point = mount_point
+        self.image_path = mount_point.with_name(f"{mount_point.name}.img")
+        self._snapshot_path = self.image_path.with_suffix(".snapshot")
+        mount_point.mkdir()
+        run_command("truncate", "--size=2G", self.image_path)
+        run_command("mkfs.ext4", "-q", "-b", str(BLOCK_SIZE), self.image_path)
+        self.mount_image()
+
+    def mount_image(self) -> None:
+        run_command("mount", "-o", "loop", self.image_path, self.mount_point)
+
+    def unmount_image(self) -> None:
+        run_command("umount", self.mount_point)
+
+    def save_snapshot(self) -> None:
+        """Requires that the node is paused, so that the copy equals a state after a power loss."""
+        run_command("sync", "--file-system", self.mount_point)
+        run_command("cp", "--sparse=always", self.image_path, self._snapshot_path)
+
+    def restore_snapshot(self) -> None:
+        """Requires that the image is not mounted."""
+        self._snapshot_path.replace(self.image_path)
+
+    def find_image_offset(self, path: Path) -> int:
+        """Returns the offset in the image of the first byte of the file at path."""
+        match = re.search(r"(?m)^\s*0:\s+0\.\.\s*\d+:\s+(\d+)", run_command("filefrag", "-v", path))
+        if match is None:
+            raise SetupError(f"{path} has no extent")
+        return int(match.group(1)) * BLOCK_SIZE
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        value = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([value ^ 4]))

@@ -1,0 +1,108 @@
+#!/usr/bin/env python3
+"""Runs the expected-failure tests of the README's known issues, and prints each result.
+
+Each test_*.py defines run_test(harness), which raises AssertionError while its bug exists. It runs
+in its own network, mount and PID namespaces, so its faults reach only its own nodes. No result
+changes the exit status.
+"""
+
+import argparse
+import importlib
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import Harness
+
+TEST_DIRECTORY = Path(__file__).resolve().parent
+CORES_PER_TEST = 4
+EXPECTED_FAILURE_STATUS = 3
+REQUIRED_PROGRAMS = ["unshare", "ip"]
+UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="tests such as test_deleted_directory (all)")
+    parser.add_argument("--launcher", default=TEST_DIRECTORY.parents[1] / "dist/bin/nunatak")
+    parser.add_argument("--control", action="store_true", help="omit each trigger; expect PASS")
+    parser.add_argument("--jobs", type=int, default=(os.cpu_count() or 1) // CORES_PER_TEST or 1)
+    parser.add_argument("--timeout", type=float, default=240, help="seconds for all tests (240)")
+    parser.add_argument("--work-directory", type=Path, help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def find_skip_reason() -> str | None:
+    if sys.platform != "linux" or os.geteuid() != 0:
+        return "they need root on Linux"
+    for program in REQUIRED_PROGRAMS:
+        if shutil.which(program) is None:
+            return f"{program} is not installed"
+    if subprocess.run([*UNSHARE_COMMAND, "true"], capture_output=True).returncode != 0:
+        return "unshare cannot create namespaces"
+    return None
+
+
+def run_in_namespaces(name: str, arguments: argparse.Namespace) -> int:
+    """Runs as PID 1, whose exit ends all nodes and releases all mounts."""
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    harness = Harness(Path(arguments.launcher), arguments.work_directory, arguments.control)
+    try:
+        importlib.import_module(name).run_test(harness)
+    except AssertionError as failure:
+        print(failure)
+        return EXPECTED_FAILURE_STATUS
+    return 0
+
+
+def run_isolated_test(name: str, arguments: argparse.Namespace, deadline: float) -> str:
+    """Returns the line that reports the result."""
+    start_time = time.monotonic()
+    if start_time >= deadline:
+        return f"SKIP  {name}: not started within --timeout"
+    with tempfile.TemporaryDirectory(prefix="nunatak-", ignore_cleanup_errors=True) as directory:
+        command = [*UNSHARE_COMMAND, sys.executable, "-B", __file__, name]
+        command += ["--launcher", os.path.abspath(arguments.launcher)]
+        command += ["--work-directory", directory] + ["--control"] * arguments.control
+        try:
+            process = subprocess.run(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                errors="replace",
+                timeout=deadline - start_time,
+            )
+        except subprocess.TimeoutExpired:
+            return f"ERROR {name}: not finished within --timeout"
+    label = f"{name} ({time.monotonic() - start_time:.0f} s)"
+    if process.returncode == 0:
+        return f"PASS  {label}" if arguments.control else f"XPASS {label}: the bug did not show"
+    result = "XFAIL" if process.returncode == EXPECTED_FAILURE_STATUS else "ERROR"
+    last_line = process.stdout.strip().rpartition("\n")[2]
+    return f"{result} {label}: {last_line[:400]}"
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.work_directory:
+        return run_in_namespaces(arguments.names[0], arguments)
+    if skip_reason := find_skip_reason():
+        print(f"Skipped the tests of known issues: {skip_reason}.")
+        return 0
+    names = arguments.names or sorted(path.stem for path in TEST_DIRECTORY.glob("test_*.py"))
+    deadline = time.monotonic() + arguments.timeout
+    print("Known issues (XFAIL: the bug shows; ERROR: the setup failed):", flush=True)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for line in executor.map(lambda name: run_isolated_test(name, arguments, deadline), names):
+            print(line, flush=True)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
