@@ -59,7 +59,6 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration USER_RELOAD_INTERVAL = Duration.ofSeconds(2);
 
   /** The memory of connections and requests, which is part of no share of the budget. */
   private static final double REQUEST_HEAP_FRACTION = 0.15;
@@ -274,7 +273,7 @@ public final class Server implements AutoCloseable {
       return new AccessPolicy(null, Role.ADMIN, allowedOrigins, allowedHosts);
     }
     UserFile users = credentials.readUsers();
-    repeatTask(users::reloadIfChanged, USER_RELOAD_INTERVAL);
+    repeatTask(users::reloadIfChanged, UserFile.RELOAD_INTERVAL);
     return new AccessPolicy(users, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
   }
 

@@ -25,11 +25,15 @@ public final class TextFiles {
   /** Returns the text without a byte order mark; {@code sourceName} is for the error message. */
   public static String decodeText(byte[] bytes, String sourceName) throws IOException {
     try {
-      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return text.startsWith("\ufeff") ? text.substring(1) : text;
+      return stripByteOrderMark(
+          StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
     } catch (CharacterCodingException e) {
       throw new IOException(sourceName + " is not valid UTF-8", e);
     }
+  }
+
+  public static String stripByteOrderMark(String text) {
+    return text.startsWith("\ufeff") ? text.substring(1) : text;
   }
 
   /** Atomically and durably replaces {@code file} with one that only its owner can read. */

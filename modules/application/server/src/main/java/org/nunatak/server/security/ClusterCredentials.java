@@ -11,6 +11,7 @@ import java.security.KeyPair;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.nunatak.runtime.DurableFiles;
 import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
@@ -23,6 +24,7 @@ import org.nunatak.server.http.Role;
  * ca-key.pem  its key, which no node needs
  * NAME.token  the token of each user
  * node/       what every node needs; see {@link NodeCredentials}
+ * .lock       an empty file; see {@link CredentialsLock}
  * </pre>
  */
 public record ClusterCredentials(Path directory) {
@@ -31,17 +33,20 @@ public record ClusterCredentials(Path directory) {
   /** Creates the authority, the node certificate and one user per role, named after it. */
   public void createCredentials(List<String> hosts) throws IOException, GeneralSecurityException {
     checkHosts(hosts);
-    checkArgument(
-        !Files.exists(getCaFile()) && !Files.exists(getNodeCredentials().directory()),
-        "%s already holds credentials",
-        directory);
-    CertificateAuthority authority = CertificateAuthority.createAuthority();
-    PemFiles.writePrivateKey(getCaKeyFile(), authority.privateKey());
-    PemFiles.writeCertificate(getCaFile(), authority.certificate());
-    PemFiles.writeCertificate(getNodeCredentials().getCaFile(), authority.certificate());
-    issueNodeCertificate(hosts);
-    for (Role role : List.of(Role.ADMIN, Role.WRITE, Role.READ)) {
-      addUser(new Principal(role.toString(), role));
+    DurableFiles.createDirectories(directory);
+    try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      checkArgument(
+          !Files.exists(getCaFile()) && !Files.exists(getNodeCredentials().directory()),
+          "%s already holds credentials",
+          directory);
+      CertificateAuthority authority = CertificateAuthority.createAuthority();
+      PemFiles.writePrivateKey(getCaKeyFile(), authority.privateKey());
+      PemFiles.writeCertificate(getCaFile(), authority.certificate());
+      PemFiles.writeCertificate(getNodeCredentials().getCaFile(), authority.certificate());
+      writeNodeCertificate(authority, hosts);
+      for (Role role : List.of(Role.ADMIN, Role.WRITE, Role.READ)) {
+        writeUser(new Principal(role.toString(), role));
+      }
     }
   }
 
@@ -55,6 +60,30 @@ public record ClusterCredentials(Path directory) {
         new CertificateAuthority(
             TrustedCertificates.readCertificates(getCaFile())[0],
             PemFiles.readPrivateKey(getCaKeyFile()));
+    try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      writeNodeCertificate(authority, hosts);
+    }
+  }
+
+  /** Adds a user, or gives an existing one a new role and token. */
+  public void addUser(Principal user) throws IOException {
+    checkArgument(Files.exists(getCaFile()), "%s holds no credentials", directory);
+    try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      writeUser(user);
+    }
+  }
+
+  public void removeUser(String name) throws IOException {
+    Path userFile = getNodeCredentials().getUserFile();
+    checkArgument(Files.exists(userFile), "%s holds no credentials", directory);
+    try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      UserFile.removeUser(userFile, name);
+      Files.deleteIfExists(getTokenFile(name));
+    }
+  }
+
+  private void writeNodeCertificate(CertificateAuthority authority, List<String> hosts)
+      throws IOException, GeneralSecurityException {
     Set<String> allHosts = new LinkedHashSet<>(hosts);
     allHosts.addAll(LOOPBACK_HOSTS);
     KeyPair keyPair = CertificateAuthority.generateKeyPair();
@@ -64,16 +93,9 @@ public record ClusterCredentials(Path directory) {
     PemFiles.writePrivateKey(node.getKeyFile(), keyPair.getPrivate());
   }
 
-  /** Adds a user, or gives an existing one a new role and token. */
-  public void addUser(Principal user) throws IOException {
-    checkArgument(Files.exists(getCaFile()), "%s holds no credentials", directory);
+  private void writeUser(Principal user) throws IOException {
     String token = UserFile.addUser(getNodeCredentials().getUserFile(), user);
     TextFiles.writePrivateText(getTokenFile(user.name()), token + "\n");
-  }
-
-  public void removeUser(String name) throws IOException {
-    UserFile.removeUser(getNodeCredentials().getUserFile(), name);
-    Files.deleteIfExists(getTokenFile(name));
   }
 
   public NodeCredentials getNodeCredentials() {

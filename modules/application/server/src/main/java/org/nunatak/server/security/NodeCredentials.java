@@ -23,6 +23,7 @@ public record NodeCredentials(Path directory) {
   }
 
   public MutualTls readMutualTls() throws IOException {
+    PemFiles.checkKeyPair(getCertificateFile(), getKeyFile());
     return MutualTls.load(getCertificateFile(), getKeyFile(), getCaFile());
   }
 

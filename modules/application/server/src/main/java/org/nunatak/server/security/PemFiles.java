@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import javax.net.ssl.KeyManagerFactory;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
@@ -25,6 +28,7 @@ public final class PemFiles {
   /** Returns key managers that present the chain in {@code certificateFile}. */
   public static KeyManagerFactory readKeyManagers(Path certificateFile, Path keyFile)
       throws IOException {
+    checkKeyPair(certificateFile, keyFile);
     try {
       char[] password = {};
       KeyStore keyStore = KeyStore.getInstance("JKS");
@@ -40,6 +44,45 @@ public final class PemFiles {
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use " + certificateFile + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Throws unless the key belongs to the certificate. Otherwise every handshake would fail. */
+  static void checkKeyPair(Path certificateFile, Path keyFile) throws IOException {
+    try {
+      if (!isKeyPair(
+          TrustedCertificates.readCertificates(certificateFile)[0].getPublicKey(),
+          readPrivateKey(keyFile))) {
+        throw new IOException(
+            ("%s is not the key of %s; copy both files again, or repeat the `credentials renew`"
+                    + " that failed")
+                .formatted(keyFile, certificateFile));
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          "cannot use %s as the key of %s: %s".formatted(keyFile, certificateFile, e.getMessage()),
+          e);
+    }
+  }
+
+  private static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey)
+      throws GeneralSecurityException {
+    if (publicKey instanceof RSAKey expected) {
+      return privateKey instanceof RSAKey actual
+          && actual.getModulus().equals(expected.getModulus());
+    }
+    Signature signature =
+        Signature.getInstance(
+            switch (publicKey.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "DSA" -> "SHA256withDSA";
+              default -> publicKey.getAlgorithm();
+            });
+    signature.initSign(privateKey);
+    signature.update(publicKey.getEncoded());
+    byte[] signedBytes = signature.sign();
+    signature.initVerify(publicKey);
+    signature.update(publicKey.getEncoded());
+    return signature.verify(signedBytes);
   }
 
   static PrivateKey readPrivateKey(Path file) throws IOException {

@@ -8,14 +8,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.server.files.TextFiles;
@@ -32,16 +35,34 @@ import org.slf4j.LoggerFactory;
 public final class UserFile implements AccessPolicy.Authenticator {
   private static final Logger LOGGER = LoggerFactory.getLogger(UserFile.class);
   private static final Splitter FIELD_SPLITTER = Splitter.onPattern("\\s+");
+  private static final Pattern VALID_LINE =
+      Pattern.compile("\\S+\\s+(none|read|write|admin)\\s+[0-9a-f]{64}");
   private static final int TOKEN_BYTES = 32;
 
-  private final Path file;
-  private volatile Map<String, Principal> principalsByHash;
-  private FileTime modificationTime;
+  public static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
 
+  /**
+   * A token is valid while one of this many latest reads has it. So a copy in progress locks nobody
+   * out, and a removal still takes effect within 2 seconds.
+   */
+  private static final int RETAINED_READ_COUNT = 3;
+
+  /** The users of the valid lines, and the description of the first error, if there is one. */
+  private record Contents(Map<String, Principal> principalsByHash, @Nullable String error) {}
+
+  private final Path file;
+  private final Deque<Contents> latestReads = new ArrayDeque<>();
+  private volatile Map<String, Principal> principalsByHash;
+
+  /** Throws if the file is unreadable or has an invalid line. */
   UserFile(Path file) throws IOException {
     this.file = file;
-    modificationTime = Files.getLastModifiedTime(file);
-    principalsByHash = readUsers(file);
+    Contents contents = parseUsers(file, TextFiles.readText(file));
+    if (contents.error != null) {
+      throw new IOException(contents.error);
+    }
+    latestReads.add(contents);
+    principalsByHash = contents.principalsByHash;
   }
 
   @Override
@@ -49,17 +70,36 @@ public final class UserFile implements AccessPolicy.Authenticator {
     return principalsByHash.get(hashToken(token));
   }
 
-  /** Reads the file again if it has changed. An invalid file leaves the users as they are. */
+  /**
+   * Reads the file again, as the caller must every {@link #RELOAD_INTERVAL}. An invalid line grants
+   * nothing, and neither does an unreadable file.
+   */
   public synchronized void reloadIfChanged() {
-    try {
-      FileTime currentTime = Files.getLastModifiedTime(file);
-      if (!currentTime.equals(modificationTime)) {
-        modificationTime = currentTime;
-        principalsByHash = readUsers(file);
-        LOGGER.info("Reloaded {} users from {}", principalsByHash.size(), file);
+    Contents contents = readContents();
+    if (!contents.equals(latestReads.getLast())) {
+      int userCount = contents.principalsByHash.size();
+      if (contents.error == null) {
+        LOGGER.info("Reloaded {} users from {}", userCount, file);
+      } else {
+        LOGGER.warn("Accepting only the {} users on valid lines: {}", userCount, contents.error);
       }
-    } catch (IOException e) {
-      LOGGER.warn("Keeping the previous users: {}", e.toString());
+    }
+    latestReads.addLast(contents);
+    if (latestReads.size() > RETAINED_READ_COUNT) {
+      latestReads.removeFirst();
+    }
+    Map<String, Principal> principals = new HashMap<>();
+    latestReads.forEach(read -> principals.putAll(read.principalsByHash));
+    principalsByHash = principals;
+  }
+
+  private Contents readContents() {
+    try {
+      // Unlike TextFiles.readText, this lets invalid UTF-8 affect only its own line.
+      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      return parseUsers(file, TextFiles.stripByteOrderMark(text));
+    } catch (IOException failure) {
+      return new Contents(Map.of(), "cannot read %s: %s".formatted(file, failure));
     }
   }
 
@@ -81,7 +121,8 @@ public final class UserFile implements AccessPolicy.Authenticator {
 
   static void removeUser(Path file, String name) throws IOException {
     checkArgument(
-        readUsers(file).values().stream().anyMatch(user -> user.name().equals(name)),
+        parseUsers(file, TextFiles.readText(file)).principalsByHash.values().stream()
+            .anyMatch(user -> user.name().equals(name)),
         "%s has no user %s",
         file,
         name);
@@ -99,25 +140,29 @@ public final class UserFile implements AccessPolicy.Authenticator {
     TextFiles.writePrivateText(file, String.join("\n", lines) + "\n");
   }
 
-  private static Map<String, Principal> readUsers(Path file) throws IOException {
+  private static Contents parseUsers(Path file, String text) {
+    String error = null;
     Map<String, Principal> users = new HashMap<>();
     int lineNumber = 0;
-    for (String line : TextFiles.readText(file).lines().map(String::strip).toList()) {
+    for (String line : text.lines().map(String::strip).toList()) {
       lineNumber++;
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
-      if (!line.matches("\\S+\\s+(none|read|write|admin)\\s+[0-9a-f]{64}")) {
-        throw new IOException(
-            "%s, line %d: expected a name, a role (read, write or admin) and a SHA-256 hash"
-                .formatted(file, lineNumber));
+      if (!VALID_LINE.matcher(line).matches()) {
+        if (error == null) {
+          error =
+              "%s, line %d: expected a name, a role (read, write or admin) and a SHA-256 hash"
+                  .formatted(file, lineNumber);
+        }
+        continue;
       }
       List<String> fields = FIELD_SPLITTER.splitToList(line);
       users.put(
           fields.get(2),
           new Principal(fields.get(0), Role.valueOf(fields.get(1).toUpperCase(Locale.ROOT))));
     }
-    return users;
+    return new Contents(users, error);
   }
 
   private static String hashToken(String token) {
