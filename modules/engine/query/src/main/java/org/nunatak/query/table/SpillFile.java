@@ -13,7 +13,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.nunatak.expression.TermMemory;
 import org.nunatak.runtime.MemoryPool;
@@ -44,6 +46,9 @@ final class SpillFile implements TermMemory.Block {
   /** Spilling stops while this much disk space remains, which commits need. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
 
+  /** Other files fill the disk after this one is created, so its growth is checked too. */
+  private static final int SECTORS_PER_SPACE_CHECK = 64;
+
   /** The versions of all files of this process. Queries spill because their own budget is full. */
   private static final MemoryPool VERSION_MEMORY =
       new MemoryPool("spill versions", Runtime.getRuntime().maxMemory() / 16);
@@ -53,8 +58,15 @@ final class SpillFile implements TermMemory.Block {
   private final char[] versionsBySector;
   private final Object[] sectorLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
   private final Consumer<SpillFile> releaser;
+  private final LongSupplier usableDiskBytes;
+  private final AtomicInteger initializedSectorCount = new AtomicInteger();
 
-  private SpillFile(Arena arena, MemorySegment memory, Consumer<SpillFile> releaser) {
+  private SpillFile(
+      Arena arena,
+      MemorySegment memory,
+      LongSupplier usableDiskBytes,
+      Consumer<SpillFile> releaser) {
+    this.usableDiskBytes = usableDiskBytes;
     this.arena = arena;
     this.memory = memory;
     this.releaser = releaser;
@@ -72,18 +84,17 @@ final class SpillFile implements TermMemory.Block {
     return Math.ceilDiv(wordCount, WORDS_PER_SECTOR) * SECTOR_BYTES;
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // deleteFile closes the arena.
   static SpillFile createFile(Path directory, long wordCount, Consumer<SpillFile> releaser) {
+    return createFile(directory, wordCount, directory.toFile()::getUsableSpace, releaser);
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // deleteFile closes the arena.
+  static SpillFile createFile(
+      Path directory, long wordCount, LongSupplier usableDiskBytes, Consumer<SpillFile> releaser) {
     long byteCount = getFileSize(wordCount);
     try {
       Files.createDirectories(directory);
-      long usableByteCount = Files.getFileStore(directory).getUsableSpace();
-      if (usableByteCount - byteCount < RESERVED_DISK_BYTES) {
-        throw new StoreException(
-            StoreException.Code.LIMIT_EXCEEDED,
-            "the query needs %d more bytes of spill space, and the disk has %d usable bytes"
-                .formatted(byteCount, usableByteCount));
-      }
+      checkDiskSpace(byteCount, usableDiskBytes.getAsLong());
       try (FileChannel channel =
           FileChannel.open(
               Files.createTempFile(directory, "query", ".spill"),
@@ -92,10 +103,23 @@ final class SpillFile implements TermMemory.Block {
               StandardOpenOption.DELETE_ON_CLOSE)) {
         Arena arena = Arena.ofShared();
         return new SpillFile(
-            arena, channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena), releaser);
+            arena,
+            channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena),
+            usableDiskBytes,
+            releaser);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a spill file in " + directory, e);
+    }
+  }
+
+  private static void checkDiskSpace(long byteCount, long usableByteCount) {
+    if (usableByteCount - byteCount < RESERVED_DISK_BYTES) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          ("the query needs %d more bytes of spill space, and the disk has %d usable bytes, of"
+                  + " which %d stay free for commits")
+              .formatted(byteCount, usableByteCount, RESERVED_DISK_BYTES));
     }
   }
 
@@ -185,6 +209,9 @@ final class SpillFile implements TermMemory.Block {
   }
 
   private void initializeSector(int sector) {
+    if (initializedSectorCount.incrementAndGet() % SECTORS_PER_SPACE_CHECK == 0) {
+      checkDiskSpace(SECTORS_PER_SPACE_CHECK * SECTOR_BYTES, usableDiskBytes.getAsLong());
+    }
     for (int word = 0; word < WORDS_PER_SECTOR; word++) {
       storeWord((long) sector * WORDS_PER_SECTOR + word, 0);
     }

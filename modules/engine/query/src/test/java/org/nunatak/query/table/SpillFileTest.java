@@ -8,6 +8,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +44,21 @@ class SpillFileTest {
     for (int index = 0; index < WORD_COUNT; index++) {
       assertThat(file.getWord(index)).isEqualTo(index < 3000 && index % 5 < 4 ? ~index : 0);
     }
+  }
+
+  @Test
+  void stopsGrowingWhenOtherFilesHaveTakenTheDiskSpace(@TempDir Path directory) {
+    AtomicLong usableBytes = new AtomicLong(2L << 30);
+    SpillFile sparseFile =
+        SpillFile.createFile(directory, 100_000, usableBytes::get, SpillFile::deleteFile);
+    IntStream.range(0, 50_000).forEach(index -> sparseFile.setWord(index, 1));
+
+    usableBytes.set(1L << 30);
+
+    assertThatThrownBy(
+            () -> IntStream.range(50_000, 55_000).forEach(index -> sparseFile.setWord(index, 1)))
+        .hasMessageContaining("more bytes of spill space");
+    sparseFile.releaseMemory();
   }
 
   @Test

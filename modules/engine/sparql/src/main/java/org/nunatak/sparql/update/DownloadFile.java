@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -18,15 +19,30 @@ final class DownloadFile implements AutoCloseable {
     void readContent(InputStream content) throws IOException;
   }
 
+  /** A download stops while this much disk space remains, which commits need. */
+  private static final long RESERVED_DISK_BYTES = 256 << 20;
+
   private final Path path;
+  private final LongSupplier usableDiskBytes;
+  private boolean isTruncated;
   private final CheckedOutputStream output;
 
   DownloadFile(Path path) throws IOException {
+    this(path, path.toFile()::getUsableSpace);
+  }
+
+  DownloadFile(Path path, LongSupplier usableDiskBytes) throws IOException {
+    this.usableDiskBytes = usableDiskBytes;
     this.path = path;
     output = new CheckedOutputStream(Files.newOutputStream(path), new CRC32C());
   }
 
+  /** Without disk space, drops these and all later bytes, and {@link #readContent} fails. */
   synchronized void appendBytes(byte[] bytes) {
+    isTruncated |= usableDiskBytes.getAsLong() - bytes.length < RESERVED_DISK_BYTES;
+    if (isTruncated) {
+      return;
+    }
     try {
       output.write(bytes);
     } catch (IOException failure) {
@@ -36,6 +52,13 @@ final class DownloadFile implements AutoCloseable {
 
   /** Runs {@code reader}, and afterwards throws if it has been given damaged bytes. */
   synchronized void readContent(ContentReader reader) throws IOException {
+    if (isTruncated) {
+      // LOAD SILENT ignores the failures of the document, but not those of this node.
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the download would leave this node less than %d bytes of free disk space"
+              .formatted(RESERVED_DISK_BYTES));
+    }
     try (InputStream file = Files.newInputStream(path)) {
       CheckedInputStream content =
           new CheckedInputStream(file, new CRC32C()) {
