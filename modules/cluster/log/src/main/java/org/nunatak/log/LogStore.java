@@ -33,6 +33,7 @@ final class LogStore {
   private volatile long deliveredPosition;
   private long recoveredCommitPosition;
   private @Nullable String unverifiedReason;
+  private boolean hasBeenUnverified;
 
   /**
    * Recovers the log in {@code directory}, or creates one that starts with {@code initialVoters}.
@@ -61,6 +62,7 @@ final class LogStore {
     commitPosition = outline.getBasePosition();
     recoveredCommitPosition = Math.min(files.getCommitPosition(), outline.getLastPosition());
     unverifiedReason = files.getUnverifiedReason();
+    hasBeenUnverified = !isVerified();
     cache.reset(outline.getLastPosition() + 1);
     writer =
         new LogWriter(
@@ -95,7 +97,13 @@ final class LogStore {
     return unverifiedReason == null;
   }
 
+  /** Returns whether the log was unverified at any time since it was opened. */
+  boolean hasBeenUnverified() {
+    return hasBeenUnverified;
+  }
+
   void markUnverified(String reason) {
+    hasBeenUnverified = true;
     unverifiedReason = reason;
     writer.markUnverified(reason);
   }

@@ -151,6 +151,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasBeenUnverified() {
+    return store.hasBeenUnverified();
+  }
+
+  @Override
   public void repeatVoters() {
     Leader leader = member.getLeaderRole();
     if (leader != null) {

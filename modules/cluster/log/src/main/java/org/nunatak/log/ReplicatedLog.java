@@ -87,6 +87,9 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   boolean hasRecoveredEntries();
 
+  /** Returns whether this run has found the log copied, restored, rolled back or damaged. */
+  boolean hasBeenUnverified();
+
   /**
    * On the leader, appends an entry that names the current voters again. No change of voters may be
    * uncommitted.

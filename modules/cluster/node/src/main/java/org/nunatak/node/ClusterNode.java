@@ -221,8 +221,7 @@ final class ClusterNode implements Node {
 
   @Override
   public boolean isReady() {
-    return leaderTracker.getLeader() != null
-        && leaderTracker.getKnownSnapshot() > 0
+    return leaderTracker.hasServingLeader()
         && replica.getClusterState().findNode(gateway.getNodeId()) != null
         && initialReplication.isComplete(replica.getClusterState())
         && leaderTracker.getCommittedPosition() - replica.getAppliedPosition() < READY_LAG_LIMIT;

@@ -74,6 +74,12 @@ public final class LeaderTracker {
         : heartbeat.leader();
   }
 
+  /** Returns whether there is a leader, and it has begun to issue snapshots. */
+  public boolean hasServingLeader() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null && heartbeat.snapshot() > 0 && getLeader() != null;
+  }
+
   /** Returns the term in the last heartbeat, or 0. */
   public long getTerm() {
     Heartbeat heartbeat = lastHeartbeat;

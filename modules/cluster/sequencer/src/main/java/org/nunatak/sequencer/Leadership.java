@@ -8,6 +8,7 @@ import org.nunatak.placement.PlacementAction;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.ProgressReport;
@@ -34,14 +35,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One period during which this node leads. It serves nothing until more than half of all nodes have
- * reported and none of them has applied an entry that this log lacks.
+ * One period during which this node leads. It first polls all nodes, and serves nothing once one of
+ * them has applied an entry that this log lacks. That can only happen if most voters have lost
+ * data.
+ *
+ * <p>Writes always wait for the reports of more than half of all nodes. Queries wait for them only
+ * up to {@link #POLL_TIMEOUT}, unless this log comes from restored files.
  */
 final class Leadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
 
   /** Each leadership appends an entry, so quick handovers would soon outgrow the missing ones. */
   private static final Duration INCOMPLETE_HANDOVER_DELAY = Duration.ofSeconds(10);
+
+  /** Longer than the silence after which a node no longer counts toward a write's majority. */
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private enum Phase {
     POLLING,
@@ -64,10 +72,18 @@ final class Leadership {
   private final PlacementRunner placement;
   private final StatusCollector statusCollector;
   private final SnapshotCoordinator snapshots;
+  private final boolean isLogRestored;
+  private final long startNanos;
+  private boolean hasPollTimedOut;
   private long incompleteSinceNanos;
   private volatile Phase phase = Phase.POLLING;
   private boolean isAcknowledgementScheduled;
 
+  /**
+   * Starts the poll.
+   *
+   * @param isLogRestored whether the log was unverified, and no leader has served since
+   */
   Leadership(
       Peer self,
       long leadershipId,
@@ -75,8 +91,10 @@ final class Leadership {
       LeaderContext context,
       SnapshotHistory history,
       PeerHealth peerHealth,
-      Executor planningExecutor) {
-
+      Executor planningExecutor,
+      boolean isLogRestored) {
+    this.isLogRestored = isLogRestored;
+    startNanos = context.loop().getNanoTime();
     slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
     lineage = new LineageCoordinator(context, leadershipId);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
@@ -97,6 +115,31 @@ final class Leadership {
 
   boolean isActive() {
     return phase == Phase.ACTIVE;
+  }
+
+  /** Throws unless this leadership serves requests. */
+  void checkActive() {
+    if (isActive()) {
+      return;
+    }
+    throw phase == Phase.POLLING && hasPollTimedOut
+        ? new StoreException(StoreException.Code.UNAVAILABLE, describePoll())
+        : new StoreException(StoreException.Code.WRONG_NODE, "the leader does not serve yet");
+  }
+
+  /**
+   * Throws unless {@code peer} may join now. The poll admits a member on a new address, and a new
+   * node on a member's address: that member cannot report otherwise.
+   */
+  void checkJoinable(Peer peer) {
+    if (phase != Phase.POLLING
+        || context.getState().getNodes().stream()
+            .map(NodeInfo::peer)
+            .noneMatch(member ->
+                member.nodeId() == peer.nodeId()
+                    || member.withoutNodeId().equals(peer.withoutNodeId()))) {
+      checkActive();
+    }
   }
 
   WriteAdmission getAdmission() {
@@ -136,6 +179,11 @@ final class Leadership {
         context.log().transferLeadership();
       }
       return;
+    }
+    if (phase == Phase.POLLING
+        && !hasPollTimedOut
+        && context.loop().getNanoTime() - startNanos > POLL_TIMEOUT.toNanos()) {
+      handlePollTimeout();
     }
     sendHeartbeats();
     if (isActive() && context.nodes().isMajorityReachable()) {
@@ -187,6 +235,26 @@ final class Leadership {
       sendHeartbeats();
     }
     scheduleAcknowledgements();
+  }
+
+  private void handlePollTimeout() {
+    hasPollTimedOut = true;
+    if (isLogRestored) {
+      LOGGER.warn("serving nothing, because the log was copied or restored: {}", describePoll());
+    } else {
+      LOGGER.warn("serving only queries: {}", describePoll());
+      phase = Phase.ACTIVE;
+    }
+  }
+
+  private String describePoll() {
+    List<NodeInfo> members = context.getState().getNodes();
+    return "the leader waits for more than half of all %d nodes, and has heard from %d"
+        .formatted(
+            members.size(),
+            members.stream()
+                .filter(node -> context.nodes().getProgress(node.getNodeId()) != null)
+                .count());
   }
 
   /** Acknowledges in a later task, so that all reports that have already arrived share one pass. */

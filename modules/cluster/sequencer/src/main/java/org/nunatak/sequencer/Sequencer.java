@@ -25,6 +25,7 @@ import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.TermProbe;
+import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CommitTimer;
@@ -75,6 +76,7 @@ public final class Sequencer implements AutoCloseable {
   private volatile @Nullable Leadership leadership;
 
   private Runnable syncListener = () -> {};
+  private boolean hasSeenServingLeader;
 
   /**
    * Opens the log. Must be called on {@code loop}.
@@ -121,6 +123,7 @@ public final class Sequencer implements AutoCloseable {
   /** Records the leader's current snapshot. Must be called on the event loop. */
   public void onHeartbeat(Heartbeat heartbeat) {
 
+    hasSeenServingLeader |= heartbeat.snapshot() > 0;
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
     committedLog
         .getOutcomes()
@@ -198,7 +201,7 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
     register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
     register(LeaderMethods.FIND_SNAPSHOT, (_, query) -> historyServer.findSnapshot(query));
-    register(LeaderMethods.JOIN, (_, request) -> join(request));
+    transport.register(LeaderMethods.JOIN, loop, this::join);
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     register(
         LeaderMethods.CONFIRM_SETTLED, (leader, _) -> leader.getStatusCollector().confirmSettled());
@@ -214,14 +217,27 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private CompletableFuture<Boolean> join(JoinRequest request) {
+    Peer peer = request.node().peer();
+    getLeadership().checkJoinable(peer);
     return joinGuard
-        .checkJoin(request.node().peer(), committedLog.getHead().state())
-        .thenComposeAsync(_ -> getActiveLeadership().getMembership().join(request), loop);
+        .checkJoin(peer, committedLog.getHead().state())
+        .thenComposeAsync(
+            _ -> {
+              getLeadership().checkJoinable(peer);
+              return getLeadership().getMembership().join(request);
+            },
+            loop);
   }
 
   private Leadership getActiveLeadership() {
+    Leadership current = getLeadership();
+    current.checkActive();
+    return current;
+  }
+
+  private Leadership getLeadership() {
     Leadership current = leadership;
-    if (current == null || !current.isActive()) {
+    if (current == null) {
       throw new StoreException(StoreException.Code.WRONG_NODE, "the node is not the leader");
     }
     return current;
@@ -288,7 +304,8 @@ public final class Sequencer implements AutoCloseable {
               context,
               history,
               peerHealth,
-              planningExecutor);
+              planningExecutor,
+              log.hasBeenUnverified() && !hasSeenServingLeader);
       leadership.tick();
     }
 
