@@ -13,10 +13,11 @@ The plan picks one source. Its log is continued with ordinary records, which dro
 ranges and the members, so replicas need no special case. The other survivors get empty logs, and the usual
 policies add voters and replicas again.
 
-A replica can be ahead of every surviving log, since the lost majority alone can commit, and it cannot undo.
-So each replica's position is a candidate too, with a log that starts there; that also covers the loss of all
-log voters. The latest candidate under which every range has a complete replica wins. A replica counts if it
-has no gap in the range, the log reaches back to its position, and it holds the segments of later loads.
+A replica can be ahead of every surviving log, since the lost majority alone can commit. So each replica is a
+candidate history too, with a new log; that also covers the loss of all log voters. For each history and range, each
+survivor is complete up to some position: before its first gap, or before the first later entry that needs staged data
+that it lacks. The plan takes the history with the highest position at which every range has a replica, and replicas
+that are further [are rewound](bugs/82-recover-refuses-zone.md).
 
 The cluster ID changes, to a hash of the reports. With the old ID, lost voters that did return could elect a
 leader whose heartbeats and appends the survivors would take for their own; a higher term does not prevent

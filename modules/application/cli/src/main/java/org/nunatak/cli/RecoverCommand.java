@@ -9,20 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.node.ForcedRecovery;
 import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
 import org.nunatak.node.SurvivorReport;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.runtime.FileDisk;
-import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.server.files.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -61,24 +57,28 @@ final class RecoverCommand implements Callable<Integer> {
         outputFile == null || (directories.size() == 1 && reportFiles.isEmpty() && !appliesPlan),
         "--write-report takes one DIR, and neither --reports nor --apply");
     try (Closer closer = Closer.create()) {
-      Map<Path, SurvivorDirectory> survivors = new LinkedHashMap<>();
+      List<SurvivorDirectory> survivors = new ArrayList<>();
       for (Path directory : directories) {
-        survivors.put(directory, openSurvivor(directory, closer));
+        survivors.add(openSurvivor(directory, closer));
       }
-      Set<SurvivorReport> reports = new LinkedHashSet<>();
-      survivors.values().forEach(survivor -> reports.add(survivor.getReport()));
       if (outputFile != null) {
-        reports.iterator().next().writeFile(openParent(outputFile), getName(outputFile));
+        survivors.getFirst().createReport().writeFile(openParent(outputFile), getName(outputFile));
         return 0;
       }
+      List<SurvivorReport> reports = new ArrayList<>();
       for (Path file : reportFiles) {
         checkExists(file);
         reports.add(requireNonNull(SurvivorReport.readFile(openParent(file), getName(file))));
       }
-      RecoveryPlan plan = RecoveryPlan.create(List.copyOf(reports));
-      printPlan(plan, reports);
+      ForcedRecovery recovery = new ForcedRecovery(survivors, reports);
+      if (recovery.isResumed()) {
+        System.out.println("Continuing with the plan of an earlier run.");
+      }
+      printPlan(recovery.getPlan());
       if (appliesPlan) {
-        survivors.forEach((directory, survivor) -> applyPlan(plan, directory, survivor));
+        recovery.applyPlan(member ->
+            System.out.printf(
+                "Recovered %s. Start its node, and add nodes to replicate.%n", member));
       } else {
         System.out.println("Nothing was changed. Add --apply to carry out this plan.");
       }
@@ -88,38 +88,45 @@ final class RecoverCommand implements Callable<Integer> {
 
   private static SurvivorDirectory openSurvivor(Path directory, Closer closer) throws IOException {
     checkExists(directory);
+    Path identityFile = directory.resolve("identity");
+    checkArgument(Files.exists(identityFile), "%s is not the data directory of a node", directory);
+    OwnerPreservingDisk disk = new OwnerPreservingDisk(directory, identityFile);
+    List<String> oldNames = disk.listNames();
     closer.register(new DataDirectory(directory)::close);
-    try (SystemEnvironment environment = new SystemEnvironment(directory)) {
-      return new SurvivorDirectory(environment);
-    }
+    // A copy of a directory may have lacked the lock file.
+    disk.listNames().stream().filter(name -> !oldNames.contains(name)).forEach(disk::assignOwner);
+    return new SurvivorDirectory(disk);
   }
 
-  private static void printPlan(RecoveryPlan plan, Set<SurvivorReport> reports) {
+  private static void printPlan(RecoveryPlan plan) {
     System.out.printf(
         """
         New cluster: %x
         Members: %s
         Removed for good: %s
         Kept: every commit up to timestamp %d
-        Lost: any later commit, even if acknowledged, and open loads. Later timestamps will be reused.
         """,
         plan.clusterId(),
-        formatNodes(plan.members()),
+        formatNodes(plan.listMembers()),
         formatNodes(plan.listRemovedNodes()),
-        plan.getPosition());
-    for (SurvivorReport report : reports) {
-      if (!plan.isMember(report.nodeId())) {
+        plan.commitPosition());
+    if (plan.lastPosition() > plan.commitPosition()) {
+      System.out.printf(
+          "Unconfirmed: the surviving log's entries %d to %d are kept too, but other commits may have been acknowledged with those timestamps.%n",
+          plan.commitPosition() + 1, plan.lastPosition());
+    }
+    System.out.println(
+        "Lost: any later commit, even if acknowledged, and open loads. Later timestamps will be reused.");
+    for (RecoveryPlan.Survivor survivor : plan.survivors()) {
+      if (!survivor.isMember()) {
         System.out.printf(
             "Unusable: node %d, at timestamp %d. Empty its directory to let it join again.%n",
-            report.nodeId(), report.replica().position());
+            survivor.nodeId(), survivor.commitPosition());
+      } else if (survivor.commitPosition() > plan.commitPosition()) {
+        System.out.printf(
+            "Rewound: node %d, from timestamp %d, at which the survivors lack some ranges. If there are other survivors, add them first.%n",
+            survivor.nodeId(), survivor.commitPosition());
       }
-    }
-  }
-
-  private static void applyPlan(RecoveryPlan plan, Path directory, SurvivorDirectory survivor) {
-    if (plan.isMember(survivor.getReport().nodeId())) {
-      survivor.applyPlan(plan);
-      System.out.printf("Recovered %s. Start its node, and add nodes to replicate.%n", directory);
     }
   }
 

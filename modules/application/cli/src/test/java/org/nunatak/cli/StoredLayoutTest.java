@@ -30,6 +30,7 @@ class StoredLayoutTest {
           "node.NodeIdentity",
           "node.NodeIdentity$FirstVersion",
           "node.PeerFile$Contents",
+          "node.RecoveryPlan",
           "replica.SavedCheckpoint",
           "replica.WalRecord",
           "storage.Manifest",

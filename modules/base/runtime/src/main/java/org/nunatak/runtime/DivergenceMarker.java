@@ -28,9 +28,13 @@ public final class DivergenceMarker {
     }
   }
 
+  public static boolean isPresent(Disk disk) {
+    return disk.exists(FILE_NAME);
+  }
+
   /** Throws a {@link DivergenceException} if the marker exists. */
   public static void checkAbsent(Disk disk) {
-    if (disk.exists(FILE_NAME)) {
+    if (isPresent(disk)) {
       throw new DivergenceException(
           "an earlier run recorded that in the file '%s'".formatted(FILE_NAME));
     }

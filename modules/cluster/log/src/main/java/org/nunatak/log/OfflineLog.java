@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Disk;
 
@@ -53,6 +52,16 @@ public final class OfflineLog implements AutoCloseable {
     return outline.getLastPosition();
   }
 
+  /** Returns the log hash at the position before the first retained entry. */
+  public long getBaseHash() {
+    return state.base().lastHash();
+  }
+
+  /** Returns the position through which the files prove the entries to be committed. */
+  public long getCommitPosition() {
+    return Math.clamp(files.getCommitPosition(), outline.getBasePosition(), getLastPosition());
+  }
+
   /** Returns the term of the last entry. */
   public long getLastTerm() {
     return outline.getLastId().term();
@@ -68,27 +77,38 @@ public final class OfflineLog implements AutoCloseable {
     }
   }
 
-  /** Durably appends {@code payloads} in a new term, and makes {@code voter} the only voter. */
-  public void forceEntries(List<byte[]> payloads, Peer voter) {
+  /**
+   * Durably replaces the entries after {@code position} by {@code payloads} in a new term, and
+   * makes {@code voter} the only voter. Can be repeated after a failure.
+   */
+  public void forceEntries(long position, List<byte[]> payloads, Peer voter) {
     long term = Math.max(state.term(), getLastTerm()) + 1;
+    long hash =
+        position < getFirstPosition()
+            ? getBaseHash()
+            : files.readEntries(position, position, BATCH_BYTES).getFirst().hash();
+    files.writeMark(Math.min(files.getCommitPosition(), position));
+    files.syncMark();
     files.writeState(new DurableState(term, voter.nodeId(), EntryId.NONE, state.base()), false);
     List<Entry> entries = new ArrayList<>();
     for (byte[] payload : payloads) {
-      entries.add(addEntry(term, payload, null));
+      entries.add(Entry.create(position + entries.size() + 1, term, hash, payload, null));
+      hash = entries.getLast().hash();
     }
-    entries.add(addEntry(term, Entry.NO_PAYLOAD, new Voters(List.of(voter))));
+    entries.add(
+        Entry.create(
+            position + entries.size() + 1,
+            term,
+            hash,
+            Entry.NO_PAYLOAD,
+            new Voters(List.of(voter))));
     files.appendEntries(entries);
+    entries.forEach(outline::addEntry);
     files.markVerified();
   }
 
   @Override
   public void close() {
     files.close();
-  }
-
-  private Entry addEntry(long term, byte[] payload, @Nullable Voters voters) {
-    Entry entry = Entry.create(getLastPosition() + 1, term, outline.getLastHash(), payload, voters);
-    outline.addEntry(entry);
-    return entry;
   }
 }

@@ -118,6 +118,7 @@ public final class NodeFactory {
       discoverCluster(joinList.readOtherSeeds());
       return;
     }
+    SurvivorDirectory.finishRecovery(disk, identity);
     Peer lastAddress = identity.lastAddress();
     if (lastAddress == null || lastAddress.equals(createPeer(identity.nodeId()))) {
       resumeIdentity(identity);

@@ -3,15 +3,10 @@ package org.nunatak.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.log.LogEntry;
 import org.nunatak.log.OfflineLog;
 import org.nunatak.log.StoredLog;
-import org.nunatak.node.SurvivorReport.LogSummary;
-import org.nunatak.node.SurvivorReport.StagedData;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
@@ -20,106 +15,138 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceMarker;
-import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.OverlayDisk;
+import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Inspects the data directory of a stopped node, and applies a {@link RecoveryPlan} to it. */
+/**
+ * Inspects the data directory of a stopped node, and applies a {@link RecoveryPlan} to it. All
+ * methods are blocking.
+ */
 public final class SurvivorDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(SurvivorDirectory.class);
-  private static final long MEMTABLE_BYTES = 64 << 20;
 
   private final Disk disk;
-  private final Disk store;
-  private final SurvivorReport report;
+  private final NodeIdentity identity;
+  private final @Nullable RecoveryPlan storedPlan;
 
-  /** Reads the files on the disk of {@code environment}. Blocking. */
-  public SurvivorDirectory(Environment environment) {
-    disk = environment.getDisk();
-    NodeIdentity identity = NodeIdentity.read(disk);
-    if (identity == null) {
+  public SurvivorDirectory(Disk disk) {
+    this.disk = disk;
+    NodeIdentity stored = NodeIdentity.read(disk);
+    if (stored == null) {
       throw new IllegalArgumentException(disk + " is not the data directory of a node");
     }
-    store = disk.openDirectory(identity.getStoreDirectoryName());
-    report =
-        new SurvivorReport(
-            identity.clusterId(),
-            identity.nodeId(),
-            ReplicaSummary.read(environment, store, identity.nodeId(), MEMTABLE_BYTES),
-            summarizeLog());
+    identity = stored;
+    storedPlan = RecoveryPlan.readFile(disk);
   }
 
-  public SurvivorReport getReport() {
-    return report;
+  /** Deletes the stored plan before a start of the node, or fails if it is not fully applied. */
+  static void finishRecovery(Disk disk, NodeIdentity identity) {
+    RecoveryPlan plan = RecoveryPlan.readFile(disk);
+    if (plan == null) {
+      return;
+    }
+    if (identity.clusterId() != plan.clusterId()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the recovery of %s was interrupted; repeat 'nunatak recover --apply'".formatted(disk));
+    }
+    RecoveryPlan.deleteFile(disk);
   }
 
-  /** Makes the node a member of the cluster of {@code plan}. */
-  public void applyPlan(RecoveryPlan plan) {
-    long nodeId = report.nodeId();
-    checkArgument(plan.isMember(nodeId), "node %s is not a member of the plan", nodeId);
-    boolean isSource = nodeId == plan.sourceId();
-    if (!isSource || !plan.log().equals(report.log())) {
-      store.delete(ClusterNode.LOG_DIRECTORY_NAME);
-      store.syncDirectory();
-      ReplicaSummary replica = report.replica();
-      OfflineLog.createLog(
-          openLogDirectory(), isSource ? replica.position() : 0, isSource ? replica.hash() : 0);
-    }
-    if (isSource) {
-      Peer self = requireNonNull(ClusterState.of(plan.log().metadata()).findNode(nodeId)).peer();
-      try (OfflineLog log = new OfflineLog(openLogDirectory())) {
-        log.forceEntries(plan.createRecords().stream().map(LogRecord.CODEC::encode).toList(), self);
-      }
-    }
+  /** Reads and verifies all files, and changes none. */
+  public SurvivorReport createReport() {
+    checkArgument(
+        storedPlan == null,
+        "%s holds the plan of a recovery; complete that with --apply, and start the node",
+        disk);
+    Disk store = new OverlayDisk(disk).openDirectory(identity.getStoreDirectoryName());
+    ReplicaSummary replica = ReplicaSummary.read(store, identity.nodeId());
+    boolean isDiverged = DivergenceMarker.isPresent(disk);
+    return new SurvivorReport(
+        identity.clusterId(),
+        identity.nodeId(),
+        isDiverged,
+        replica,
+        summarizeLog(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME), replica, isDiverged));
+  }
+
+  @Override
+  public String toString() {
+    return disk.toString();
+  }
+
+  long getNodeId() {
+    return identity.nodeId();
+  }
+
+  /** Returns the plan that the directory held when it was opened. */
+  @Nullable RecoveryPlan getStoredPlan() {
+    return storedPlan;
+  }
+
+  /** Returns whether {@code plan} was fully applied when the directory was opened. */
+  boolean isRecoveredBy(RecoveryPlan plan) {
+    return identity.clusterId() == plan.clusterId();
+  }
+
+  void storePlan(RecoveryPlan plan) {
+    plan.writeFile(disk);
+  }
+
+  void deletePlan() {
+    RecoveryPlan.deleteFile(disk);
+  }
+
+  /** Makes the node a member of the cluster of its stored {@code plan}. Can be repeated. */
+  void applyPlan(RecoveryPlan plan) {
+    // Raises the version of the identity, which keeps earlier releases from the changed files.
+    identity.write(disk);
+    long nodeId = identity.nodeId();
+    Disk store = disk.openDirectory(identity.getStoreDirectoryName());
+    plan.createRewind(nodeId).applyTo(store, nodeId);
+    continueLog(store, plan);
     DivergenceMarker.deleteMarker(disk);
     List<Peer> peers =
-        plan.members().stream()
+        plan.listMembers().stream()
             .map(NodeInfo::peer)
             .filter(peer -> peer.nodeId() != nodeId)
             .toList();
     new NodeIdentity(plan.clusterId(), nodeId, false, peers).write(disk);
   }
 
-  private Disk openLogDirectory() {
-    return store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME);
+  private void continueLog(Disk store, RecoveryPlan plan) {
+    boolean isSource = identity.nodeId() == plan.sourceId();
+    if (!isSource || !plan.keepsLog()) {
+      store.delete(ClusterNode.LOG_DIRECTORY_NAME);
+      store.syncDirectory();
+      OfflineLog.createLog(
+          store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME),
+          isSource ? plan.commitPosition() : 0,
+          isSource ? plan.commitHash() : 0);
+    }
+    if (isSource) {
+      Peer self = requireNonNull(ClusterState.of(plan.metadata()).findNode(plan.sourceId())).peer();
+      try (OfflineLog log = new OfflineLog(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME))) {
+        log.forceEntries(
+            plan.lastPosition(),
+            plan.createRecords().stream().map(LogRecord.CODEC::encode).toList(),
+            self);
+      }
+    }
   }
 
-  private @Nullable LogSummary summarizeLog() {
-    if (!StoredLog.isPresent(openLogDirectory())) {
+  private @Nullable LogSummary summarizeLog(
+      Disk directory, ReplicaSummary replica, boolean isDiverged) {
+    if (!StoredLog.isPresent(directory)) {
       return null;
     }
-    try (OfflineLog log = new OfflineLog(openLogDirectory())) {
-      LogScanner scanner = new LogScanner();
-      log.visitEntries(scanner);
-      return scanner.state.getNodes().isEmpty()
-          ? null
-          : new LogSummary(
-              log.getFirstPosition(),
-              log.getLastPosition(),
-              log.getLastTerm(),
-              scanner.state.getMetadata(),
-              scanner.stagedData);
+    try (OfflineLog log = new OfflineLog(directory)) {
+      return new LogScanner(log, replica).summarizeLog(isDiverged);
     } catch (CorruptDataException failure) {
       LOGGER.warn("disregarding the damaged log in {}: {}", disk, failure.getMessage());
       return null;
-    }
-  }
-
-  /** Derives the cluster state, and the references to staged data, from log entries. */
-  private static final class LogScanner implements Consumer<LogEntry> {
-    final List<StagedData> stagedData = new ArrayList<>();
-    ClusterState state = ClusterState.EMPTY;
-
-    @Override
-    public void accept(LogEntry entry) {
-      if (entry.payload().length == 0) {
-        return;
-      }
-      LogRecord record = LogRecord.decode(entry.payload());
-      state = state.apply(record, entry.position());
-      if (record instanceof LogRecord.Publish publish) {
-        publish.spans().forEach(staged -> stagedData.add(new StagedData(entry.position(), staged)));
-      }
     }
   }
 }

@@ -1,9 +1,8 @@
 package org.nunatak.node;
 
-import java.util.List;
+import com.google.common.hash.Hashing;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.ClusterMetadata;
-import org.nunatak.protocol.LogRecord;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -13,27 +12,17 @@ import org.nunatak.runtime.FileFormat;
 /**
  * What the data directory of a stopped node holds, as input to a {@link RecoveryPlan}.
  *
+ * @param isDiverged whether the node has found that it has applied commits which its cluster lacks
  * @param log null if the node holds no usable part of the log
  */
 public record SurvivorReport(
-    long clusterId, long nodeId, ReplicaSummary replica, @Nullable LogSummary log) {
-  static final Codec<SurvivorReport> CODEC = Codecs.of(SurvivorReport.class);
-  private static final FileFormat FORMAT = new FileFormat("survivor-report", 1);
-
-  /**
-   * The retained log of a voter.
-   *
-   * @param metadata the state after the last entry
-   */
-  public record LogSummary(
-      long firstPosition,
-      long lastPosition,
-      long lastTerm,
-      ClusterMetadata metadata,
-      List<StagedData> stagedData) {}
-
-  /** Data that the entry at {@code position} refers to, and that only some nodes have. */
-  public record StagedData(long position, LogRecord.StagedSpan staged) {}
+    long clusterId,
+    long nodeId,
+    boolean isDiverged,
+    ReplicaSummary replica,
+    @Nullable LogSummary log) {
+  private static final Codec<SurvivorReport> CODEC = Codecs.of(SurvivorReport.class);
+  private static final FileFormat FORMAT = new FileFormat("survivor-report", 2);
 
   /** Returns the report in the file {@code name}, or null if that is absent. */
   public static @Nullable SurvivorReport readFile(Disk disk, String name) {
@@ -43,5 +32,32 @@ public record SurvivorReport(
 
   public void writeFile(Disk disk, String name) {
     FORMAT.writeFile(disk, name, CODEC.encode(this));
+  }
+
+  /** Returns a hash of the contents. */
+  long computeFingerprint() {
+    return Hashing.sha256().hashBytes(CODEC.encode(this)).asLong();
+  }
+
+  /**
+   * Returns whether the commits of one node are a prefix of those of the other. Where no hash can
+   * tell, Raft guarantees it, unless a node has diverged.
+   */
+  boolean sharesHistory(SurvivorReport other) {
+    OptionalLong hash = findCommittedHash(other.replica.position());
+    if (hash.isPresent()) {
+      return hash.getAsLong() == other.replica.hash();
+    }
+    hash = other.findCommittedHash(replica.position());
+    return hash.isPresent() ? hash.getAsLong() == replica.hash() : !isDiverged && !other.isDiverged;
+  }
+
+  private OptionalLong findCommittedHash(long position) {
+    if (position == replica.position()) {
+      return OptionalLong.of(replica.hash());
+    }
+    return log != null && position <= log.commitPosition()
+        ? log.findHash(position)
+        : OptionalLong.empty();
   }
 }

@@ -1,21 +1,78 @@
 package org.nunatak.replica;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
-import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.OverlayDisk;
+import org.nunatak.storage.read.StoreView;
+import org.nunatak.term.TermIds;
 
-/** What the files of a stopped storage node hold: its ranges in {@code metadata}, but for gaps. */
-public record ReplicaSummary(long position, long hash, ClusterMetadata metadata, List<Gap> gaps) {
-  /** Recovers the files in {@code directory}. Fails on damage instead of starting a repair. */
-  public static ReplicaSummary read(
-      Environment environment, Disk directory, long nodeId, long memoryBytes) {
+/**
+ * What the files of a stopped storage node hold: its ranges in {@code metadata}, but for gaps. A
+ * copy from a peer may have added versions and terms from after {@code position}.
+ *
+ * @param oldestTimestamp the oldest snapshot to which {@link ReplicaRewind} can return
+ * @param shardDigests the digest of each whole lexicon shard
+ */
+public record ReplicaSummary(
+    long position,
+    long hash,
+    ClusterMetadata metadata,
+    List<Gap> gaps,
+    long oldestTimestamp,
+    List<ShardDigest> shardDigests,
+    List<StagedBatch> stagedBatches) {
+
+  /** The terms of {@code spans} that a load has staged under {@code id}. */
+  public record StagedBatch(TransactionId id, List<Span> spans) {}
+
+  /**
+   * Reads and verifies all files in {@code directory}, and changes none. Blocking.
+   *
+   * @throws CorruptDataException if one is missing or damaged
+   */
+  public static ReplicaSummary read(Disk directory, long nodeId) {
     try (ReplicaStorage storage =
-        ReplicaStorage.open(environment, directory, nodeId, false, memoryBytes, memoryBytes)) {
+        new OfflineEnvironment(new OverlayDisk(directory)).openStorage(nodeId)) {
+      storage.store.verifyAllFiles();
+      storage.lexicon.verifyAllFiles();
+      ReplicaDamage damage = ReplicaDamage.find(storage.store, storage.lexicon);
+      if (!damage.isEmpty()) {
+        throw new CorruptDataException("damaged in %s: %s".formatted(directory, damage));
+      }
       AppliedState state = storage.applier.getState();
       return new ReplicaSummary(
-          state.position(), state.hash(), state.cluster().getMetadata(), state.coverage().gaps());
+          state.position(),
+          state.hash(),
+          state.cluster().getMetadata(),
+          state.coverage().gaps(),
+          findOldestTimestamp(storage),
+          IntStream.range(0, TermIds.SHARD_COUNT)
+              .mapToObj(shard -> storage.lexicon.computeDigest(shard, Long.MAX_VALUE))
+              .toList(),
+          storage.applier.getStagedBatches().listStagedTerms().stream()
+              .map(staged -> new StagedBatch(staged.id(), staged.spans()))
+              .toList());
+    }
+  }
+
+  /** The next flush collects up to the store's watermark, which stops when a gap opens. */
+  private static long findOldestTimestamp(ReplicaStorage storage) {
+    AppliedState state = storage.applier.getState();
+    long watermark =
+        state.coverage().gaps().stream()
+            .filter(gap -> !gap.span().isLexicon())
+            .mapToLong(
+                gap -> gap.afterTimestamp() > 0 ? gap.afterTimestamp() : gap.throughPosition())
+            .reduce(state.cluster().getWatermark(), Math::min);
+    try (StoreView view = storage.store.openView()) {
+      return Math.max(watermark, view.getCollectedTimestamp());
     }
   }
 }

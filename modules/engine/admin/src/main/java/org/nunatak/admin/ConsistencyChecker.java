@@ -13,10 +13,12 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.IriTemplates;
+import org.nunatak.term.TermIds;
 
 /** Verifies index orders, replicas and the lexicon at one snapshot. The nodes do the scanning. */
 final class ConsistencyChecker {
@@ -60,7 +62,7 @@ final class ConsistencyChecker {
 
     CheckReport run() {
       ClusterState cluster = reads.getGateway().getClusterState();
-      long[] termCounts = termReader.countTerms(snapshot);
+      long[] termCounts = countTermsOfLongestReplicas();
       boolean allowsTemplatedIris = termCounts[0] > IriTemplates.MAX_TEMPLATE_COUNT;
       List<Runnable> tasks = new ArrayList<>();
       for (IndexOrder order : IndexOrder.values()) {
@@ -89,6 +91,28 @@ final class ConsistencyChecker {
           Arrays.stream(termCounts).sum(),
           cluster.getRangeMap().getRanges().size(),
           List.copyOf(problems));
+    }
+
+    /**
+     * A replica may be ahead of the others, but only by terms that they are about to mint. So each
+     * must reach these lengths.
+     */
+    private long[] countTermsOfLongestReplicas() {
+      long[] termCounts = new long[TermIds.SHARD_COUNT];
+      for (int shard = 0; shard < termCounts.length; ) {
+        checkNotCancelled();
+        Span remainder = Span.of(Keyspace.LEXICON, Span.getShardKey(shard), Key.MAX);
+        int shardCount = 0;
+        for (long[] counts :
+            poll.readReplicas(termReader.getCountRead(), remainder, _ -> Empty.INSTANCE).values()) {
+          shardCount = counts.length;
+          for (int index = 0; index < shardCount; index++) {
+            termCounts[shard + index] = Math.max(termCounts[shard + index], counts[index]);
+          }
+        }
+        shard += shardCount;
+      }
+      return termCounts;
     }
 
     private Key checkStatements(Span span) {

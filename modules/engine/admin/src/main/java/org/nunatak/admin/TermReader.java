@@ -83,6 +83,11 @@ final class TermReader {
     return !hasMismatch.get();
   }
 
+  /** Returns the read of the length of each shard in the requested spans. */
+  RangeReader.Operation<Empty, long[]> getCountRead() {
+    return countRead;
+  }
+
   /** Returns the length of each shard at some position from {@code snapshot} on. */
   long[] countTerms(long snapshot) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];

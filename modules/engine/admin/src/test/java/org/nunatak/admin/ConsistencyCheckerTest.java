@@ -10,10 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.LexiconStore;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
@@ -26,6 +29,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
@@ -66,6 +70,37 @@ class ConsistencyCheckerTest {
       cluster.nodes.waitUntilSettled();
       assertThat(cluster.checkConsistency().problems())
           .anyMatch(problem -> problem.startsWith("the replicas of OSP differ"));
+    }
+  }
+
+  @Test
+  void reportsALexiconReplicaThatIsLongerThanTheOthers() throws IOException {
+    try (AdminCluster cluster = new AdminCluster(directory, 3)) {
+      cluster.loadText(AdminCluster.generateQuads(0, 50));
+      cluster.nodes.waitUntilSettled();
+      Futures.await(cluster.nodes.getNode(2).prepareShutdown());
+      cluster.nodes.stopNode(2);
+
+      appendTerm(directory.resolve("node-2"));
+      cluster.nodes.startNode(2);
+      cluster.startServices(2);
+      cluster.nodes.waitUntilSettled();
+
+      assertThat(cluster.checkConsistency().problems())
+          .anyMatch(problem -> problem.matches(".*lexicon shard \\d+ has \\d+ terms, expected.*"));
+    }
+  }
+
+  private static void appendTerm(Path nodeDirectory) throws IOException {
+    try (Stream<Path> paths = Files.walk(nodeDirectory)) {
+      Disk disk =
+          new FileDisk(paths.filter(path -> path.endsWith("lexicon")).findAny().orElseThrow());
+      try (SystemEnvironment environment = new SystemEnvironment(disk, _ -> {});
+          Lexicon lexicon = LexiconStore.open(environment, disk, 1 << 20)) {
+        lexicon.intern(
+            TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("of a lost commit"))));
+        Futures.await(lexicon.checkpoint());
+      }
     }
   }
 

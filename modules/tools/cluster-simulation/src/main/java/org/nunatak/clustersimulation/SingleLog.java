@@ -22,6 +22,7 @@ final class SingleLog {
   private final ReferenceModel history;
   private final Set<Session> probedSessions = new HashSet<>();
   private long hash;
+  private boolean isStopped;
 
   SingleLog(RunContext context) {
     this.context = context;
@@ -41,8 +42,13 @@ final class SingleLog {
     }
   }
 
+  /** Leaves the model at its position, so that the log may continue differently. */
+  void stopPolling() {
+    isStopped = true;
+  }
+
   private void fetchEntries(Session session) {
-    if (probedSessions.add(session)) {
+    if (!isStopped && probedSessions.add(session)) {
       LogFetch request =
           new LogFetch(
               OBSERVER_NODE_ID,

@@ -99,6 +99,11 @@ final class TermGenerator {
         .toList();
   }
 
+  /** Avoids the markers of {@code earlier}, which are also idempotency keys. */
+  void skipMarkersOf(TermGenerator earlier) {
+    markerCount = earlier.markerCount;
+  }
+
   private CompletableFuture<long[]> internTerms(Session session, List<Node> nodes) {
     TermBatch terms = TermBatch.fromNodes(nodes);
     return session

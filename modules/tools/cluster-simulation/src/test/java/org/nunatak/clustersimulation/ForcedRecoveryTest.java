@@ -8,8 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.node.RecoveryPlan;
-import org.nunatak.node.SurvivorDirectory;
+import org.nunatak.node.ForcedRecovery;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.simulatedruntime.Simulation;
@@ -107,16 +106,12 @@ final class ForcedRecoveryTest {
       survivor.getMachine().kill();
       survivor.getMachine().restart();
     }
-    List<SurvivorDirectory> directories =
-        survivors.stream()
-            .map(survivor -> new SurvivorDirectory(survivor.getMachine().getEnvironment()))
-            .toList();
-    RecoveryPlan plan =
-        RecoveryPlan.create(directories.stream().map(SurvivorDirectory::getReport).toList());
+    ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
     checkers
         .safeReconfiguration()
-        .addLostNodes(plan.listRemovedNodes().stream().map(NodeInfo::getNodeId).toList());
-    directories.forEach(directory -> directory.applyPlan(plan));
+        .addLostNodes(
+            forcedRecovery.getPlan().listRemovedNodes().stream().map(NodeInfo::getNodeId).toList());
+    forcedRecovery.applyPlan(_ -> {});
     for (Member survivor : survivors) {
       survivor.getMachine().crash();
       cluster.startMember(survivor);

@@ -1,0 +1,98 @@
+package org.nunatak.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** The recovery of the survivors on one machine. An interrupted one continues with its plan. */
+public final class ForcedRecovery {
+  private final RecoveryPlan plan;
+  private final boolean isResumed;
+  private final List<SurvivorDirectory> members;
+
+  /**
+   * Finds the stored plan of {@code directories}, or else creates one. Changes nothing. Blocking.
+   *
+   * @param otherReports those of the survivors on other machines; they may include the local ones
+   * @throws IllegalArgumentException if there is no plan, or the survivors do not belong together
+   */
+  public ForcedRecovery(List<SurvivorDirectory> directories, List<SurvivorReport> otherReports) {
+    RecoveryPlan storedPlan =
+        directories.stream()
+            .map(SurvivorDirectory::getStoredPlan)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    isResumed = storedPlan != null;
+    if (storedPlan == null) {
+      List<SurvivorReport> reports = new ArrayList<>(otherReports);
+      directories.forEach(directory -> reports.add(directory.createReport()));
+      plan = RecoveryPlanner.createPlan(reports);
+    } else {
+      plan = storedPlan;
+      directories.forEach(this::checkCoveredByPlan);
+    }
+    members = directories.stream().filter(member -> plan.isMember(member.getNodeId())).toList();
+  }
+
+  public RecoveryPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns whether the plan is that of an earlier run. */
+  public boolean isResumed() {
+    return isResumed;
+  }
+
+  /** Carries out the plan, and passes each member to {@code listener} once it can start. */
+  public void applyPlan(Consumer<SurvivorDirectory> listener) {
+    storePlan();
+    for (SurvivorDirectory member : members) {
+      if (!member.isRecoveredBy(plan)) {
+        member.applyPlan(plan);
+      }
+      listener.accept(member);
+    }
+  }
+
+  /** Unless all members can store a new plan, none keeps it, so that another can be chosen. */
+  private void storePlan() {
+    List<SurvivorDirectory> changedMembers = new ArrayList<>();
+    try {
+      for (SurvivorDirectory member : members) {
+        if (!member.isRecoveredBy(plan)) {
+          member.storePlan(plan);
+          changedMembers.add(member);
+        }
+      }
+    } catch (RuntimeException failure) {
+      if (!isResumed) {
+        changedMembers.forEach(SurvivorDirectory::deletePlan);
+      }
+      throw failure;
+    }
+  }
+
+  private void checkCoveredByPlan(SurvivorDirectory directory) {
+    RecoveryPlan ownPlan = directory.getStoredPlan();
+    boolean isCovered;
+    if (ownPlan != null) {
+      isCovered = ownPlan.clusterId() == plan.clusterId();
+    } else if (directory.isRecoveredBy(plan)) {
+      isCovered = true;
+    } else {
+      long fingerprint = directory.createReport().computeFingerprint();
+      isCovered =
+          plan.survivors().stream()
+              .anyMatch(survivor -> survivor.reportFingerprint() == fingerprint);
+    }
+    checkArgument(
+        isCovered,
+        "an earlier run has begun the recovery as cluster %s, but %s was not part of it or has changed since; leave it out",
+        Long.toHexString(plan.clusterId()),
+        directory);
+  }
+}

@@ -1,0 +1,64 @@
+package org.nunatak.node;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.nunatak.protocol.ClusterMetadata;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.TransactionId;
+
+/**
+ * The retained log of a stopped voter.
+ *
+ * @param commitPosition the position through which the node's files prove the entries to be
+ *     committed; a later leader may have replaced the others
+ * @param lastHashes the log hashes at the last positions, up to {@code lastPosition}
+ * @param metadata the state after the last entry
+ * @param events in log order, the entries that not every replica can apply
+ */
+public record LogSummary(
+    long firstPosition,
+    long commitPosition,
+    long lastPosition,
+    long lastTerm,
+    long[] lastHashes,
+    ClusterMetadata metadata,
+    List<Event> events) {
+
+  /** An entry whose effect depends on more than the earlier entries. */
+  public sealed interface Event {
+    long position();
+  }
+
+  /** A {@link LogRecord.ReplaceRanges}. */
+  public record RangeChange(long position, List<Range> ranges) implements Event {}
+
+  /** A {@link LogRecord.Publish}. */
+  public record Publication(long position, long loadId, List<LogRecord.StagedSpan> spans)
+      implements Event {}
+
+  /** A {@link LogRecord.InternStaged}. */
+  public record StagedInterning(long position, TransactionId id, List<Span> spans)
+      implements Event {}
+
+  /** A {@link LogRecord.Intern} that may be uncommitted. */
+  public record Interning(long position, long[] predictedIds) implements Event {}
+
+  /** A {@link LogRecord.Checkpoint} that may be uncommitted. */
+  public record MetadataCheckpoint(long position) implements Event {}
+
+  OptionalLong findHash(long position) {
+    long index = lastHashes.length - 1 - (lastPosition - position);
+    return index >= 0 && index < lastHashes.length
+        ? OptionalLong.of(lastHashes[(int) index])
+        : OptionalLong.empty();
+  }
+
+  /** Returns the events after {@code afterPosition}, through {@code throughPosition}. */
+  List<Event> listEvents(long afterPosition, long throughPosition) {
+    return events.stream()
+        .filter(event -> event.position() > afterPosition && event.position() <= throughPosition)
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package org.nunatak.node;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterMetadata;
+import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.replica.ReplicaSummary;
+
+/**
+ * A history of which a recovery can keep a prefix: the log or the replica of one survivor.
+ *
+ * @param log null if this is the history of the source's replica
+ * @param commitPosition the position through which the entries are known to be committed
+ * @param lastPosition the last position of the entries that no survivor contradicts
+ * @param survivors the members of {@code metadata} that share this history
+ */
+record RecoveryHistory(
+    SurvivorReport source,
+    @Nullable LogSummary log,
+    long commitPosition,
+    long lastPosition,
+    ClusterMetadata metadata,
+    List<SurvivorReport> survivors) {
+
+  static RecoveryHistory ofReplica(SurvivorReport source, List<SurvivorReport> reports) {
+    ReplicaSummary replica = source.replica();
+    return new RecoveryHistory(
+        source,
+        null,
+        replica.position(),
+        replica.position(),
+        replica.metadata(),
+        selectMembers(replica.metadata(), listRelatedReports(source, reports)));
+  }
+
+  /** Compares the uncommitted end of {@code log} with what the others know to be committed. */
+  static RecoveryHistory ofLog(
+      SurvivorReport source, LogSummary log, List<SurvivorReport> reports) {
+    List<SurvivorReport> related = listRelatedReports(source, reports);
+    long commitPosition = log.commitPosition();
+    boolean isEndReplaced = false;
+    for (SurvivorReport report : related) {
+      for (Commit commit : listKnownCommits(report)) {
+        OptionalLong hash = log.findHash(commit.position());
+        if (hash.isPresent() && hash.getAsLong() == commit.hash()) {
+          commitPosition = Math.max(commitPosition, commit.position());
+        } else if (hash.isPresent()) {
+          isEndReplaced = true;
+        }
+      }
+      isEndReplaced |= report.log() != null && report.log().lastTerm() > log.lastTerm();
+    }
+    return new RecoveryHistory(
+        source,
+        log,
+        commitPosition,
+        isEndReplaced ? commitPosition : log.lastPosition(),
+        log.metadata(),
+        selectMembers(log.metadata(), related));
+  }
+
+  /** Returns the last position for which {@code report} and the log hold all of {@code span}. */
+  long findCompletePosition(SurvivorReport report, Span span) {
+    ReplicaSummary replica = report.replica();
+    List<Range> ranges = selectOverlapping(replica.metadata().ranges(), span);
+    if (ranges.isEmpty() || !ranges.stream().allMatch(own -> own.isStoredOn(report.nodeId()))) {
+      return 0;
+    }
+    long resumePosition = Math.min(replica.position(), commitPosition);
+    long position =
+        replica.gaps().stream()
+            .filter(gap -> gap.span().overlaps(span))
+            .mapToLong(Gap::afterTimestamp)
+            .reduce(resumePosition, Math::min);
+    if (log == null || position < resumePosition || position + 1 < log.firstPosition()) {
+      return position;
+    }
+    return log.listEvents(position, lastPosition).stream()
+        .filter(event -> !canApplyEvent(report, span, event))
+        .mapToLong(event -> event.position() - 1)
+        .findFirst()
+        .orElse(lastPosition);
+  }
+
+  /** A rewound replica has used up its staged data, and has the range map of a later position. */
+  private boolean canApplyEvent(SurvivorReport report, Span span, LogSummary.Event event) {
+    long nodeId = report.nodeId();
+    boolean isRewound = report.replica().position() > commitPosition;
+    return switch (event) {
+      case LogSummary.RangeChange change ->
+          !isRewound
+              && selectOverlapping(change.ranges(), span).stream()
+                  .allMatch(range -> range.isStoredOn(nodeId));
+      case LogSummary.MetadataCheckpoint _ -> !isRewound;
+      case LogSummary.Interning interning ->
+          !isRewound || !span.isLexicon() || interning.predictedIds().length > 0;
+      case LogSummary.Publication publication ->
+          publication.spans().stream()
+              .filter(staged -> staged.span().overlaps(span))
+              .map(LogRecord.StagedSpan::nodeIds)
+              .allMatch(nodeIds -> !isRewound && nodeIds.contains(nodeId));
+      case LogSummary.StagedInterning interning -> {
+        List<Span> neededSpans = SpanSet.of(interning.spans()).intersect(span);
+        yield neededSpans.isEmpty()
+            || (!isRewound
+                && report.replica().stagedBatches().stream()
+                    .filter(batch -> batch.id().equals(interning.id()))
+                    .anyMatch(batch -> SpanSet.of(batch.spans()).containsAll(neededSpans)));
+      }
+    };
+  }
+
+  private record Commit(long position, long hash) {}
+
+  private static List<Commit> listKnownCommits(SurvivorReport report) {
+    List<Commit> commits = new ArrayList<>();
+    commits.add(new Commit(report.replica().position(), report.replica().hash()));
+    LogSummary log = report.log();
+    if (log != null) {
+      log.findHash(log.commitPosition())
+          .ifPresent(hash -> commits.add(new Commit(log.commitPosition(), hash)));
+    }
+    return commits;
+  }
+
+  private static List<SurvivorReport> listRelatedReports(
+      SurvivorReport source, List<SurvivorReport> reports) {
+    return reports.stream().filter(source::sharesHistory).toList();
+  }
+
+  private static List<SurvivorReport> selectMembers(
+      ClusterMetadata metadata, List<SurvivorReport> reports) {
+    List<Long> memberIds = Lists.transform(metadata.listMembers(), node -> node.getNodeId());
+    return reports.stream().filter(report -> memberIds.contains(report.nodeId())).toList();
+  }
+
+  private static List<Range> selectOverlapping(List<Range> ranges, Span span) {
+    return ranges.stream().filter(range -> range.span().overlaps(span)).toList();
+  }
+}

@@ -1,0 +1,35 @@
+package org.nunatak.replica;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Disk;
+
+/**
+ * Removes from the files of a stopped storage node what a forced recovery does not keep.
+ *
+ * @param position no version after this position remains, and the node has applied at most this
+ * @param hash the log hash at {@code position}
+ * @param keptSpans the ranges that remain; the other stored keys become gaps
+ * @param termCountLimitsByShard the shards of which only a prefix remains, and its length
+ * @param keptLoadIds the loads whose staged segments remain
+ */
+public record ReplicaRewind(
+    long position,
+    long hash,
+    List<Span> keptSpans,
+    Map<Integer, Long> termCountLimitsByShard,
+    Set<Long> keptLoadIds) {
+
+  /**
+   * Changes the files in {@code directory}. After a failure, the node must not start until a
+   * repetition has succeeded. Blocking.
+   */
+  public void applyTo(Disk directory, long nodeId) {
+    OfflineEnvironment environment = new OfflineEnvironment(directory);
+    try (ReplicaStorage storage = environment.openStorage(nodeId)) {
+      new ReplicaRewinder(this, environment, storage).rewindFiles();
+    }
+  }
+}

@@ -1,0 +1,355 @@
+package org.nunatak.clustersimulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.jena.graph.NodeFactory;
+import org.junit.jupiter.api.Test;
+import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.LexiconStore;
+import org.nunatak.node.ForcedRecovery;
+import org.nunatak.node.RecoveryPlan;
+import org.nunatak.node.SurvivorDirectory;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Empty;
+import org.nunatak.simulatedruntime.PowerLossError;
+import org.nunatak.simulatedruntime.SimulatedDisk;
+import org.nunatak.simulatedruntime.SimulatedNode;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+
+/** Recovers survivors whose logs, replicas and lexicons end at different positions. */
+final class SurvivorHistoryTest {
+  private RunContext context;
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private Workload workload;
+  private Recovery recovery;
+  private ClusterStatus status;
+
+  @Test
+  void doesNotClaimTheTimestampsOfUncommittedEntries() {
+    startCluster(3);
+    Member oldLeader = findLeader();
+    long lastKeptTimestamp = commitChanges(oldLeader, 1);
+    long firstLostTimestamp = replaceEndOfLog(oldLeader);
+
+    RecoveryPlan plan = recoverCluster(List.of(oldLeader));
+
+    assertThat(plan.lastPosition()).isGreaterThan(firstLostTimestamp);
+    assertThat(plan.commitPosition()).isBetween(lastKeptTimestamp, firstLostTimestamp - 1);
+  }
+
+  @Test
+  void dropsEntriesThatAnotherSurvivorContradicts() {
+    startCluster(4);
+    Member oldLeader = findLeader();
+    Member nonVoter = findNonVoter();
+    long snapshot = commitChanges(oldLeader, 1);
+    List<Key> expected = readStatements(oldLeader, snapshot);
+    replaceEndOfLog(oldLeader);
+
+    RecoveryPlan plan = recoverCluster(List.of(oldLeader, nonVoter));
+
+    assertThat(plan.listMembers()).hasSize(2);
+    assertThat(plan.lastPosition()).isEqualTo(plan.commitPosition());
+    checkStatements(expected);
+  }
+
+  @Test
+  void rewindsANodeThatIsAheadOfTheVoterOfItsZone() {
+    startCluster(6);
+    Member nonVoter = findNonVoter();
+    List<Member> zone =
+        cluster.listMembers().stream()
+            .filter(member -> member.getZone().equals(nonVoter.getZone()))
+            .toList();
+    List<Key> expected = readStatements(nonVoter, commitChanges(nonVoter, 1));
+    simulation.runFor(Duration.ofSeconds(1));
+    zone.stream().filter(member -> member != nonVoter).forEach(voter -> voter.getMachine().kill());
+    simulation.runFor(Duration.ofSeconds(2));
+    commitChanges(nonVoter, 20);
+    runLoad(nonVoter);
+
+    assertThat(recoverCluster(zone).listMembers()).hasSize(2);
+
+    checkStatements(expected);
+  }
+
+  @Test
+  void keepsWhatPrecedesALoadThatTheSurvivorHasMissed() {
+    startCluster(3);
+    Member leader = findLeader();
+    Member survivor = listOthers(leader).getFirst();
+    long snapshot = commitChanges(leader, 1);
+    List<Key> expected = readStatements(leader, snapshot);
+    survivor.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    runLoad(leader);
+    long laterTimestamp = commitChanges(leader, 1);
+    cluster.startMember(survivor);
+    simulation.runUntil(
+        () -> {
+          SimulatedDisk disk = survivor.getMachine().getDisk().copy();
+          return new SurvivorDirectory(disk).createReport().replica().position() >= laterTimestamp;
+        },
+        Duration.ofSeconds(10));
+
+    RecoveryPlan plan = recoverCluster(List.of(survivor));
+
+    assertThat(plan.commitPosition()).isBetween(snapshot, laterTimestamp - 1);
+    checkStatements(expected);
+  }
+
+  @Test
+  void givesAllSurvivorsOneLexicon() {
+    startCluster(3);
+    List<Member> survivors = cluster.listMembers().subList(0, 2);
+    List<Key> expected =
+        readStatements(survivors.getFirst(), commitChanges(survivors.getFirst(), 1));
+    simulation.runFor(Duration.ofSeconds(1));
+    for (Member survivor : survivors) {
+      simulation.await(requireNonNull(survivor.getSession()).getNode().prepareShutdown());
+    }
+    stopCluster(survivors);
+    appendTerms(survivors.getLast());
+
+    recoverCluster(survivors);
+
+    checkStatements(expected);
+    stopCluster(survivors);
+    assertThat(
+            survivors.stream()
+                .map(member ->
+                    Survivors.openDirectory(member).createReport().replica().shardDigests())
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void completesARecoveryThatIsInterruptedAtAnyWrite() {
+    startCluster(4);
+    List<Member> survivors = cluster.listMembers().subList(0, 2);
+    List<Key> expected =
+        readStatements(survivors.getFirst(), commitChanges(survivors.getFirst(), 1));
+    simulation.runFor(Duration.ofSeconds(1));
+    stopCluster(survivors);
+    RecoveryPlan plan = Survivors.openRecovery(survivors).getPlan();
+    SimulatedDisk disk = survivors.getLast().getMachine().getDisk();
+
+    int operationCount = 0;
+    for (boolean isInterrupted = true; isInterrupted; operationCount++) {
+      disk.schedulePowerLoss(operationCount);
+      try {
+        ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
+        assertThat(forcedRecovery.getPlan()).isEqualTo(plan);
+        forcedRecovery.applyPlan(_ -> {});
+        isInterrupted = false;
+      } catch (PowerLossError _) {
+        disk.crash();
+      }
+    }
+    disk.crash();
+
+    assertThat(operationCount).isGreaterThan(20);
+    assertThat(recoverCluster(survivors)).isEqualTo(plan);
+    checkStatements(expected);
+  }
+
+  @Test
+  void refusesToStartAHalfRecoveredNode() {
+    startCluster(3);
+    Member survivor = findLeader();
+    stopCluster(List.of(survivor));
+    survivor.getMachine().getDisk().schedulePowerLoss(20);
+    assertThatThrownBy(() -> Survivors.openRecovery(List.of(survivor)).applyPlan(_ -> {}))
+        .isInstanceOf(PowerLossError.class);
+    survivor.getMachine().getDisk().crash();
+    List<Throwable> haltCauses = new ArrayList<>();
+    cluster.setHaltListener((_, cause) -> haltCauses.add(cause));
+
+    cluster.startMember(survivor);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(haltCauses).singleElement().asString().contains("repeat 'nunatak recover");
+  }
+
+  @Test
+  void plansWithoutWriting() {
+    startCluster(3);
+    Member survivor = findLeader();
+    stopCluster(List.of(survivor));
+    survivor.getMachine().getDisk().schedulePowerLoss(0);
+
+    assertThat(Survivors.openRecovery(List.of(survivor)).getPlan().listMembers()).hasSize(1);
+  }
+
+  @Test
+  void refusesASurvivorWithADamagedBlock() {
+    startCluster(3);
+    Member survivor = findLeader();
+    simulation.await(requireNonNull(survivor.getSession()).getNode().prepareShutdown());
+    simulation.runFor(Duration.ofSeconds(20));
+    stopCluster(List.of(survivor));
+    SimulatedDisk disk = survivor.getMachine().getDisk();
+    disk.getFileSizes().keySet().stream()
+        .filter(path -> path.startsWith("store-") && path.endsWith(".segment"))
+        .forEach(path -> disk.corruptByte(path, 20));
+
+    assertThatThrownBy(() -> Survivors.openRecovery(List.of(survivor)))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  /** Starts a cluster without a model, whose history could not follow a recovery with losses. */
+  private void startCluster(int nodeCount) {
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            Duration.ofMinutes(10),
+            Duration.ofSeconds(10),
+            1L << 30,
+            Duration.ofMinutes(1),
+            Duration.ofSeconds(10),
+            4 << 10,
+            true);
+    context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
+    simulation = context.simulation();
+    cluster = context.cluster();
+    createWorkload();
+    cluster.start();
+    recovery.awaitSettled();
+    runLoad(cluster.listMembers().getFirst());
+    commitChanges(cluster.listMembers().getFirst(), 50);
+    simulation.runFor(Duration.ofSeconds(10));
+    status = recovery.awaitSettled();
+  }
+
+  private void createWorkload() {
+    Checkers checkers = Checkers.create(context);
+    cluster.setHaltListener(checkers.noInternalErrors()::checkHalt);
+    workload = new Workload(context, checkers);
+    recovery = new Recovery(context, checkers, workload);
+  }
+
+  /**
+   * Makes {@code oldLeader} append entries that no voter receives, and the other nodes commit
+   * fewer. Returns the timestamp of their first commit.
+   */
+  private long replaceEndOfLog(Member oldLeader) {
+    Session session = requireNonNull(oldLeader.getSession());
+    List<Change> changes =
+        Stream.generate(() -> simulation.await(workload.getWriters().createChange(session, 1, 0)))
+            .limit(60)
+            .toList();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().partition(List.of(oldLeader.getMachine()));
+    changes.forEach(change -> workload.getWriters().commitChange(session, change, Readers.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(3));
+    oldLeader.getMachine().kill();
+    long timestamp = commitChanges(listOthers(oldLeader).getFirst(), 1);
+    simulation.runFor(Duration.ofMillis(700));
+    simulation.getNetwork().heal();
+    return timestamp;
+  }
+
+  /** Adds terms to the stopped node, as a copy from a peer that is ahead does. */
+  private void appendTerms(Member member) {
+    SimulatedNode machine = member.getMachine();
+    machine.restart();
+    try (Lexicon lexicon =
+        LexiconStore.open(
+            machine.getEnvironment(),
+            machine.getDisk().openDirectory(member.getStorePath()).openDirectory("lexicon"),
+            1 << 20)) {
+      lexicon.intern(TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("of lost data"))));
+      simulation.await(lexicon.checkpoint());
+    }
+  }
+
+  private void stopCluster(List<Member> survivors) {
+    cluster.listMembers().stream()
+        .filter(member -> !survivors.contains(member))
+        .forEach(cluster::retireMember);
+    survivors.forEach(survivor -> survivor.getMachine().kill());
+  }
+
+  private RecoveryPlan recoverCluster(List<Member> survivors) {
+    stopCluster(survivors);
+    ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
+    forcedRecovery.applyPlan(_ -> {});
+    createWorkload();
+    survivors.forEach(cluster::startMember);
+    status = recovery.awaitSettled();
+    return forcedRecovery.getPlan();
+  }
+
+  /** Checks the newest snapshot, also once the lost timestamps have been used again. */
+  private void checkStatements(List<Key> expected) {
+    for (Member member : cluster.listMembers()) {
+      assertThat(readStatements(member, status.committedPosition())).isEqualTo(expected);
+      Session session = requireNonNull(member.getSession());
+      for (int count = 0; count < 60; count++) {
+        simulation.await(workload.getTermGenerator().internLargeBatch(session));
+      }
+      status = recovery.awaitSettled();
+      assertThat(readStatements(member, status.committedPosition())).isEqualTo(expected);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private List<Key> readStatements(Member member, long snapshot) {
+    Session session = requireNonNull(member.getSession());
+    List<Span> spans = List.of(Span.ofAll(Keyspace.SPO));
+    List<Key> keys = new ArrayList<>();
+    simulation
+        .await(
+            session.call(
+                "read",
+                _ -> session.getScan().read(snapshot, spans, _ -> Empty.INSTANCE, Readers.TIMEOUT)))
+        .forEach(part -> keys.addAll(Quads.toKeys(part.response())));
+    Collections.sort(keys);
+    assertThat(keys).isNotEmpty();
+    return keys;
+  }
+
+  /** Returns the timestamp of the last commit. */
+  private long commitChanges(Member member, int commitCount) {
+    long timestamp = 0;
+    for (int count = 0; count < commitCount; count++) {
+      timestamp =
+          simulation.await(
+              workload.getWriters().runPlainTransaction(requireNonNull(member.getSession())));
+    }
+    return timestamp;
+  }
+
+  private void runLoad(Member member) {
+    simulation.await(workload.getLoaders().runLoad(requireNonNull(member.getSession()), 0, true));
+  }
+
+  private Member findLeader() {
+    return requireNonNull(cluster.findMember(status.leaderId()));
+  }
+
+  private Member findNonVoter() {
+    return cluster.listMembers().stream()
+        .filter(member -> !status.metadata().logVoters().contains(member.getNodeId()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Member> listOthers(Member excluded) {
+    return cluster.listMembers().stream().filter(member -> member != excluded).toList();
+  }
+}
