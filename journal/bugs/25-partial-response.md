@@ -17,7 +17,7 @@ option, so the bodies of other clients are unchanged.
 drops unsent bytes.
 
 **Test.** `ProxyTest` (Debian's nginx, SIGKILL), three tests of `HttpDispatcherTest` and the new cases of `NodeClientTest` failed without
-the fix. No test covers the TLS case.
+the fix. So did `ResetOnCloseTest`, for TLS.
 
 **Scenario.** `clients-http10-truncated-result`, `clients-abort-looks-complete-in-python`, `leads-cli-cut-response` failed on 0.2.0. They
 pass, with their controls.
