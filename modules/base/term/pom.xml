@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-runtime</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.jena</groupId>
       <artifactId>jena-arq</artifactId>
     </dependency>

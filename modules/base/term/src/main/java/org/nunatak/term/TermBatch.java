@@ -24,6 +24,15 @@ public record TermBatch(byte[] data, int[] offsets) {
     return offsets.length - 1;
   }
 
+  /** Returns the length of all terms together. */
+  public int getByteCount() {
+    return offsets[offsets.length - 1];
+  }
+
+  public int getLength(int index) {
+    return offsets[index + 1] - offsets[index];
+  }
+
   public int getStart(int index) {
     return offsets[index];
   }

@@ -37,6 +37,13 @@ public final class TermBatchBuilder {
     return addTerm(batch.data(), batch.getStart(index), batch.getEnd(index));
   }
 
+  /** Adds every term of {@code batch}. */
+  public void addTerms(TermBatch batch) {
+    for (int index = 0; index < batch.getCount(); index++) {
+      addTerm(batch, index);
+    }
+  }
+
   /** Adds a term that consists of {@code typeByte} and {@code text[start, end)}. */
   public int addText(byte typeByte, byte[] text, int start, int end) {
     return appendByte(typeByte).appendBytes(text, start, end).finishTerm();
@@ -138,6 +145,11 @@ public final class TermBatchBuilder {
     if (byteCount > data.length - size) {
       data = Arrays.copyOf(data, Math.max(Math.addExact(size, byteCount), data.length * 2));
     }
+  }
+
+  /** Sets the length of the backing array, which must hold the current bytes. */
+  public void setCapacity(int byteCapacity) {
+    data = Arrays.copyOf(data, byteCapacity);
   }
 
   /** Applies RFC 5646 section 2.1.1: en-US, zh-Hant, and lower case after a singleton. */

@@ -24,7 +24,7 @@ public final class MemoryDictionary implements TermDictionary {
   }
 
   @Override
-  public synchronized TermBatch getTerms(long[] ids, int count) {
+  public synchronized TermBatch getTerms(long[] ids, int count, int byteLimit) {
     TermBatchBuilder builder = new TermBatchBuilder();
     for (int index = 0; index < count; index++) {
       long id = ids[index];
@@ -37,6 +37,9 @@ public final class MemoryDictionary implements TermDictionary {
         IriTemplates.addIri(builder, id, template, 0, template.length);
       } else {
         byte[] term = requireNonNull(termsById.get(id));
+        if (term.length > byteLimit - builder.getSizeInBytes()) {
+          break;
+        }
         builder.addTerm(term, 0, term.length);
       }
     }

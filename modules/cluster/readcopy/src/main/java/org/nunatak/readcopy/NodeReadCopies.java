@@ -132,11 +132,11 @@ public final class NodeReadCopies implements ReadCopies {
   }
 
   @Override
-  public TermBatch getTerms(long[] ids, int count) {
+  public TermBatch getTerms(long[] ids, int count, int byteLimit) {
     CopySession current = session;
     return current == null
         ? new TermBatch(new byte[0], new int[count + 1])
-        : current.termFiles.getTerms(ids, count);
+        : current.termFiles.getTerms(ids, count, byteLimit);
   }
 
   @Override

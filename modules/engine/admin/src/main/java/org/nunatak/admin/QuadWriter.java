@@ -2,17 +2,25 @@ package org.nunatak.admin;
 
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.function.IntConsumer;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.TermHeap;
 import org.nunatak.sparql.results.NTriplesOutput;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermPartReader;
 
 /** Writes quads of term IDs as N-Quads lines. Output failures are thrown unchecked. */
 final class QuadWriter {
   private static final int BATCH_QUAD_COUNT = 1024;
+
+  /** A refusal would discard an export that may have run for hours, so it waits for memory. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
+
   private static final byte[] SEPARATOR = {' '};
   private static final byte[] LINE_END = {'.', '\n'};
 
@@ -29,21 +37,35 @@ final class QuadWriter {
 
   /** Writes {@code quads}, and calls {@code prefixWriter} with each one's index before its line. */
   void writeQuads(long[] quads, IntConsumer prefixWriter) {
-    int batchLength = BATCH_QUAD_COUNT * IndexOrder.COLUMN_COUNT;
-    for (int start = 0; start < quads.length; start += batchLength) {
-      long[] ids = Arrays.copyOfRange(quads, start, Math.min(quads.length, start + batchLength));
-      TermBatch terms = dictionary.getTerms(ids, ids.length);
-      for (int index = 0; index < ids.length; index += IndexOrder.COLUMN_COUNT) {
-        prefixWriter.accept((start + index) / IndexOrder.COLUMN_COUNT);
-        for (int column = 0; column < IndexOrder.COLUMN_COUNT; column++) {
-          if (ids[index + column] != IndexOrder.DEFAULT_GRAPH) {
-            writeTerm(terms, index + column);
-            output.writeBytes(SEPARATOR);
-          }
-        }
+    try (HeapReservation reservation =
+        new HeapReservation(TermHeap.PROCESS, Deadline.createUnlimited(), STALL_TIMEOUT)) {
+      TermPartReader reader = new TermPartReader(dictionary, reservation);
+      for (int start = 0; start < quads.length; ) {
+        int end = Math.min(quads.length, start + BATCH_QUAD_COUNT * IndexOrder.COLUMN_COUNT);
+        start += writeCells(quads, start, reader.readPart(quads, start, end, 1), prefixWriter);
+      }
+    }
+  }
+
+  /**
+   * Writes {@code terms}, the cells of {@code quads} from {@code start}, and returns their count.
+   */
+  private int writeCells(long[] quads, int start, TermBatch terms, IntConsumer prefixWriter) {
+    for (int index = 0; index < terms.getCount(); index++) {
+      int cell = start + index;
+      int column = cell % IndexOrder.COLUMN_COUNT;
+      if (column == 0) {
+        prefixWriter.accept(cell / IndexOrder.COLUMN_COUNT);
+      }
+      if (quads[cell] != IndexOrder.DEFAULT_GRAPH) {
+        writeTerm(terms, index);
+        output.writeBytes(SEPARATOR);
+      }
+      if (column == IndexOrder.COLUMN_COUNT - 1) {
         output.writeBytes(LINE_END);
       }
     }
+    return terms.getCount();
   }
 
   void writeTerm(TermBatch terms, int index) {

@@ -21,7 +21,7 @@ import org.nunatak.term.TermIds;
 /** Verifies the lexicon on its replicas: that IDs have terms, and that no term has two IDs. */
 final class TermCheck {
   private static final int SAMPLE_SIZE = 5;
-  private static final int LOOKUP_BATCH_SIZE = 1024;
+  private static final int LOOKUP_BYTE_LIMIT = 256 << 10;
   private static final int READ_BYTE_LIMIT = 4 << 20;
 
   /**
@@ -111,16 +111,15 @@ final class TermCheck {
 
   private static long[] selectUnknownIds(Lexicon lexicon, long[] ids) {
     LongArrayList unknownIds = new LongArrayList();
-    for (int start = 0; start < ids.length; start += LOOKUP_BATCH_SIZE) {
-      long[] batch =
-          Arrays.copyOfRange(ids, start, Math.min(ids.length, start + LOOKUP_BATCH_SIZE));
-      TermBatch terms = lexicon.getTerms(batch, batch.length);
-      for (int i = 0; i < batch.length && unknownIds.size() < SAMPLE_SIZE; i++) {
-        if (terms.isUnbound(i)) {
-          unknownIds.add(batch[i]);
-        }
-      }
-    }
+    lexicon.visitTerms(
+        ids,
+        ids.length,
+        LOOKUP_BYTE_LIMIT,
+        (id, terms, index) -> {
+          if (terms != null && terms.isUnbound(index) && unknownIds.size() < SAMPLE_SIZE) {
+            unknownIds.add(id);
+          }
+        });
     return unknownIds.toLongArray();
   }
 }

@@ -1,30 +1,43 @@
 package org.nunatak.expression;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermPartReader;
 
-/** Reads a variable. The first row that needs its term decodes the rest of the column at once. */
+/** Reads a variable. The first row that needs its term decodes a part of the column. */
 final class ColumnEvaluator implements Evaluator, Value.TermLoader {
   private static final int[] NO_INDEXES = {};
 
   private final EvaluationFrame frame;
   private final int column;
   private final Value value = new Value(this);
-  private @Nullable TermBatch terms;
+  private @Nullable TermPartReader reader;
+
+  /** The IDs that need decoding, from the first row that needed its term. */
+  private long[] ids = LongArrays.EMPTY_ARRAY;
+
+  private int idCount;
+
+  /** For each position from {@link #firstPosition} on, its index in {@link #ids}. */
   private int[] termIndexes = NO_INDEXES;
 
-  /** The position after the last decoded row. */
-  private int decodedEnd;
+  private int firstPosition;
+
+  /** The terms of {@link #ids} from {@link #partStart} on. */
+  private TermBatch part = TermBatch.EMPTY;
+
+  private int partStart;
 
   ColumnEvaluator(EvaluationFrame frame, int column) {
     this.frame = frame;
     this.column = column;
     frame.addResetAction(() -> {
       value.clear();
-      terms = null;
+      reader = null;
+      ids = LongArrays.EMPTY_ARRAY;
+      part = TermBatch.EMPTY;
       termIndexes = NO_INDEXES;
     });
   }
@@ -45,44 +58,39 @@ final class ColumnEvaluator implements Evaluator, Value.TermLoader {
 
   @Override
   public void loadTerm(Value target) {
-    if (terms == null || frame.position >= decodedEnd) {
-      terms = decodeNextRows();
+    if (reader == null) {
+      reader = new TermPartReader(frame.getTerms(), frame.getReservation());
+      collectIds();
     }
-    int index = termIndexes[frame.position];
-    target.attachTerm(terms.data(), terms.getStart(index), terms.getEnd(index));
-  }
-
-  /** Decodes the remaining rows, or fewer if their terms exceed the size limit of a batch. */
-  private TermBatch decodeNextRows() {
-    for (int rowCount = frame.selectedCount - frame.position; ; rowCount /= 2) {
-      decodedEnd = frame.position + rowCount;
-      try {
-        return decodeRows();
-      } catch (StoreException failure) {
-        if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || rowCount == 1) {
-          throw failure;
-        }
+    int idIndex = termIndexes[frame.position - firstPosition];
+    if (idIndex < partStart || idIndex >= partStart + part.getCount()) {
+      if (part.getCount() > 0) {
+        frame.markRegistersStale();
+        frame.getDeadline().checkActive();
       }
+      // Nothing may refer to the previous part once its bytes are released.
+      part = TermBatch.EMPTY;
+      target.dropText();
+      part = reader.readPart(ids, idIndex, idCount, 1);
+      partStart = idIndex;
     }
+    int index = idIndex - partStart;
+    target.attachTerm(part.data(), part.getStart(index), part.getEnd(index));
   }
 
-  private TermBatch decodeRows() {
-    termIndexes = new int[frame.selectedCount];
-    LongArrayList ids = new LongArrayList(decodedEnd - frame.position);
+  private void collectIds() {
+    firstPosition = frame.position;
+    termIndexes = new int[frame.selectedCount - firstPosition];
+    ids = new long[termIndexes.length];
+    idCount = 0;
     long previousId = TermIds.UNBOUND;
-    long localByteCount = 0;
-    for (int position = frame.position; position < decodedEnd; position++) {
-      long id = frame.getId(column, frame.getRow(position));
+    for (int offset = 0; offset < termIndexes.length; offset++) {
+      long id = frame.getId(column, frame.getRow(firstPosition + offset));
       if (id != previousId && id != TermIds.UNBOUND && !Value.isSelfContained(id)) {
-        ids.add(id);
+        ids[idCount++] = id;
         previousId = id;
-        localByteCount += frame.getTerms().getLocalLength(id);
-        if (localByteCount >= QueryTerms.PART_BYTE_LIMIT) {
-          decodedEnd = position + 1;
-        }
       }
-      termIndexes[position] = ids.size() - 1;
+      termIndexes[offset] = idCount - 1;
     }
-    return frame.getTerms().getTerms(ids.elements(), ids.size());
   }
 }

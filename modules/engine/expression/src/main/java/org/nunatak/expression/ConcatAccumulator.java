@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -11,12 +12,10 @@ import org.nunatak.term.TermBytes;
 /** GROUP_CONCAT. The strings of a group form a linked list in a log, which can spill. */
 final class ConcatAccumulator implements Accumulator {
   private static final long FAILED = -1;
-  private static final int RESULT_BATCH_BYTES = 1 << 18;
 
   private final QueryTerms terms;
   private final byte[] separator;
   private final TextLog log;
-  private final Text part = new Text();
 
   /** For each group, the addresses of its first and last string. The first may be FAILED. */
   private long[] lists = new long[0];
@@ -47,7 +46,13 @@ final class ConcatAccumulator implements Accumulator {
 
   @Override
   public void merge(Accumulator other, int[] groupMap) {
-    ConcatAccumulator source = (ConcatAccumulator) other;
+    try (HeapReservation reservation = new HeapReservation(terms.getDeadline())) {
+      mergeGroups((ConcatAccumulator) other, groupMap, reservation);
+    }
+  }
+
+  private void mergeGroups(ConcatAccumulator source, int[] groupMap, HeapReservation reservation) {
+    Text part = new Text();
     for (int group = 0; 2 * group < source.lists.length; group++) {
       long address = source.lists[2 * group];
       if (address == FAILED) {
@@ -55,8 +60,12 @@ final class ConcatAccumulator implements Accumulator {
         lists[offset] = FAILED;
       }
       for (; address > 0; address = source.log.getLink(address)) {
+        long copyBytes = 2L * source.log.getLength(address);
+        reservation.reserveBytes(copyBytes);
         source.log.readRecord(address, part);
         appendText(reserveGroup(groupMap[group]), part.data, 0, part.end);
+        part.clearIfLong();
+        reservation.releaseBytes(copyBytes);
       }
       terms.getDeadline().checkActive();
     }
@@ -66,16 +75,17 @@ final class ConcatAccumulator implements Accumulator {
   @Override
   public long[] getResults(int groupCount, boolean needsStoreIds) {
     long[] ids = new long[groupCount];
-    TermBatchBuilder results = new TermBatchBuilder();
-    for (int group = 0; group < groupCount; group++) {
-      int offset = reserveGroup(group);
-      addResult(lists[offset], results);
-      if (group + 1 == groupCount || results.getSizeInBytes() >= RESULT_BATCH_BYTES) {
-        TermBatch batch = results.buildView();
-        long[] batchIds = needsStoreIds ? terms.resolveTerms(batch) : terms.registerTerms(batch);
-        System.arraycopy(batchIds, 0, ids, group + 1 - batchIds.length, batchIds.length);
-        results.clear();
-        terms.getDeadline().checkActive();
+    try (HeapReservation reservation = new HeapReservation(terms.getDeadline())) {
+      ComputedTerms results = new ComputedTerms(reservation);
+      Text part = new Text();
+      for (int group = 0; group < groupCount; group++) {
+        int offset = reserveGroup(group);
+        addResult(lists[offset], part, results, reservation);
+        if (group + 1 == groupCount || results.isFull()) {
+          long[] batchIds = results.drainIds(terms, needsStoreIds);
+          System.arraycopy(batchIds, 0, ids, group + 1 - batchIds.length, batchIds.length);
+          terms.getDeadline().checkActive();
+        }
       }
     }
     releaseGroups();
@@ -87,14 +97,17 @@ final class ConcatAccumulator implements Accumulator {
     return (long) Long.BYTES * lists.length;
   }
 
-  private void addResult(long firstAddress, TermBatchBuilder results) {
-    // The length is checked first, since a buffer that grows to the limit can exhaust a small heap.
+  private void addResult(
+      long firstAddress, Text part, ComputedTerms target, HeapReservation reservation) {
     long length = -separator.length;
+    long copyBytes = 0;
     for (long address = firstAddress; address > 0; address = log.getLink(address)) {
       length += separator.length + (long) log.getLength(address);
+      copyBytes = Math.max(copyBytes, 2L * log.getLength(address));
     }
     StringFunctions.checkLength(length);
-    results.reserveBytes(1 + (int) Math.max(0, length));
+    TermBatchBuilder results = target.prepareBuilder(1 + (int) Math.max(0, length));
+    reservation.reserveBytes(copyBytes);
     if (firstAddress != FAILED) {
       results.appendByte(TermBytes.STRING);
     }
@@ -104,6 +117,8 @@ final class ConcatAccumulator implements Accumulator {
       part.appendTo(results);
     }
     results.finishTerm();
+    part.clearIfLong();
+    reservation.releaseBytes(copyBytes);
   }
 
   private void appendText(int offset, byte[] data, int start, int end) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.HeapReservation;
 
 /** The batch that an evaluator tree is reading, and the registers of that tree. */
 final class EvaluationFrame {
@@ -15,6 +16,8 @@ final class EvaluationFrame {
   private final List<Value> registers = new ArrayList<>();
   private final List<Runnable> resetActions = new ArrayList<>();
   private @Nullable QueryTerms terms;
+  private @Nullable HeapReservation reservation;
+  private boolean hasStaleRegisters;
 
   /** A column of length 1 has that ID in every row. */
   long[][] columns = NO_COLUMNS;
@@ -49,6 +52,20 @@ final class EvaluationFrame {
     return getTerms().getDeadline();
   }
 
+  /** Returns the memory of the current batch, for its terms and for the strings in registers. */
+  HeapReservation getReservation() {
+    if (reservation == null) {
+      reservation = new HeapReservation(getDeadline());
+    }
+    return reservation;
+  }
+
+  /** Clears the registers before the next row, because they may refer to released terms. */
+  void markRegistersStale() {
+    hasStaleRegisters = true;
+  }
+
+  /** Starts a batch. The caller must call {@link #closeBatch}, also after a failure. */
   void openBatch(long[][] newColumns, int @Nullable [] rows, int count, QueryTerms newTerms) {
     columns = newColumns;
     selection = rows;
@@ -59,6 +76,10 @@ final class EvaluationFrame {
   void moveTo(int newPosition) {
     position = newPosition;
     row = getRow(newPosition);
+    if (hasStaleRegisters) {
+      hasStaleRegisters = false;
+      registers.forEach(Value::clear);
+    }
   }
 
   int getRow(int selectedIndex) {
@@ -86,5 +107,9 @@ final class EvaluationFrame {
     terms = null;
     registers.forEach(Value::clear);
     resetActions.forEach(Runnable::run);
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
   }
 }

@@ -148,10 +148,18 @@ final class EvaluatorCompiler {
       case E_Str _ -> compileUnary(operands, TermFunctions::getString);
       case E_Lang _ -> compileUnary(operands, TermFunctions::getLanguage);
       case E_Datatype _ -> compileUnary(operands, TermFunctions::getDatatype);
-      case E_StrDatatype _ -> compileBinary(operands, TermFunctions::createTypedLiteral);
-      case E_StrLang _ -> compileBinary(operands, TermFunctions::createLanguageString);
+      case E_StrDatatype _ ->
+          compileBinary(
+              reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
+              TermFunctions::createTypedLiteral);
+      case E_StrLang _ ->
+          compileBinary(
+              reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
+              TermFunctions::createLanguageString);
       case E_IRI _ ->
-          compileUnary(operands, (term, r) -> TermFunctions.createIri(function, term, r));
+          compileUnary(
+              reserveCopies(StringReservation.CODE_POINT_COPY_COUNT, operands),
+              (term, r) -> TermFunctions.createIri(function, term, r));
       case E_Random _ ->
           compileNullary(
               r -> r.setFloatingPoint(NumberType.DOUBLE, ThreadLocalRandom.current().nextDouble()));
@@ -171,12 +179,18 @@ final class EvaluatorCompiler {
       case E_StrLowerCase _ -> compileCaseConversion(false, operands);
       case E_StrUpperCase _ -> compileCaseConversion(true, operands);
       case E_StrSubstring _ -> compileVariadic(operands, StringFunctions::takeSubstring);
-      case E_StrEncodeForURI _ -> compileUnary(operands, StringFunctions::encodeForUri);
+      case E_StrEncodeForURI _ ->
+          compileUnary(
+              reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
+              StringFunctions::encodeForUri);
       case E_StrLength _ ->
           compileUnary(
               operands,
               (s, r) -> s.isStringLiteral() ? r.setInteger(s.getText().countCodePoints()) : null);
-      case E_StrConcat _ -> compileVariadic(operands, StringFunctions::concatenateStrings);
+      case E_StrConcat _ ->
+          compileVariadic(
+              reserveCopies(StringReservation.CONCAT_COPY_COUNT, operands),
+              StringFunctions::concatenateStrings);
       case E_LangMatches _ -> compileBinary(operands, StringFunctions::matchLanguage);
       case E_Regex _ -> new RegexEvaluator(frame, operands, false);
       case E_StrReplace _ -> new RegexEvaluator(frame, operands, true);
@@ -187,7 +201,9 @@ final class EvaluatorCompiler {
   private Evaluator compileCaseConversion(boolean upperCase, List<Evaluator> operands) {
     Text buffer = new Text();
     frame.addResetAction(buffer::clear);
-    return compileUnary(operands, (s, r) -> StringFunctions.convertCase(upperCase, s, buffer, r));
+    return compileUnary(
+        reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
+        (s, r) -> StringFunctions.convertCase(upperCase, s, buffer, r));
   }
 
   private List<Evaluator> compileArguments(ExprFunction function) {
@@ -197,15 +213,20 @@ final class EvaluatorCompiler {
   private Evaluator compileExtensionCall(E_Function call) {
     return switch (Functions.getDefinition(call)) {
       case Functions.Alias alias -> compileExpression(alias.rewrite().apply(call.getArgs()));
-      case Functions.XPath(String source) ->
-          compileVariadic(compileArguments(call), new XPathCall(source)::computeResult);
+      case Functions.XPath(String source) -> compileXPathCall(source, compileArguments(call));
       case Functions.Builtin builtin -> {
         List<Evaluator> operands = compileArguments(call);
         yield switch (builtin) {
-          case CAST -> compileUnary(operands, new Casts(call.getFunctionIRI())::castTerm);
+          case CAST ->
+              compileUnary(
+                  reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
+                  new Casts(call.getFunctionIRI())::castTerm);
           case MATCHES -> new RegexEvaluator(frame, operands, false);
           case REPLACE -> new RegexEvaluator(frame, operands, true);
-          case TRANSLATE -> compileVariadic(operands, StringFunctions::translateCharacters);
+          case TRANSLATE ->
+              compileVariadic(
+                  reserveCopies(StringReservation.CODE_POINT_COPY_COUNT, operands),
+                  StringFunctions::translateCharacters);
           case SCOPED_BLANK_NODE -> compileBinary(operands, TermFunctions::createNamedBlankNode);
           case EQUALITY_KEY -> compileUnary(operands, TermFunctions::computeEqualityKey);
         };
@@ -213,9 +234,24 @@ final class EvaluatorCompiler {
     };
   }
 
+  private Evaluator compileXPathCall(String source, List<Evaluator> operands) {
+    XPathCall call = new XPathCall(source);
+    frame.addResetAction(call::releaseArguments);
+    int copyCount =
+        source.startsWith("normalize-unicode")
+            ? StringReservation.EXPANSION_COPY_COUNT
+            : StringReservation.CODE_POINT_COPY_COUNT;
+    return compileVariadic(reserveCopies(copyCount, operands), call::computeResult);
+  }
+
+  private List<Evaluator> reserveCopies(int copyCount, List<Evaluator> operands) {
+    return StringReservation.wrapOperands(frame, copyCount, operands);
+  }
+
   private Evaluator compileJenaCall(ExprFunction function, List<Evaluator> operands) {
     return compileVariadic(
-        operands, (values, r) -> JenaFunctions.callFunction(function, values, r));
+        reserveCopies(StringReservation.SEARCH_COPY_COUNT, operands),
+        (values, r) -> JenaFunctions.callFunction(function, values, r));
   }
 
   private Evaluator compileBlankNode(List<Evaluator> operands) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.apache.jena.sparql.core.Var;
@@ -19,6 +20,7 @@ import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -101,17 +103,33 @@ public final class Expression {
    */
   public void evaluate(
       long[][] columns, int rowCount, long[] results, QueryTerms terms, boolean needsStoreIds) {
-    Program program = openProgram(columns, null, rowCount, terms);
-    program.evaluateIds(results, needsStoreIds);
-    closeProgram(program);
+    runProgram(
+        columns,
+        null,
+        rowCount,
+        terms,
+        program -> {
+          program.evaluateIds(results, needsStoreIds);
+          return results;
+        });
   }
 
-  /** Returns the term of each row, empty for an error. The query does not retain these terms. */
+  /**
+   * Returns the terms of a prefix of the rows that has about the size of a part, and at least one
+   * row. The term of an error is empty. The query does not retain these terms, and their bytes are
+   * added to {@code reservation}.
+   */
+  public TermBatch evaluateTerms(
+      long[][] columns, int rowCount, QueryTerms terms, HeapReservation reservation) {
+    return runProgram(
+        columns, null, rowCount, terms, program -> program.evaluateTerms(reservation));
+  }
+
+  /** Like the other form, but the terms are reserved only until it returns. */
   public TermBatch evaluateTerms(long[][] columns, int rowCount, QueryTerms terms) {
-    Program program = openProgram(columns, null, rowCount, terms);
-    TermBatch results = program.evaluateTerms();
-    closeProgram(program);
-    return results;
+    try (HeapReservation reservation = new HeapReservation(terms.getDeadline())) {
+      return evaluateTerms(columns, rowCount, terms, reservation);
+    }
   }
 
   @Override
@@ -125,25 +143,29 @@ public final class Expression {
       int firstCount = conjuncts.get(0).filterRows(columns, rows, count, selected, terms);
       return conjuncts.get(1).filterRows(columns, selected, firstCount, selected, terms);
     }
-    Program program = openProgram(columns, rows, count, terms);
-    int selectedCount = program.filterRows(selected);
-    closeProgram(program);
-    return selectedCount;
+    return runProgram(columns, rows, count, terms, program -> program.filterRows(selected));
   }
 
   /** A program whose batch fails is not returned, so no partial state is reused. */
-  private Program openProgram(long[][] batch, int @Nullable [] rows, int count, QueryTerms terms) {
+  private <T> T runProgram(
+      long[][] batch,
+      int @Nullable [] rows,
+      int count,
+      QueryTerms terms,
+      Function<Program, T> operation) {
     Program program = idlePrograms.pollFirst();
     if (program == null) {
       program = new Program(expr, columns);
     }
     program.frame.openBatch(batch, rows, count, terms);
-    return program;
-  }
-
-  private void closeProgram(Program program) {
-    program.frame.closeBatch();
+    T result;
+    try {
+      result = operation.apply(program);
+    } finally {
+      program.frame.closeBatch();
+    }
     idlePrograms.addFirst(program);
+    return result;
   }
 
   private void collectColumns(Expr operand, ToIntFunction<Var> columnOf) {

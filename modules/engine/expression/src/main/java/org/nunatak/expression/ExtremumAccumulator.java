@@ -1,10 +1,13 @@
 package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.nunatak.term.TermIds;
 
 /** MIN and MAX, in the order of ORDER BY. */
@@ -25,36 +28,41 @@ final class ExtremumAccumulator implements Accumulator {
 
   @Override
   public void add(int[] groups, long[] values, int count) {
-    LongOpenHashSet comparedIds = new LongOpenHashSet();
+
     int groupCount = 0;
     for (int index = 0; index < count; index++) {
       groupCount = Math.max(groupCount, groups[index] + 1);
     }
     extrema = LongArrays.grow(extrema, groupCount);
+    boolean needsDecoding = false;
     for (int index = 0; index < count; index++) {
-      addIfStored(comparedIds, values[index]);
-      addIfStored(comparedIds, extrema[groups[index]]);
+      needsDecoding |= isStored(values[index]) || isStored(extrema[groups[index]]);
     }
-    if (comparedIds.isEmpty()) {
-      updateExtrema(groups, values, count);
-      return;
-    }
-    long[] ids = comparedIds.toLongArray();
-    try (var _ = SortKeyPermit.acquirePermit(terms, ids, ids.length)) {
-      order.prefetch(ids, ids.length);
-      updateExtrema(groups, values, count);
-      order.clear();
-    }
+    updateExtrema(
+        groups, values, count, needsDecoding ? rankIds(groups, values, count) : order::compare);
   }
 
-  private void updateExtrema(int[] groups, long[] values, int count) {
+  /** Returns the order of {@code values} and the current extrema of their groups. */
+  private LongComparator rankIds(int[] groups, long[] values, int count) {
+    long[] ids =
+        IntStream.range(0, 2 * count)
+            .mapToLong(index -> index < count ? values[index] : extrema[groups[index - count]])
+            .filter(id -> id > TermIds.UNBOUND)
+            .toArray();
+    Long2IntMap ranks =
+        new Long2IntOpenHashMap(
+            ids, TermOrder.rankTerms(terms, ids, ids.length, TermOrder.Criterion.TERM));
+    return (leftId, rightId) -> Integer.compare(ranks.get(leftId), ranks.get(rightId));
+  }
+
+  private void updateExtrema(int[] groups, long[] values, int count, LongComparator comparator) {
     for (int index = 0; index < count; index++) {
       long value = values[index];
       long extremum = extrema[groups[index]];
       if (value <= TermIds.UNBOUND || extremum == FAILED) {
         extrema[groups[index]] = FAILED;
       } else if (extremum == TermIds.UNBOUND
-          || Integer.signum(order.compare(value, extremum)) == direction) {
+          || Integer.signum(comparator.compare(value, extremum)) == direction) {
         extrema[groups[index]] = value;
       }
     }
@@ -86,9 +94,7 @@ final class ExtremumAccumulator implements Accumulator {
     return (long) Long.BYTES * extrema.length;
   }
 
-  private static void addIfStored(LongOpenHashSet ids, long id) {
-    if (id > TermIds.UNBOUND && !Value.isSelfContained(id)) {
-      ids.add(id);
-    }
+  private static boolean isStored(long id) {
+    return id > TermIds.UNBOUND && !Value.isSelfContained(id);
   }
 }

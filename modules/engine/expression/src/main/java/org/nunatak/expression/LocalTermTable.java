@@ -42,7 +42,9 @@ final class LocalTermTable {
       }
       if (((value ^ hash) & ~ADDRESS_MASK) == 0) {
         terms.readRecord(value & ADDRESS_MASK, candidate);
-        if (Arrays.equals(data, start, end, candidate.data, 0, candidate.end)) {
+        boolean isEqual = Arrays.equals(data, start, end, candidate.data, 0, candidate.end);
+        candidate.clearIfLong();
+        if (isEqual) {
           return value & ADDRESS_MASK;
         }
       }

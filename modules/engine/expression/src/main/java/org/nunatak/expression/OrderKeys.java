@@ -1,7 +1,6 @@
 package org.nunatak.expression;
 
 import org.nunatak.term.InlineDates;
-import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
@@ -22,23 +21,28 @@ public final class OrderKeys {
   /** Writes the key of each of the first {@code count} IDs. That of an unbound ID is arbitrary. */
   public static void computeKeys(long[] ids, int count, long[] keys, QueryTerms terms) {
     long[] decodedIds = new long[count];
+    int[] decodedRows = new int[count];
     int decodedCount = 0;
-    for (int row = 0; row < count; row++) {
-      if (needsText(ids[row])) {
-        decodedIds[decodedCount++] = ids[row];
-      }
-    }
-    TermBatch decoded =
-        decodedCount == 0 ? TermBatch.EMPTY : terms.getTerms(decodedIds, decodedCount);
     Value value = new Value();
-    for (int row = 0, decodedIndex = 0; row < count; row++) {
+    for (int row = 0; row < count; row++) {
       long id = ids[row];
       if (needsText(id)) {
-        keys[row] = computeKey(value.setTerm(id, decoded, decodedIndex++));
+        decodedRows[decodedCount] = row;
+        decodedIds[decodedCount++] = id;
       } else {
         keys[row] = hasOrderedKind(id) ? computeKey(value.setId(id)) : 0;
       }
     }
+    terms.decodeParts(
+        decodedIds,
+        decodedCount,
+        (part, start) -> {
+          for (int index = 0; index < part.getCount(); index++) {
+            keys[decodedRows[start + index]] =
+                computeKey(value.setTerm(decodedIds[start + index], part, index));
+          }
+          value.clear();
+        });
   }
 
   private static boolean needsText(long id) {

@@ -7,9 +7,9 @@ import java.util.stream.IntStream;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /** An evaluator tree with its state, and the loops that run it over a batch. Not thread-safe. */
@@ -76,7 +76,7 @@ final class Program {
     int count = frame.selectedCount;
     long[] knownIds = computeKnownIds();
     DistinctInputs distinct = knownIds == null ? selectRepresentatives() : null;
-    TermBatchBuilder computedTerms = new TermBatchBuilder();
+    ComputedTerms computedTerms = new ComputedTerms(frame.getReservation());
     IntArrayList computedPositions = new IntArrayList();
     long[] ids = distinct == null ? results : new long[frame.selectedCount];
     for (int position = 0; position < frame.selectedCount; position++) {
@@ -92,9 +92,9 @@ final class Program {
       long id = value == null ? TermIds.UNBOUND : value.getId();
       ids[position] = id;
       if (value != null && (needsStoreIds ? !QueryTerms.isCanonical(id) : id == TermIds.UNBOUND)) {
-        addTerm(value, computedTerms);
+        computedTerms.addValue(value);
         computedPositions.add(position);
-        if (computedTerms.getSizeInBytes() >= QueryTerms.PART_BYTE_LIMIT) {
+        if (computedTerms.isFull()) {
           assignIds(computedTerms, computedPositions, ids, needsStoreIds);
         }
       }
@@ -109,31 +109,27 @@ final class Program {
 
   /** Stores the IDs of {@code terms} at {@code positions} in {@code ids}, and clears both lists. */
   private void assignIds(
-      TermBatchBuilder terms, IntArrayList positions, long[] ids, boolean needsStoreIds) {
-    TermBatch batch = terms.buildView();
-    long[] computedIds =
-        needsStoreIds
-            ? frame.getTerms().resolveTerms(batch)
-            : frame.getTerms().registerTerms(batch);
+      ComputedTerms terms, IntArrayList positions, long[] ids, boolean needsStoreIds) {
+    long[] computedIds = terms.drainIds(frame.getTerms(), needsStoreIds);
     for (int index = 0; index < computedIds.length; index++) {
       ids[positions.getInt(index)] = computedIds[index];
     }
-    terms.clear();
+
     positions.clear();
   }
 
-  TermBatch evaluateTerms() {
-    TermBatchBuilder results = new TermBatchBuilder(frame.selectedCount, 32 * frame.selectedCount);
-    for (int position = 0; position < frame.selectedCount; position++) {
+  TermBatch evaluateTerms(HeapReservation reservation) {
+    ComputedTerms results = new ComputedTerms(reservation);
+    for (int position = 0; position < frame.selectedCount && !results.isFull(); position++) {
       moveTo(position);
       Value value = root.evaluate();
       if (value == null) {
-        results.finishTerm();
+        results.prepareBuilder(0).finishTerm();
       } else {
-        addTerm(value, results);
+        results.addValue(value);
       }
     }
-    return results.buildView();
+    return results.getTerms();
   }
 
   /** Returns the outcome of each representative, or null if no other node tested any. */
@@ -194,11 +190,6 @@ final class Program {
     frame.selection = distinct.representatives().elements();
     frame.selectedCount = distinct.representatives().size();
     return distinct;
-  }
-
-  private static void addTerm(Value value, TermBatchBuilder terms) {
-    value.addTo(terms);
-    QueryTerms.checkBatchSize(terms.getSizeInBytes());
   }
 
   private void moveTo(int position) {

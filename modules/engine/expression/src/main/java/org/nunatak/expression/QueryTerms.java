@@ -4,31 +4,26 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermPartReader;
+import org.nunatak.term.TermSource;
 
 /**
  * The dictionary as one query sees it. A term that the store lacks gets a local ID, which matches
  * no statement. The first answer for a term is kept, so equal terms have equal IDs even if a commit
  * mints the term meanwhile. Thread-safe.
  */
-public final class QueryTerms {
-  private static final long BATCH_BYTE_LIMIT =
-      Math.clamp(
-          Runtime.getRuntime().maxMemory() / 16, StringFunctions.LENGTH_LIMIT + 1024, 512 << 20);
-
-  /** Computed terms can exceed the heap, so a batch of them is decoded in parts of this size. */
-  static final int PART_BYTE_LIMIT = 1 << 20;
-
-  private static final int MIN_SAMPLE_SIZE = 16;
+public final class QueryTerms implements TermSource {
+  /** The copies of a batch that {@link #resolveTerms} makes at once, on its way to a replica. */
+  static final long LOOKUP_COPY_COUNT = 2;
 
   /** Smaller blocks are not accounted, so that small queries touch no shared counter. */
   private static final int MAX_UNACCOUNTED_BYTES = 2048;
@@ -39,7 +34,7 @@ public final class QueryTerms {
   private final PortableFilter.@Nullable RemoteTester remoteTester;
   private final LocalTerms table = new LocalTerms(this::allocateBlock);
   private volatile TermMemory memory = TermMemory.Block::allocateOnHeap;
-  private final AtomicLong sortedTermLength = new AtomicLong();
+
   private @Nullable Instant now;
 
   public QueryTerms(TermDictionary dictionary, long snapshot, Deadline deadline) {
@@ -61,16 +56,6 @@ public final class QueryTerms {
   /** Returns whether {@code id} is bound and is the only ID of its term in the query. */
   static boolean isCanonical(long id) {
     return id != TermIds.UNBOUND && !TermIds.isComputedNumber(id) && !LocalTerms.isUnresolved(id);
-  }
-
-  /** Fails if the terms of one batch of rows take too much of the heap. */
-  static void checkBatchSize(long byteCount) {
-    if (byteCount > BATCH_BYTE_LIMIT) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "the terms computed for one batch of rows exceed the limit of %d MiB"
-              .formatted(BATCH_BYTE_LIMIT >> 20));
-    }
   }
 
   public Deadline getDeadline() {
@@ -97,17 +82,9 @@ public final class QueryTerms {
   public long[] resolveTerms(TermBatch terms) {
     long[] ids = new long[terms.getCount()];
     int[] firstIndexes = table.addTerms(terms, ids);
-    TermBatchBuilder missingTerms = null;
-    for (int index = 0; index < ids.length; index++) {
-      if (LocalTerms.isUnresolved(ids[index])) {
-        if (missingTerms == null) {
-          missingTerms = new TermBatchBuilder(ids.length, terms.getStart(ids.length));
-        }
-        missingTerms.addTerm(terms, index);
-      }
-    }
-    if (missingTerms != null) {
-      long[] storeIds = dictionary.findIds(missingTerms.buildView(), snapshot);
+    TermBatch missingTerms = selectUnresolvedTerms(terms, ids);
+    if (missingTerms.getCount() > 0) {
+      long[] storeIds = dictionary.findIds(missingTerms, snapshot);
       for (int index = 0, missingIndex = 0; index < ids.length; index++) {
         if (LocalTerms.isUnresolved(ids[index])) {
           ids[index] = table.recordId(ids[index], storeIds[missingIndex++]);
@@ -116,6 +93,23 @@ public final class QueryTerms {
     }
     Arrays.setAll(ids, index -> ids[firstIndexes[index]]);
     return ids;
+  }
+
+  private static TermBatch selectUnresolvedTerms(TermBatch terms, long[] ids) {
+    int count = 0;
+    for (long id : ids) {
+      count += LocalTerms.isUnresolved(id) ? 1 : 0;
+    }
+    if (count == 0 || count == ids.length) {
+      return count == 0 ? TermBatch.EMPTY : terms;
+    }
+    TermBatchBuilder selected = new TermBatchBuilder(count, terms.getByteCount());
+    for (int index = 0; index < ids.length; index++) {
+      if (LocalTerms.isUnresolved(ids[index])) {
+        selected.addTerm(terms, index);
+      }
+    }
+    return selected.buildView();
   }
 
   /** Returns the canonical form of the first {@code count} IDs, which may be {@code ids} itself. */
@@ -153,8 +147,18 @@ public final class QueryTerms {
     return ids;
   }
 
-  /** Returns the terms of the first {@code count} IDs. ID 0 gives an empty term. */
+  /**
+   * Returns all terms of the first {@code count} IDs, which are reserved only while they are read.
+   * Use it for the constants of the query, and {@link #decodeParts} for rows.
+   */
   public TermBatch getTerms(long[] ids, int count) {
+    try (HeapReservation reservation = new HeapReservation(deadline)) {
+      return new TermPartReader(this, reservation).readPart(ids, 0, count, count);
+    }
+  }
+
+  @Override
+  public TermBatch getTerms(long[] ids, int count, int byteLimit) {
     long[] storeIds = null;
     for (int index = 0; index < count; index++) {
       if (TermIds.isLocal(ids[index])) {
@@ -163,50 +167,31 @@ public final class QueryTerms {
       }
     }
     return storeIds == null
-        ? dictionary.getTerms(ids, count)
-        : mergeLocalTerms(ids, dictionary.getTerms(storeIds, count));
+        ? dictionary.getTerms(ids, count, byteLimit)
+        : mergeLocalTerms(ids, dictionary.getTerms(storeIds, count, byteLimit), byteLimit);
   }
 
-  /** Passes the terms of the first {@code count} IDs in parts, each with its start index. */
+  /**
+   * Passes the terms of the first {@code count} IDs in parts, each with its start index. The
+   * consumer may make {@link #LOOKUP_COPY_COUNT} temporary copies of a part.
+   */
   void decodeParts(long[] ids, int count, ObjIntConsumer<TermBatch> consumer) {
-    for (int start = 0, end = 0; start < count; start = end) {
-      for (long byteCount = 0; end < count && byteCount < PART_BYTE_LIMIT; end++) {
-        byteCount += getLocalLength(ids[end]);
+    try (HeapReservation reservation = new HeapReservation(deadline)) {
+      TermPartReader reader = new TermPartReader(this, reservation);
+      for (int start = 0; start < count; ) {
+        deadline.checkActive();
+        TermBatch part = reader.readPart(ids, start, count, 1);
+        reservation.reserveBytes(LOOKUP_COPY_COUNT * part.getByteCount());
+        consumer.accept(part, start);
+        reservation.releaseBytes(LOOKUP_COPY_COUNT * part.getByteCount());
+        start += part.getCount();
       }
-      long[] partIds = start == 0 ? ids : Arrays.copyOfRange(ids, start, end);
-      consumer.accept(getTerms(partIds, end - start), start);
     }
-  }
-
-  /** Returns the bytes that this query stores for the first {@code count} IDs, without decoding. */
-  public long countLocalBytes(long[] ids, int count) {
-    long byteCount = 0;
-    for (int index = 0; index < count; index++) {
-      byteCount += getLocalLength(ids[index]);
-    }
-    return byteCount;
-  }
-
-  int getLocalLength(long id) {
-    return table.getLength(id);
   }
 
   /** Returns the term of the bound {@code id}. Prefer {@link #getTerms} for several IDs. */
   public Node getNode(long id) {
     return getTerms(new long[] {id}, 1).getNode(0);
-  }
-
-  /** Records the mean length of {@code batch}, unless it has too few terms to be a sample. */
-  void recordSortedTerms(TermBatch batch) {
-    int count = batch.getCount();
-    if (count >= MIN_SAMPLE_SIZE) {
-      sortedTermLength.accumulateAndGet(batch.getStart(count) / count, Math::max);
-    }
-  }
-
-  /** Returns the largest mean length that {@link #recordSortedTerms} has recorded, or 0. */
-  long getSortedTermLength() {
-    return sortedTermLength.get();
   }
 
   PortableFilter.@Nullable RemoteTester getRemoteTester() {
@@ -221,11 +206,17 @@ public final class QueryTerms {
     return now;
   }
 
-  private TermBatch mergeLocalTerms(long[] ids, TermBatch storeTerms) {
-    int count = storeTerms.getCount();
-    long byteCount = storeTerms.getStart(count) + countLocalBytes(ids, count);
-    checkBatchSize(byteCount);
-    TermBatchBuilder merged = new TermBatchBuilder(count, (int) byteCount + 32 * count);
+  private TermBatch mergeLocalTerms(long[] ids, TermBatch storeTerms, int byteLimit) {
+    int count = 0;
+    int byteCount = 0;
+    for (; count < storeTerms.getCount(); count++) {
+      int length = storeTerms.getLength(count) + table.getLength(ids[count]);
+      if (length > byteLimit - byteCount) {
+        break;
+      }
+      byteCount += length;
+    }
+    TermBatchBuilder merged = new TermBatchBuilder(count, byteCount + 32 * count);
     Text text = new Text();
     Value number = new Value();
     for (int index = 0; index < count; index++) {

@@ -11,6 +11,7 @@ final class RegexEvaluator implements Evaluator {
 
   private final EvaluationFrame frame;
   private final Value result;
+  private final StringReservation resultReservation;
   private final Evaluator input;
   private final Evaluator pattern;
   private final @Nullable Evaluator replacement;
@@ -25,10 +26,20 @@ final class RegexEvaluator implements Evaluator {
   RegexEvaluator(EvaluationFrame frame, List<Evaluator> arguments, boolean replaces) {
     this.frame = frame;
     result = frame.createRegister();
-    input = arguments.get(0);
-    pattern = arguments.get(1);
-    replacement = replaces ? arguments.get(2) : null;
-    flags = arguments.size() > (replaces ? 3 : 2) ? arguments.getLast() : null;
+    input =
+        StringReservation.wrapOperand(frame, StringReservation.SEARCH_COPY_COUNT, arguments.get(0));
+    List<Evaluator> parsedOperands =
+        StringReservation.wrapOperands(
+            frame, StringReservation.EXPANSION_COPY_COUNT, arguments.subList(1, arguments.size()));
+    pattern = parsedOperands.getFirst();
+    replacement = replaces ? parsedOperands.get(1) : null;
+    flags = arguments.size() > (replaces ? 3 : 2) ? parsedOperands.getLast() : null;
+    resultReservation = new StringReservation(frame, StringReservation.CONVERSION_COPY_COUNT);
+    frame.addResetAction(() -> {
+      if (compiled != null) {
+        compiled.releaseInput();
+      }
+    });
   }
 
   @Override
@@ -46,7 +57,10 @@ final class RegexEvaluator implements Evaluator {
         replacementText == null
             ? null
             : regex.replaceMatches(
-                string.getText(), replacementText.toString(), frame.getDeadline());
+                string.getText(),
+                replacementText.toString(),
+                resultReservation,
+                frame.getDeadline());
     return replaced == null ? null : result.setStringLike(string, replaced);
   }
 

@@ -68,6 +68,12 @@ final class RegularExpression {
     return runMatcher(matcher::find);
   }
 
+  /** Drops the copies of the last input, whose reservation ends. */
+  void releaseInput() {
+    input.text = "";
+    lowerCaseText.clearIfLong();
+  }
+
   private AsciiAutomaton.Outcome runAutomaton(Text text) {
     if (searchedByteCount < AUTOMATON_THRESHOLD_BYTES) {
       searchedByteCount += text.getLength();
@@ -79,7 +85,8 @@ final class RegularExpression {
   }
 
   /** Implements fn:replace. Returns null if the pattern or the replacement is not allowed. */
-  @Nullable String replaceMatches(Text text, String replacement, Deadline deadline) {
+  @Nullable String replaceMatches(
+      Text text, String replacement, StringReservation reservation, Deadline deadline) {
     if (matchesEmptyString == null) {
       input.setText("", deadline);
       matchesEmptyString = runMatcher(matcher::find);
@@ -92,18 +99,21 @@ final class RegularExpression {
       return null;
     }
     input.setText(text.toString(), deadline);
-    return runMatcher(() -> replaceAll(parts, deadline));
+    return runMatcher(() -> replaceAll(parts, reservation, deadline));
   }
 
-  private String replaceAll(ReplacementTemplate replacement, Deadline deadline) {
+  private String replaceAll(
+      ReplacementTemplate replacement, StringReservation reservation, Deadline deadline) {
     StringBuilder result = new StringBuilder();
     int copiedEnd = 0;
     while (matcher.find()) {
-      result.append(input.text, copiedEnd, matcher.start());
-      replacement.appendTo(result, input.text, matcher, deadline);
+      ReplacementTemplate.appendText(
+          result, input.text, /* start= */ copiedEnd, /* end= */ matcher.start(), reservation);
+      replacement.appendTo(result, input.text, matcher, reservation, deadline);
       copiedEnd = matcher.end();
     }
-    return result.append(input.text, copiedEnd, input.text.length()).toString();
+    ReplacementTemplate.appendText(result, input.text, copiedEnd, input.text.length(), reservation);
+    return result.toString();
   }
 
   /** The matcher recurses once per repetition of a group, as in (A|C|G|T)+ on a long sequence. */

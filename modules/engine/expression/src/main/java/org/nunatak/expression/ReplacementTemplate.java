@@ -61,17 +61,31 @@ final class ReplacementTemplate {
   }
 
   /** Appends the replacement of {@code match}, a match in {@code input}. */
-  void appendTo(StringBuilder result, String input, MatchResult match, Deadline deadline) {
+  void appendTo(
+      StringBuilder result,
+      String input,
+      MatchResult match,
+      StringReservation reservation,
+      Deadline deadline) {
     for (Part part : parts) {
-      result.append(part.text);
+      appendText(result, part.text, 0, part.text.length(), reservation);
       if (part.group != NO_GROUP && match.start(part.group) >= 0) {
-        result.append(input, match.start(part.group), match.end(part.group));
+        appendText(result, input, match.start(part.group), match.end(part.group), reservation);
       }
-      StringFunctions.checkLength(result.length());
+
       if ((++appendedPartCount & DEADLINE_CHECK_MASK) == 0) {
         deadline.checkActive();
       }
     }
+  }
+
+  /** Appends {@code text[start, end)} to {@code result}, whose new length it reserves first. */
+  static void appendText(
+      StringBuilder result, String text, int start, int end, StringReservation reservation) {
+    long length = (long) result.length() + end - start;
+    StringFunctions.checkLength(length);
+    reservation.reserveLength(length);
+    result.append(text, start, end);
   }
 
   private static int getDigit(String source, int index) {

@@ -16,7 +16,7 @@ import org.nunatak.term.TermKind;
 /** String functions on UTF-8 bytes. Each returns {@code result}, or null for a type error. */
 final class StringFunctions {
   /** The longest string that a function or aggregate may produce, in bytes. */
-  static final int LENGTH_LIMIT = 64 << 20;
+  static final int LENGTH_LIMIT = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
@@ -35,7 +35,7 @@ final class StringFunctions {
     if (length > LENGTH_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
-          "a computed string exceeds the limit of %d MiB".formatted(LENGTH_LIMIT >> 20));
+          "a computed string exceeds the limit of %d bytes".formatted(LENGTH_LIMIT));
     }
   }
 

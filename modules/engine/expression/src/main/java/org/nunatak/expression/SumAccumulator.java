@@ -43,6 +43,14 @@ final class SumAccumulator implements Accumulator {
   @Override
   public void add(int[] groups, long[] values, int count) {
     frame.openBatch(new long[][] {values}, null, count, terms);
+    try {
+      addRows(groups, values, count);
+    } finally {
+      frame.closeBatch();
+    }
+  }
+
+  private void addRows(int[] groups, long[] values, int count) {
     for (int row = 0; row < count; row++) {
       int group = groups[row];
       int offset = reserveGroup(group);
@@ -63,7 +71,6 @@ final class SumAccumulator implements Accumulator {
         states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value);
       }
     }
-    frame.closeBatch();
   }
 
   @Override

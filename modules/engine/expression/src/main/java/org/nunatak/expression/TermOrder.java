@@ -1,9 +1,17 @@
 package org.nunatak.expression;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineDoubles;
@@ -24,10 +32,19 @@ public final class TermOrder {
   }
 
   private static final int DECODE_BATCH_SIZE = 8192;
+
+  /** The bytes of the keys that one ranking holds. Longer keys are compared slice by slice. */
+  private static final long RANKED_KEY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  private static final int MIN_SLICE_BYTES = 64;
+
+  /** The indexes of IDs whose keys agree in their first {@code keyOffset} bytes. */
+  private record Tie(int[] indexes, int keyOffset) {}
+
   private static final int UNDECIDED = 2;
 
   private final QueryTerms terms;
-  private final Long2ObjectOpenHashMap<byte[]> keysById = new Long2ObjectOpenHashMap<>();
+
   private final Value left = new Value();
   private final Value right = new Value();
 
@@ -35,9 +52,16 @@ public final class TermOrder {
     this.terms = terms;
   }
 
-  /** Returns a key for each ID; the unsigned byte order of the keys is the order of the terms. */
-  public static byte[][] createKeys(QueryTerms terms, long[] ids, int count, Criterion criterion) {
-    byte[][] keys = new byte[count][];
+  /**
+   * Passes a key for each ID, with its index, in order. The unsigned byte order of the keys is the
+   * order of the terms. A consumer that keeps keys must reserve them.
+   */
+  public static void visitKeys(
+      QueryTerms terms,
+      long[] ids,
+      int count,
+      Criterion criterion,
+      ObjIntConsumer<byte[]> consumer) {
     Value value = new Value();
     for (int start = 0; start < count; start += DECODE_BATCH_SIZE) {
       terms.getDeadline().checkActive();
@@ -49,21 +73,21 @@ public final class TermOrder {
           storedIds,
           storedIds.length,
           (part, partStart) -> {
-            terms.recordSortedTerms(part);
             for (int index = 0, row = batchStart + partStart;
                 index < part.getCount();
                 index++, row++) {
               long id = ids[row];
-              keys[row] =
+              consumer.accept(
                   id == TermIds.UNBOUND
                       ? SortKeys.UNBOUND_KEY
                       : createKey(
                           criterion,
-                          part.isUnbound(index) ? value.setId(id) : value.setTerm(id, part, index));
+                          part.isUnbound(index) ? value.setId(id) : value.setTerm(id, part, index)),
+                  row);
             }
+            value.clear();
           });
     }
-    return keys;
   }
 
   /** Returns a number for each ID that has the order of its term among these IDs. */
@@ -83,11 +107,55 @@ public final class TermOrder {
         values[distinctCount++] = ids[row];
       }
     }
-    try (var _ = SortKeyPermit.acquirePermit(terms, values, distinctCount)) {
-      int[] distinctRanks = KeyRanks.rankKeys(createKeys(terms, values, distinctCount, criterion));
-      Arrays.setAll(indexes, row -> distinctRanks[indexes[row]]);
-    }
+    int[] distinctRanks =
+        rankDistinctIds(terms, values, distinctCount, criterion, RANKED_KEY_BYTES);
+    Arrays.setAll(indexes, row -> distinctRanks[indexes[row]]);
     return indexes;
+  }
+
+  /** Returns for each ID the number of smaller ones, and holds about {@code keyBytes} of keys. */
+  static int[] rankDistinctIds(
+      QueryTerms terms, long[] ids, int count, Criterion criterion, long keyBytes) {
+    int[] ranks = new int[count];
+    Deque<Tie> ties = new ArrayDeque<>(List.of(new Tie(IntStream.range(0, count).toArray(), 0)));
+    while (!ties.isEmpty()) {
+      Tie tie = ties.pop();
+      long[] tiedIds = new long[tie.indexes.length];
+      Arrays.setAll(tiedIds, index -> ids[tie.indexes[index]]);
+      int sliceLength =
+          Math.clamp(keyBytes / Math.max(1, tiedIds.length), MIN_SLICE_BYTES, 1 << 30);
+      int sliceEnd = tie.keyOffset + sliceLength;
+      try (HeapReservation reservation = new HeapReservation(terms.getDeadline())) {
+        byte[][] slices = new byte[tiedIds.length][];
+        visitKeys(
+            terms,
+            tiedIds,
+            tiedIds.length,
+            criterion,
+            (key, index) -> {
+              int end = Math.min(key.length, sliceEnd);
+              reservation.reserveBytes(end - tie.keyOffset);
+              slices[index] =
+                  end - tie.keyOffset == key.length
+                      ? key
+                      : Arrays.copyOfRange(key, tie.keyOffset, end);
+            });
+        int[] sliceRanks = KeyRanks.rankKeys(slices);
+        Map<Integer, IntArrayList> continuedByRank = new HashMap<>();
+        for (int index = 0; index < slices.length; index++) {
+          ranks[tie.indexes[index]] += sliceRanks[index];
+          if (slices[index].length == sliceLength) {
+            continuedByRank
+                .computeIfAbsent(sliceRanks[index], _ -> new IntArrayList())
+                .add(tie.indexes[index]);
+          }
+        }
+        continuedByRank.values().stream()
+            .filter(indexes -> indexes.size() > 1)
+            .forEach(indexes -> ties.push(new Tie(indexes.toIntArray(), sliceEnd)));
+      }
+    }
+    return ranks;
   }
 
   /** Returns the sign of the comparison of each of {@code ids} with {@code otherId}. */
@@ -95,47 +163,47 @@ public final class TermOrder {
       QueryTerms terms, long[] ids, long otherId, Criterion criterion) {
     int[] orders = new int[ids.length];
     LongArrayList undecidedIds = LongArrayList.of(otherId);
+    IntArrayList undecidedIndexes = new IntArrayList();
     for (int index = 0; index < ids.length; index++) {
       orders[index] = compareIds(ids[index], otherId, criterion);
       if (orders[index] == UNDECIDED) {
         undecidedIds.add(ids[index]);
+        undecidedIndexes.add(index);
       }
     }
     if (undecidedIds.size() > 1) {
-      try (var _ =
-          SortKeyPermit.acquirePermit(terms, undecidedIds.elements(), undecidedIds.size())) {
-        byte[][] keys = createKeys(terms, undecidedIds.elements(), undecidedIds.size(), criterion);
-        for (int index = 0, key = 1; index < ids.length; index++) {
-          if (orders[index] == UNDECIDED) {
-            orders[index] = Integer.signum(Arrays.compareUnsigned(keys[key++], keys[0]));
-          }
-        }
+      try (HeapReservation reservation = new HeapReservation(terms.getDeadline())) {
+        byte[][] otherKey = new byte[1][];
+        visitKeys(
+            terms,
+            undecidedIds.elements(),
+            undecidedIds.size(),
+            criterion,
+            (key, index) -> {
+              if (index == 0) {
+                reservation.reserveBytes(key.length);
+                otherKey[0] = key;
+              } else {
+                orders[undecidedIndexes.getInt(index - 1)] =
+                    Integer.signum(Arrays.compareUnsigned(key, otherKey[0]));
+              }
+            });
       }
     }
     return orders;
   }
 
-  /** Decodes the first {@code count} IDs in one batch, for later comparisons. */
-  public void prefetch(long[] ids, int count) {
-    LongArrayList missingIds = new LongArrayList();
-    for (int index = 0; index < count; index++) {
-      long id = ids[index];
-      if (!Value.isSelfContained(id) && !keysById.containsKey(id)) {
-        missingIds.add(id);
-      }
-    }
-    byte[][] keys = createKeys(terms, missingIds.elements(), missingIds.size(), Criterion.TERM);
-    for (int index = 0; index < keys.length; index++) {
-      keysById.put(missingIds.getLong(index), keys[index]);
-    }
-  }
-
-  /** Compares two terms. An ID that was not prefetched is decoded alone. */
+  /** Compares two terms. IDs that need decoding are much cheaper in {@link #rankTerms}. */
   public int compare(long leftId, long rightId) {
     int order = compareIds(leftId, rightId, Criterion.TERM);
-    return order != UNDECIDED
-        ? order
-        : Arrays.compareUnsigned(getKey(leftId, left), getKey(rightId, right));
+    if (order != UNDECIDED) {
+      return order;
+    }
+    return Value.isSelfContained(leftId) && Value.isSelfContained(rightId)
+        ? Arrays.compareUnsigned(
+            SortKeys.createUniqueKey(left.setId(leftId)),
+            SortKeys.createUniqueKey(right.setId(rightId)))
+        : compareTerms(terms, new long[] {leftId}, rightId, Criterion.TERM)[0];
   }
 
   private static byte[] createKey(Criterion criterion, Value value) {
@@ -196,22 +264,5 @@ public final class TermOrder {
     int[] ranks = new int[values.length];
     Arrays.setAll(ranks, index -> Arrays.binarySearch(sortedValues, values[index]));
     return ranks;
-  }
-
-  /** Forgets the decoded terms. */
-  public void clear() {
-    keysById.clear();
-  }
-
-  private byte[] getKey(long id, Value register) {
-    if (Value.isSelfContained(id)) {
-      return SortKeys.createUniqueKey(register.setId(id));
-    }
-    byte[] key = keysById.get(id);
-    if (key == null) {
-      key = createKeys(terms, new long[] {id}, 1, Criterion.TERM)[0];
-      keysById.put(id, key);
-    }
-    return key;
   }
 }

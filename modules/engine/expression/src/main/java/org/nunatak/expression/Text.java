@@ -8,6 +8,7 @@ import org.nunatak.term.Words;
 
 /** A mutable slice of UTF-8 bytes. */
 final class Text {
+  private static final int MAX_KEPT_BYTES = 4 << 10;
   private static final byte[] NO_BYTES = new byte[0];
 
   byte[] data = NO_BYTES;
@@ -28,6 +29,13 @@ final class Text {
 
   void setRange(Text other) {
     setRange(other.data, other.start, other.end);
+  }
+
+  /** Like {@link #clear}, unless the array is small enough to keep without a reservation. */
+  void clearIfLong() {
+    if (data.length > MAX_KEPT_BYTES) {
+      clear();
+    }
   }
 
   void clear() {

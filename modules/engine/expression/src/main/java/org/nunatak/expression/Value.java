@@ -204,6 +204,12 @@ final class Value {
     scratch = null;
   }
 
+  /** Drops the references to the bytes of an earlier term, before the current one is loaded. */
+  void dropText() {
+    text.clear();
+    suffix.clear();
+  }
+
   /** Returns the ID, or 0 if the value has none yet. */
   long getId() {
     return id;

@@ -68,6 +68,11 @@ final class XPathCall {
     }
   }
 
+  /** Drops the references to the arguments of the last call, which may be long strings. */
+  void releaseArguments() {
+    selector = null;
+  }
+
   private static XPathSelector createSelector(String source, int argumentCount) {
     XPathSelector selector =
         EXECUTABLES.computeIfAbsent(source, _ -> compileSource(source, argumentCount)).load();

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.sse.SSE;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.term.MemoryDictionary;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -40,7 +39,7 @@ final class SampleTerms {
     ids = terms.resolveNodes(nodes);
   }
 
-  /** Refuses large batches, as the lexicon does when terms are long. */
+  /** Returns a prefix of a large batch, as the lexicon does when terms are long. */
   private record LimitedDictionary(TermDictionary dictionary) implements TermDictionary {
     @Override
     public long[] findIds(TermBatch terms, long snapshot) {
@@ -53,11 +52,8 @@ final class SampleTerms {
     }
 
     @Override
-    public TermBatch getTerms(long[] ids, int count) {
-      if (count > 200) {
-        throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, "the batch must be split");
-      }
-      return dictionary.getTerms(ids, count);
+    public TermBatch getTerms(long[] ids, int count, int byteLimit) {
+      return dictionary.getTerms(ids, Math.min(count, 200), byteLimit);
     }
   }
 

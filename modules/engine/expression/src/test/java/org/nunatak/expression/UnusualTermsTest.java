@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,8 +102,10 @@ class UnusualTermsTest {
 
   @Test
   void sortsEveryTerm() {
-    assertThat(List.of(TermOrder.createKeys(terms, ids, ids.length, TermOrder.Criterion.TERM)))
-        .allMatch(key -> key.length > 0);
+    List<byte[]> keys = new ArrayList<>();
+    TermOrder.visitKeys(
+        terms, ids, ids.length, TermOrder.Criterion.TERM, (key, _) -> keys.add(key));
+    assertThat(keys).hasSize(ids.length).allMatch(key -> key.length > 0);
   }
 
   private static TermBatch createTerms() {

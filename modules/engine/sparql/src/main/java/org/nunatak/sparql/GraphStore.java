@@ -48,7 +48,7 @@ public final class GraphStore {
           GraphPatterns.createScan(graph),
           GraphPatterns.TRIPLE_VARIABLES,
           writer.parallelizeSink((columns, rowCount) -> {
-            writer.writeTriples(columns, rowCount, evaluation.getTerms()::getTerms);
+            writer.writeTriples(columns, rowCount, evaluation.getTerms(), options.deadline());
             return true;
           }));
       writer.finishResult();

@@ -1,9 +1,11 @@
 package org.nunatak.lexicon;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.term.TermBatch;
 
@@ -80,10 +82,40 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
   long[] findIds(TermBatch terms, SearchStarts starts);
 
   /**
-   * Returns the terms of the first {@code count} IDs; an unknown ID gets an empty entry. Fails with
-   * {@code LIMIT_EXCEEDED} if several terms would take too much of the heap. Thread-safe.
+   * Returns the terms of the longest prefix of the first {@code count} IDs that has at most {@code
+   * byteLimit} bytes; an unknown ID gets an empty entry. Thread-safe.
    */
-  TermBatch getTerms(long[] ids, int count);
+  TermBatch getTerms(long[] ids, int count, int byteLimit);
+
+  /** Returns all terms of the first {@code count} IDs, which the caller knows to be small. */
+  default TermBatch getTerms(long[] ids, int count) {
+    return getTerms(ids, count, Integer.MAX_VALUE);
+  }
+
+  /** Receives the term of {@code id} at {@code index} of {@code terms}. */
+  @FunctionalInterface
+  interface TermVisitor {
+    /** {@code terms} is null if the term is too long to be read. */
+    void visitTerm(long id, @Nullable TermBatch terms, int index);
+  }
+
+  /**
+   * Visits the terms of the first {@code count} IDs in order, and reads at most {@code byteLimit}
+   * bytes at a time. Thread-safe.
+   */
+  default void visitTerms(long[] ids, int count, int byteLimit, TermVisitor visitor) {
+    int idLimit = 256;
+    for (int start = 0; start < count; ) {
+      long[] partIds = Arrays.copyOfRange(ids, start, Math.min(count, start + idLimit));
+      TermBatch terms = getTerms(partIds, partIds.length, byteLimit);
+      if (terms.getCount() == 0) {
+        visitor.visitTerm(ids[start++], null, 0);
+      }
+      for (int index = 0; index < terms.getCount(); index++) {
+        visitor.visitTerm(ids[start++], terms, index);
+      }
+    }
+  }
 
   /** Thread-safe. */
   long getTermCount(int shard);

@@ -237,8 +237,8 @@ public final class LexiconStore implements Lexicon {
   }
 
   @Override
-  public TermBatch getTerms(long[] ids, int count) {
-    return read(lookup -> lookup.getTerms(ids, count));
+  public TermBatch getTerms(long[] ids, int count, int byteLimit) {
+    return read(lookup -> lookup.getTerms(ids, count, byteLimit));
   }
 
   @Override

@@ -126,9 +126,14 @@ final class MemoryRun implements TermRun {
   }
 
   @Override
-  public void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
+  public boolean tryReadTerm(int offset, int byteLimit, ByteSink target, ReadBuffers buffers) {
     int[] currentEnds = ends;
-    target.append(data, currentEnds[offset], currentEnds[offset + 1] - currentEnds[offset]);
+    int length = currentEnds[offset + 1] - currentEnds[offset];
+    if (length > byteLimit) {
+      return false;
+    }
+    target.append(data, currentEnds[offset], length);
+    return true;
   }
 
   @Override

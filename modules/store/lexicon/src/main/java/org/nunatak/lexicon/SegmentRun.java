@@ -172,9 +172,9 @@ final class SegmentRun implements TermRun {
   }
 
   @Override
-  public void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
+  public boolean tryReadTerm(int offset, int byteLimit, ByteSink target, ReadBuffers buffers) {
     try {
-      decodeTerm(offset, target, buffers);
+      return decodeTerm(offset, byteLimit, target, buffers);
     } catch (CorruptDataException failure) {
       throw reportDamage(failure);
     }
@@ -216,20 +216,20 @@ final class SegmentRun implements TermRun {
     return buffers.block;
   }
 
-  private void decodeTerm(int offset, ByteSink target, ReadBuffers buffers) {
+  private boolean decodeTerm(int offset, int byteLimit, ByteSink target, ReadBuffers buffers) {
     TermBlock block = loadBlock(offset, buffers);
     int index = offset & (TermBlock.TERM_COUNT - 1);
     if (block.isRaw(index)) {
-      block.copyTerm(index, target);
-    } else {
-      ByteSink codes = buffers.codes;
-      codes.length = 0;
-      block.copyTerm(index, codes);
-      segment
-          .getSymbolTables()
-          .getTable(block.isLiteral(index))
-          .decode(codes.bytes, codes.length, target);
+      return block.tryCopyTerm(index, byteLimit, target);
     }
+    // A term is stored in encoded form only if that is shorter.
+    ByteSink codes = buffers.codes;
+    codes.length = 0;
+    return block.tryCopyTerm(index, byteLimit, codes)
+        && segment
+            .getSymbolTables()
+            .getTable(block.isLiteral(index))
+            .tryDecode(codes.bytes, codes.length, byteLimit, target);
   }
 
   /** Starts to read the addresses and the filter, which nearly every lookup needs. */

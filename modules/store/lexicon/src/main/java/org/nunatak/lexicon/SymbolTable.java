@@ -88,6 +88,24 @@ final class SymbolTable {
     }
   }
 
+  /** Like {@link #decode}, but returns false if the decoded form exceeds {@code byteLimit}. */
+  boolean tryDecode(byte[] codes, int codeCount, int byteLimit, ByteSink target) {
+    if ((long) MAX_SYMBOL_LENGTH * codeCount > byteLimit) {
+      long byteCount = 0;
+      for (int index = 0; index < codeCount; ) {
+        int code = codes[index] & 0xff;
+        byteCount += code == ESCAPE ? 1 : lengths[code];
+        index += code == ESCAPE ? 2 : 1;
+      }
+      if (byteCount > byteLimit) {
+        return false;
+      }
+      target.reserve(byteCount + MAX_SYMBOL_LENGTH * DECODE_SLICE_LENGTH);
+    }
+    decode(codes, codeCount, target);
+    return true;
+  }
+
   /** Builds the lookup tables for compression, which readers do not need. */
   Encoder createEncoder() {
     return new Encoder();

@@ -77,17 +77,26 @@ final class TermBlock {
 
   /** Appends the stored form of a term to {@code target}. */
   void copyTerm(int index, ByteSink target) {
+    tryCopyTerm(index, Integer.MAX_VALUE, target);
+  }
+
+  /** Like {@link #copyTerm}, but returns false if the stored form exceeds {@code byteLimit}. */
+  boolean tryCopyTerm(int index, int byteLimit, ByteSink target) {
     int lengthsOffset = copy.length - TRAILER_BYTES;
     int start = 0;
     for (int i = 0; i < index; i++) {
       start += getEntryByteCount(copy.bytes[lengthsOffset + i]);
     }
     int length = copy.bytes[lengthsOffset + index] & 0xff;
+    if ((length < REFERENCE_LENGTH ? length : readInt(start + Integer.BYTES)) > byteLimit) {
+      return false;
+    }
     if (length < REFERENCE_LENGTH) {
       target.append(copy.bytes, start, length);
     } else {
       copyLongTerm(requireNonNull(segment), start, target);
     }
+    return true;
   }
 
   private void copyLongTerm(LexiconSegment source, int referenceOffset, ByteSink target) {

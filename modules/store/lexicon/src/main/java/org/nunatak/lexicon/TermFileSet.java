@@ -134,8 +134,8 @@ public final class TermFileSet implements AutoCloseable {
   }
 
   /** See {@link Lexicon#getTerms}. */
-  public TermBatch getTerms(long[] ids, int count) {
-    return read(lookup -> lookup.getTerms(ids, count));
+  public TermBatch getTerms(long[] ids, int count, int byteLimit) {
+    return read(lookup -> lookup.getTerms(ids, count, byteLimit));
   }
 
   /** Unmaps all files after the current readers. */

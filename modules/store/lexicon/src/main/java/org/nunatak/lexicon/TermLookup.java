@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
@@ -16,8 +15,6 @@ import org.nunatak.term.TermIds;
  */
 final class TermLookup {
   private static final int GROUP_SIZE = 32;
-  private static final long MAX_BATCH_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 64 << 20, 512 << 20);
 
   /** Decides the ID of a term that is absent. */
   @FunctionalInterface
@@ -168,8 +165,8 @@ final class TermLookup {
     return absentTermHandler.handleTerm(data, start, end, probe.shard, probe.hash);
   }
 
-  TermBatch getTerms(long[] ids, int count) {
-    ByteSink data = new ByteSink(Math.min(count, 1 << 16) * 80 + 512);
+  TermBatch getTerms(long[] ids, int count, int byteLimit) {
+    ByteSink data = new ByteSink(Math.min(byteLimit, Math.min(count, 1 << 16) * 80) + 512);
     int[] ends = new int[count + 1];
     @Nullable TermRun[] runs = new TermRun[Math.min(GROUP_SIZE, count)];
     int[] offsets = new int[runs.length];
@@ -181,18 +178,14 @@ final class TermLookup {
         int start = data.length;
         TermRun run = runs[index];
         if (run != null) {
-          run.readTerm(offsets[index], data, buffers);
+          if (!run.tryReadTerm(offsets[index], byteLimit - start, data, buffers)) {
+            return new TermBatch(data.bytes, Arrays.copyOf(ends, groupStart + index + 1));
+          }
           if (TermIds.createMintedId(
                   data.bytes[start], TermIds.getCounter(id), TermIds.getShard(id))
               != id) {
             data.length = start;
           }
-        }
-        if (data.length > MAX_BATCH_BYTES && start > 0) {
-          throw new StoreException(
-              StoreException.Code.LIMIT_EXCEEDED,
-              "a batch of %d terms exceeds the limit of %d bytes"
-                  .formatted(count, MAX_BATCH_BYTES));
         }
         ends[groupStart + index + 1] = data.length;
       }

@@ -26,7 +26,15 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   /**
    * Appends the bytes of a term to {@code target}, and leaves any encoded form in {@code buffers}.
    */
-  void readTerm(int offset, ByteSink target, ReadBuffers buffers);
+  default void readTerm(int offset, ByteSink target, ReadBuffers buffers) {
+    tryReadTerm(offset, Integer.MAX_VALUE, target, buffers);
+  }
+
+  /**
+   * Like {@link #readTerm}, but returns false and appends nothing if the term has more than {@code
+   * byteLimit} bytes. It allocates little more than that limit.
+   */
+  boolean tryReadTerm(int offset, int byteLimit, ByteSink target, ReadBuffers buffers);
 
   /** Returns the part of {@link ShardDigest#hashSum} for the first {@code termCount} terms. */
   default long sumPrefixHashes(int termCount, ReadBuffers buffers) {

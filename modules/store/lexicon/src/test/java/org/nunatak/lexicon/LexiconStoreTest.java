@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.MemoryDictionary;
@@ -135,8 +134,10 @@ class LexiconStoreTest {
     assertThat(lexicon.findIds(terms)).isEqualTo(ids);
     assertThat(toList(lexicon.getTerms(ids, ids.length)).equals(toList(terms))).isTrue();
     long[] repeatedIds = LongStream.generate(() -> ids[0]).limit(1000).toArray();
-    assertThatThrownBy(() -> lexicon.getTerms(repeatedIds, repeatedIds.length))
-        .isInstanceOf(StoreException.class);
+    int length = terms.getLength(0);
+    assertThat(lexicon.getTerms(repeatedIds, repeatedIds.length, 3 * length).getCount())
+        .isEqualTo(3);
+    assertThat(lexicon.getTerms(repeatedIds, repeatedIds.length, length - 1).getCount()).isZero();
   }
 
   @Test

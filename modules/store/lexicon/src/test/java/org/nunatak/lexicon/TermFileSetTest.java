@@ -50,7 +50,7 @@ class TermFileSetTest {
       copyUsefulFiles();
 
       assertThat(copies.findIds(terms)).isEqualTo(ids);
-      TermBatch found = copies.getTerms(ids, ids.length);
+      TermBatch found = copies.getTerms(ids, ids.length, Integer.MAX_VALUE);
       assertThat(found.copyTerm(0)).isEqualTo(terms.copyTerm(0));
       assertThat(found.copyTerm(ids.length - 1)).isEqualTo(terms.copyTerm(ids.length - 1));
     }
@@ -67,7 +67,7 @@ class TermFileSetTest {
     copyUsefulFiles();
     copies.writeBytes(fileCount, 100, new byte[2000]);
 
-    assertThat(copies.getTerms(ids, ids.length).offsets()).containsOnly(0);
+    assertThat(copies.getTerms(ids, ids.length, Integer.MAX_VALUE).offsets()).containsOnly(0);
     assertThat(directory.listNames()).isEmpty();
     assertThat(copies.searchPrefixes(terms).termCountByShard()).containsOnly(0);
 

@@ -20,6 +20,9 @@ import org.nunatak.term.TermIds;
 
 /** Clients that open snapshots and read statements and terms at them. */
 final class Readers {
+  /** More than the terms of any read of a simulation. */
+  private static final int TERM_READ_BYTES = 256 << 10;
+
   static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final int DECODED_ROW_COUNT = 3;
@@ -155,7 +158,9 @@ final class Readers {
   /** Decodes {@code ids}, which exist at {@code snapshot}, and looks their terms up again. */
   CompletableFuture<Void> resolveIds(Session session, long snapshot, long[] ids) {
     return session
-        .call("decode", gateway -> gateway.getTermResolver().getTerms(ids, ids.length))
+        .call(
+            "decode",
+            gateway -> gateway.getTermResolver().getTerms(ids, ids.length, TERM_READ_BYTES))
         .thenCompose(terms -> {
           checkers.uniqueTermIds().checkMappings(session, terms, ids);
           return session

@@ -29,6 +29,7 @@ import org.nunatak.term.TermBatch;
 /** Submits a record until it commits or aborts, validating it whenever the sequencer asks. */
 public final class Committer {
   private static final int TERM_LENGTH_IN_MESSAGE = 500;
+  private static final int STATEMENT_READ_BYTES = 64 << 10;
 
   /** Looks for a retracted statement that a commit in an interval of timestamps has written. */
   public interface Validator {
@@ -153,12 +154,13 @@ public final class Committer {
       Request request, Key statement, SubmissionAttempts attempts) {
     long[] ids = {statement.first(), statement.second(), statement.third(), statement.fourth()};
     TransactionId id = request.record().id();
+    int termCount = statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4;
     return resolver
-        .getTerms(ids, statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4)
+        .getTerms(ids, termCount, STATEMENT_READ_BYTES)
         .thenCompose(terms -> {
           String message =
               "the retracted statement %s was changed after snapshot %d"
-                  .formatted(formatStatement(terms), request.baseSnapshot());
+                  .formatted(formatStatement(terms, termCount), request.baseSnapshot());
           if (!id.isClientKey()) {
             throw new StoreException(StoreException.Code.CONFLICT, message);
           }
@@ -198,9 +200,11 @@ public final class Committer {
     };
   }
 
-  private static String formatStatement(TermBatch terms) {
-    return IntStream.range(0, terms.getCount())
-        .mapToObj(index -> NodeFmtLib.strNT(terms.getNode(index)))
+  /** {@code terms} may end early, before a long term. */
+  private static String formatStatement(TermBatch terms, int termCount) {
+    return IntStream.range(0, termCount)
+        .mapToObj(
+            index -> index < terms.getCount() ? NodeFmtLib.strNT(terms.getNode(index)) : "...")
         .map(term -> Ascii.truncate(term, TERM_LENGTH_IN_MESSAGE, "..."))
         .collect(Collectors.joining(" "));
   }

@@ -49,8 +49,8 @@ public interface ReadCopies extends AutoCloseable {
   /** Returns the ID of each term, or 0 if it is not copied, which does not prove its absence. */
   long[] findIds(TermBatch terms);
 
-  /** Returns the terms of the first {@code count} IDs; one that is not copied is empty. */
-  TermBatch getTerms(long[] ids, int count);
+  /** Like {@code Lexicon.getTerms}; a term that is not copied is empty. */
+  TermBatch getTerms(long[] ids, int count, int byteLimit);
 
   /** Appends the term of {@code id} to {@code target} if a recent commit has minted it. */
   boolean copyRecentTerm(long id, TermBatchBuilder target);

@@ -17,7 +17,7 @@ public record BlockingDictionary(TermResolver resolver) implements TermDictionar
   }
 
   @Override
-  public TermBatch getTerms(long[] ids, int count) {
-    return Futures.await(resolver.getTerms(ids, count));
+  public TermBatch getTerms(long[] ids, int count, int byteLimit) {
+    return Futures.await(resolver.getTerms(ids, count, byteLimit));
   }
 }

@@ -69,7 +69,7 @@ public final class ClusterTermResolver implements TermResolver {
   }
 
   @Override
-  public CompletableFuture<TermBatch> getTerms(long[] ids, int count) {
-    return decoder.getTerms(ids, count);
+  public CompletableFuture<TermBatch> getTerms(long[] ids, int count, int byteLimit) {
+    return decoder.getTerms(ids, count, byteLimit);
   }
 }

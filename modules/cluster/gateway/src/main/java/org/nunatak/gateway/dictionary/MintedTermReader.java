@@ -3,13 +3,18 @@ package org.nunatak.gateway.dictionary;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.nunatak.gateway.cache.CompressedTermCache;
 import org.nunatak.gateway.cache.TermCache;
 import org.nunatak.gateway.context.GatewayContext;
@@ -26,6 +31,7 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermSource;
 
 /**
  * Maps minted terms to IDs and back: from the local lexicon or its read copies, else from a cache,
@@ -39,13 +45,20 @@ final class MintedTermReader {
   /** Larger lookups come from loads, which would only displace what queries use. */
   private static final int CACHED_LOOKUP_SIZE = 1_000;
 
+  private static final int CACHEABLE_READ_BYTES = 64 << 10;
+
+  /** Asks for the terms of a prefix of {@code ids} that has at most {@code byteLimit} bytes. */
+  record TermRequest(long[] ids, int byteLimit) {}
+
+  private record FetchedTerm(TermBatch terms, int index) {}
+
   private final GatewayContext context;
   private final Lexicon lexicon;
   private final Cache<ByteBuffer, Long> idsByTerm;
   private final CompressedTermCache storedRowTerms;
   private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
-  private final ShardedRead<long[], TermBatch> termRead;
+  private final ShardedRead<TermRequest, TermBatch> termRead;
   private final ShardedRead<long[], TermBatch> cacheableTermRead;
   private final LongAdder missCount = new LongAdder();
 
@@ -70,8 +83,8 @@ final class MintedTermReader {
         new ShardedRead<>(
             context,
             reader,
-            RpcMethod.of("lexicon.getTerms", long[].class, TermBatch.class),
-            (_, _, ids) -> checkKnown(ids, getLocalTerms(ids, ids.length)),
+            RpcMethod.of("lexicon.getTerms", TermRequest.class, TermBatch.class),
+            (_, _, request) -> answerRequest(request),
             true);
     cacheableTermRead =
         new ShardedRead<>(
@@ -184,35 +197,40 @@ final class MintedTermReader {
         || terms.data()[terms.getStart(index)] == TermBytes.TEMPLATE;
   }
 
-  /** Returns the terms of the first {@code count} minted IDs. */
-  CompletableFuture<TermBatch> getTerms(long[] ids, int count) {
-    TermBatch known = getLocalTerms(ids, count);
-    LongOpenHashSet missingIds = new LongOpenHashSet(0);
-    for (int index = 0; index < count; index++) {
-      if (known.isUnbound(index)) {
+  /** Implements {@link TermSource#getTerms} for minted IDs. */
+  CompletableFuture<TermBatch> getTerms(long[] ids, int count, int byteLimit) {
+    TermBatch known = getLocalTerms(ids, count, byteLimit);
+    LongArrayList missingIds = new LongArrayList(0);
+    LongOpenHashSet seenIds = new LongOpenHashSet(0);
+    for (int index = 0; index < known.getCount(); index++) {
+      if (known.isUnbound(index) && seenIds.add(ids[index])) {
         missingIds.add(ids[index]);
       }
     }
     return missingIds.isEmpty()
         ? CompletableFuture.completedFuture(known)
-        : fetchMissingTerms(ids, known, missingIds.toLongArray());
+        : fetchMissingTerms(ids, known, missingIds.toLongArray(), byteLimit);
   }
 
-  /** Returns the terms that this node has in any form. The others are empty. */
-  private TermBatch getLocalTerms(long[] ids, int count) {
-    TermBatch storedTerms = lexicon.getTerms(ids, count);
+  /** Returns a prefix of the terms that this node has in any form. The others are empty. */
+  private TermBatch getLocalTerms(long[] ids, int count, int byteLimit) {
+    TermBatch storedTerms = lexicon.getTerms(ids, count, byteLimit);
     int firstMissing = 0;
-    while (firstMissing < count && !storedTerms.isUnbound(firstMissing)) {
+    while (firstMissing < storedTerms.getCount() && !storedTerms.isUnbound(firstMissing)) {
       firstMissing++;
     }
-    if (firstMissing == count) {
+    if (firstMissing == storedTerms.getCount()) {
       return storedTerms;
     }
     ReadCopies copies = context.getCopies();
-    TermBatch copiedTerms = copies.getTerms(ids, count);
-    TermBatchBuilder known = new TermBatchBuilder(count, EXPECTED_TERM_BYTES * count);
-    for (int index = 0; index < count; index++) {
+    TermBatch copiedTerms = copies.getTerms(ids, storedTerms.getCount(), byteLimit);
+    int knownCount = Math.max(firstMissing, copiedTerms.getCount());
+    TermBatchBuilder known = new TermBatchBuilder(knownCount, EXPECTED_TERM_BYTES * knownCount);
+    for (int index = 0; index < knownCount; index++) {
       TermBatch source = storedTerms.isUnbound(index) ? copiedTerms : storedTerms;
+      if (source.getLength(index) > byteLimit - known.getSizeInBytes()) {
+        break;
+      }
       if (!source.isUnbound(index)) {
         known.addTerm(source, index);
         continue;
@@ -222,46 +240,63 @@ final class MintedTermReader {
         storedRowTerms.copyTerm(ids[index], known);
       }
       known.finishTerm();
+      if (known.getSizeInBytes() > byteLimit) {
+        known.truncate(index);
+        break;
+      }
     }
     return known.buildView();
   }
 
-  /** Like {@link #fetchTerms}, but a term that is too long to be cached is empty. */
-  CompletableFuture<Void> fetchCacheableTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
-    return fetchTerms(cacheableTermRead, ids, consumer);
+  private TermBatch answerRequest(TermRequest request) {
+    TermBatch terms = getLocalTerms(request.ids, request.ids.length, request.byteLimit);
+    for (int index = 0; index < terms.getCount(); index++) {
+      checkKnown(request.ids[index], terms, index);
+    }
+    // The whole array is sent, also its unused end.
+    return new TermBatch(Arrays.copyOf(terms.data(), terms.getByteCount()), terms.offsets());
   }
 
-  /** Passes each replica's part of the terms of the distinct {@code ids} to {@code consumer}. */
-  private static CompletableFuture<Void> fetchTerms(
-      ShardedRead<long[], TermBatch> read, long[] ids, BiConsumer<long[], TermBatch> consumer) {
+  /**
+   * Passes each replica's part of the terms of the distinct {@code ids} to {@code consumer}. A term
+   * that is too long to be cached is empty.
+   */
+  CompletableFuture<Void> fetchCacheableTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
     if (ids.length == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    int[] indexes = new int[ids.length];
-    int[] shards = new int[ids.length];
-    for (int index = 0; index < ids.length; index++) {
-      indexes[index] = index;
-      shards[index] = TermIds.getShard(ids[index]);
-    }
-    return read.read(
-        indexes,
-        shards,
+    return cacheableTermRead.read(
+        IntStream.range(0, ids.length).toArray(),
+        getShards(ids),
         RangeReader.ANY_SNAPSHOT,
         selected -> selectIds(ids, selected),
         (selected, terms) -> consumer.accept(selectIds(ids, selected), terms));
   }
 
+  /** {@code missingIds} are the IDs of the empty terms of {@code known}, in their order. */
   private CompletableFuture<TermBatch> fetchMissingTerms(
-      long[] ids, TermBatch known, long[] missingIds) {
-    Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap(missingIds.length);
-    TermBatchBuilder fetched =
-        new TermBatchBuilder(missingIds.length, EXPECTED_TERM_BYTES * missingIds.length);
-    return fetchTerms(
-            termRead,
-            missingIds,
-            (fetchedIds, terms) -> {
+      long[] ids, TermBatch known, long[] missingIds, int byteLimit) {
+    Long2ObjectMap<FetchedTerm> fetchedTerms = new Long2ObjectOpenHashMap<>(missingIds.length);
+    return termRead
+        .read(
+            IntStream.range(0, missingIds.length).toArray(),
+            getShards(missingIds),
+            RangeReader.ANY_SNAPSHOT,
+            byteLimit,
+            // The replicas share the limit, but the one with the first term must be able to send
+            // it.
+            selected ->
+                new TermRequest(
+                    selectIds(missingIds, selected),
+                    selected.length > 0 && selected[0] == 0
+                        ? byteLimit
+                        : (int)
+                            Math.min(
+                                byteLimit, 2L * byteLimit * selected.length / missingIds.length)),
+            (selected, terms) -> {
+              long[] fetchedIds = selectIds(missingIds, Arrays.copyOf(selected, terms.getCount()));
               for (int index = 0; index < fetchedIds.length; index++) {
-                indexesById.put(fetchedIds[index], fetched.addTerm(terms, index));
+                fetchedTerms.put(fetchedIds[index], new FetchedTerm(terms, index));
               }
               if (missingIds.length <= CACHED_LOOKUP_SIZE) {
                 receivedTerms.addTerms(fetchedIds, terms);
@@ -269,20 +304,32 @@ final class MintedTermReader {
                 missCount.add(fetchedIds.length);
               }
             })
-        .thenApply(_ -> {
-          int count = known.getCount();
-          TermBatch fetchedTerms = fetched.buildView();
-          TermBatchBuilder merged =
-              new TermBatchBuilder(count, known.getStart(count) + fetched.getSizeInBytes());
-          for (int index = 0; index < count; index++) {
-            if (known.isUnbound(index)) {
-              merged.addTerm(fetchedTerms, indexesById.get(ids[index]));
-            } else {
-              merged.addTerm(known, index);
-            }
-          }
-          return merged.buildView();
-        });
+        .thenApply(_ -> mergeTerms(ids, known, fetchedTerms, byteLimit));
+  }
+
+  /** Returns the terms up to the first one that was not fetched or exceeds {@code byteLimit}. */
+  private static TermBatch mergeTerms(
+      long[] ids, TermBatch known, Long2ObjectMap<FetchedTerm> fetchedTerms, int byteLimit) {
+    List<FetchedTerm> prefix = new ArrayList<>(known.getCount());
+    int byteCount = 0;
+    for (int index = 0; index < known.getCount(); index++) {
+      FetchedTerm term =
+          known.isUnbound(index) ? fetchedTerms.get(ids[index]) : new FetchedTerm(known, index);
+      if (term == null || term.terms.getLength(term.index) > byteLimit - byteCount) {
+        break;
+      }
+      byteCount += term.terms.getLength(term.index);
+      prefix.add(term);
+    }
+    TermBatchBuilder merged = new TermBatchBuilder(prefix.size(), byteCount);
+    prefix.forEach(term -> merged.addTerm(term.terms, term.index));
+    return merged.buildView();
+  }
+
+  private static int[] getShards(long[] ids) {
+    int[] shards = new int[ids.length];
+    Arrays.setAll(shards, index -> TermIds.getShard(ids[index]));
+    return shards;
   }
 
   private static long[] selectIds(long[] ids, int[] indexes) {
@@ -295,40 +342,27 @@ final class MintedTermReader {
 
   private static TermBatch readCacheableTerms(Lexicon lexicon, long[] ids) {
     TermBatchBuilder cacheable = new TermBatchBuilder(ids.length, EXPECTED_TERM_BYTES * ids.length);
-    addCacheableTerms(lexicon, ids, cacheable);
+    lexicon.visitTerms(
+        ids,
+        ids.length,
+        CACHEABLE_READ_BYTES,
+        (id, terms, index) -> {
+          if (terms == null || terms.getLength(index) > CompressedTermCache.MAX_TERM_BYTES) {
+            cacheable.finishTerm();
+          } else {
+            checkKnown(id, terms, index);
+            cacheable.addTerm(terms, index);
+          }
+        });
     return cacheable.build();
   }
 
-  private static void addCacheableTerms(Lexicon lexicon, long[] ids, TermBatchBuilder target) {
-    TermBatch terms;
-    try {
-      terms = checkKnown(ids, lexicon.getTerms(ids, ids.length));
-    } catch (StoreException failure) {
-      if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || ids.length == 1) {
-        throw failure;
-      }
-      addCacheableTerms(lexicon, Arrays.copyOf(ids, ids.length / 2), target);
-      addCacheableTerms(lexicon, Arrays.copyOfRange(ids, ids.length / 2, ids.length), target);
-      return;
-    }
-    for (int index = 0; index < ids.length; index++) {
-      if (terms.getEnd(index) - terms.getStart(index) <= CompressedTermCache.MAX_TERM_BYTES) {
-        target.addTerm(terms, index);
-      } else {
-        target.finishTerm();
-      }
-    }
-  }
-
   /** A replica that lacks an ID is behind the one that revealed it. */
-  private static TermBatch checkKnown(long[] ids, TermBatch terms) {
-    for (int index = 0; index < ids.length; index++) {
-      if (terms.isUnbound(index)) {
-        throw new StoreException(
-            StoreException.Code.WRONG_NODE, "the node has no term with ID " + ids[index]);
-      }
+  private static void checkKnown(long id, TermBatch terms, int index) {
+    if (terms.isUnbound(index)) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE, "the node has no term with ID " + id);
     }
-    return terms;
   }
 
   private static ByteBuffer wrapTerm(TermBatch terms, int index) {

@@ -1,11 +1,13 @@
 package org.nunatak.gateway.dictionary;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
@@ -21,6 +23,12 @@ final class ShardedRead<Q, R> {
   /** Up to this size a request is answered on the network thread, and hedged. */
   static final int SMALL_BATCH_SIZE = 256;
 
+  /** Up to this size the response to a small batch is created on the network thread. */
+  private static final int SMALL_RESPONSE_BYTES = 256 << 10;
+
+  /** Above this size a replica creates one response at a time, which bounds their memory. */
+  private static final int CONCURRENT_RESPONSE_BYTES = 1 << 20;
+
   /** Receives one node's response for the batch elements at {@code indexes}. */
   interface ResponseConsumer<R> {
     void acceptResponse(int[] indexes, R response);
@@ -29,6 +37,7 @@ final class ShardedRead<Q, R> {
   private final GatewayContext context;
   private final RangeReader.Operation<Q, R> smallOperation;
   private final RangeReader.Operation<Q, R> largeOperation;
+  private final RangeReader.Operation<Q, R> sequentialOperation;
 
   ShardedRead(
       GatewayContext context,
@@ -50,10 +59,18 @@ final class ShardedRead<Q, R> {
         usesCopies
             ? reader.registerWithCopies(method, Runnable::run, handler)
             : reader.register(method, Runnable::run, handler);
-    RpcMethod<Q, R> largeMethod =
-        new RpcMethod<>(
-            method.name() + ".large", method.requestCodec(), method.responseCodec(), true);
-    largeOperation = reader.register(largeMethod, context.environment().getIoExecutor(), handler);
+    Executor executor = context.environment().getIoExecutor();
+    largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
+    sequentialOperation =
+        reader.register(
+            createBulkMethod(method, ".sequential"),
+            MoreExecutors.newSequentialExecutor(executor),
+            handler);
+  }
+
+  private static <Q, R> RpcMethod<Q, R> createBulkMethod(RpcMethod<Q, R> method, String suffix) {
+    return new RpcMethod<>(
+        method.name() + suffix, method.requestCodec(), method.responseCodec(), true);
   }
 
   /**
@@ -66,11 +83,28 @@ final class ShardedRead<Q, R> {
       long position,
       Function<int[], Q> createRequest,
       ResponseConsumer<R> consumer) {
+    return read(indexes, shards, position, 0, createRequest, consumer);
+  }
+
+  /** Like the other form, for responses that have up to {@code responseBytes} of terms. */
+  CompletableFuture<Void> read(
+      int[] indexes,
+      int[] shards,
+      long position,
+      int responseBytes,
+      Function<int[], Q> createRequest,
+      ResponseConsumer<R> consumer) {
+    RangeReader.Operation<Q, R> operation =
+        responseBytes > CONCURRENT_RESPONSE_BYTES
+            ? sequentialOperation
+            : indexes.length <= SMALL_BATCH_SIZE && responseBytes <= SMALL_RESPONSE_BYTES
+                ? smallOperation
+                : largeOperation;
     List<Span> spans =
         context.getState().getRangeMap().findLexiconRanges(Arrays.stream(shards)).stream()
             .map(Range::span)
             .toList();
-    return (indexes.length <= SMALL_BATCH_SIZE ? smallOperation : largeOperation)
+    return operation
         .read(
             position, spans, group -> createRequest.apply(select(indexes, shards, group)), TIMEOUT)
         .thenAccept(parts ->

@@ -13,6 +13,7 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermPartReader;
 
 /** Turns IDs into terms. It keeps every IRI template that it has seen. Thread-safe. */
 final class TermDecoder {
@@ -27,7 +28,7 @@ final class TermDecoder {
     this.reader = reader;
   }
 
-  CompletableFuture<TermBatch> getTerms(long[] ids, int count) {
+  CompletableFuture<TermBatch> getTerms(long[] ids, int count, int byteLimit) {
     byte[] @Nullable [] knownTemplates = templates;
     long[] mintedIds = new long[count];
     int mintedCount = 0;
@@ -45,17 +46,18 @@ final class TermDecoder {
       addPrecedingIds(knownTemplates, missingTemplateIds);
       long[] templateIds = missingTemplateIds.stream().mapToLong(Long::longValue).toArray();
       return reader
-          .getTerms(templateIds, templateIds.length)
+          .getTerms(templateIds, templateIds.length, TermPartReader.PART_BYTES)
           .thenAccept(terms -> addTemplates(templateIds, terms))
-          .thenCompose(_ -> getTerms(ids, count));
+          .thenCompose(_ -> getTerms(ids, count, byteLimit));
     }
     if (mintedCount == 0) {
       return CompletableFuture.completedFuture(mergeTerms(ids, count, TermBatch.EMPTY));
     }
-    CompletableFuture<TermBatch> minted = reader.getTerms(mintedIds, mintedCount);
+    CompletableFuture<TermBatch> minted = reader.getTerms(mintedIds, mintedCount, byteLimit);
     return mintedCount == count ? minted : minted.thenApply(terms -> mergeTerms(ids, count, terms));
   }
 
+  /** The result ends before the first minted ID that {@code minted} lacks. */
   private TermBatch mergeTerms(long[] ids, int count, TermBatch minted) {
     byte[] @Nullable [] knownTemplates = templates;
     TermBatchBuilder builder =
@@ -69,6 +71,9 @@ final class TermDecoder {
         byte[] template = requireNonNull(findTemplate(knownTemplates, id));
         IriTemplates.addIri(builder, id, template, 0, template.length);
       } else if (TermIds.isMinted(id)) {
+        if (mintedIndex == minted.getCount()) {
+          break;
+        }
         builder.addTerm(minted, mintedIndex++);
       } else if (id == TermIds.UNBOUND) {
         builder.finishTerm();
@@ -94,12 +99,12 @@ final class TermDecoder {
     }
   }
 
-  /** Adds the templates with the sorted IDs {@code templateIds}. */
+  /** Adds the templates of a prefix of the sorted IDs {@code templateIds}. */
   private synchronized void addTemplates(long[] templateIds, TermBatch terms) {
     int lastIndex = (int) TermIds.getCounter(templateIds[templateIds.length - 1]);
     byte[] @Nullable [] extended =
         Arrays.copyOf(templates, Math.max(templates.length, lastIndex + 1));
-    for (int index = 0; index < templateIds.length; index++) {
+    for (int index = 0; index < terms.getCount(); index++) {
       extended[(int) TermIds.getCounter(templateIds[index])] = terms.copyTerm(index);
     }
     templates = extended;

@@ -20,7 +20,7 @@ public interface TermResolver {
    */
   CompletableFuture<long[]> internMintedTerms(TermBatch terms);
 
-  CompletableFuture<TermBatch> getTerms(long[] ids, int count);
+  CompletableFuture<TermBatch> getTerms(long[] ids, int count, int byteLimit);
 
   RowTerms getRowTerms();
 }

@@ -1,5 +1,7 @@
 package org.nunatak.load.parse;
 
+import org.nunatak.runtime.StoreException;
+
 /** The stated limits on documents. Sizes shrink with the heap, so that no document exhausts it. */
 public final class ParseLimits {
   /** The size of one term in UTF-8. */
@@ -15,6 +17,13 @@ public final class ParseLimits {
   public static final int MAX_JSON_LD_BYTES = divideHeap(80, 256 << 20);
 
   private ParseLimits() {}
+
+  /** Fails if a term of {@code byteCount} bytes, with its type byte, may not be stored. */
+  public static void checkTermLength(int byteCount) {
+    if (byteCount > MAX_TERM_BYTES) {
+      throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, describeLargeTerm(byteCount));
+    }
+  }
 
   private static int divideHeap(int divisor, int maximum) {
     return (int) Math.min(maximum, Runtime.getRuntime().maxMemory() / divisor);

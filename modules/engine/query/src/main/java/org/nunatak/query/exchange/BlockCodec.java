@@ -207,20 +207,15 @@ final class BlockCodec {
     if (distinctIds.isEmpty()) {
       return NO_BYTES;
     }
-    // The size of stored terms is known only after they have been read.
-    checkTermSize(terms.countLocalBytes(distinctIds.elements(), distinctIds.size()));
-    TermBatch columnTerms = terms.getTerms(distinctIds.elements(), distinctIds.size());
-    checkTermSize(columnTerms.getStart(columnTerms.getCount()));
-    return TERM_CODEC.encode(columnTerms);
-  }
-
-  private static void checkTermSize(long byteCount) {
-    if (byteCount > MAX_COLUMN_TERM_BYTES) {
+    TermBatch columnTerms =
+        terms.getTerms(distinctIds.elements(), distinctIds.size(), MAX_COLUMN_TERM_BYTES);
+    if (columnTerms.getCount() < distinctIds.size()) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
-          "terms of %d bytes exceed the limit of %d bytes for a block between stages"
-              .formatted(byteCount, MAX_COLUMN_TERM_BYTES));
+          "%d terms exceed the limit of %d bytes for a block between stages"
+              .formatted(distinctIds.size(), MAX_COLUMN_TERM_BYTES));
     }
+    return TERM_CODEC.encode(columnTerms);
   }
 
   private void insertTerms(

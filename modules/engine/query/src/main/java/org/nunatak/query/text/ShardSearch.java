@@ -123,14 +123,19 @@ final class ShardSearch {
       for (int position = group; position < candidates.size(); position += groupCount) {
         ids[count++] = getCandidateId(position);
       }
-      TermBatch terms = lexicon.getTerms(ids, count);
-      for (int element = 0; element < count; element++) {
-        // A term with an ID is absent only if its shard was just dropped, which fails the read.
-        if (!terms.isUnbound(element) && query.matchesTerm(terms, element, buffer)) {
-          addMatch(ids[element]);
-          matchCount++;
-        }
-      }
+      int oldBoundCount = bounds.size();
+      lexicon.visitTerms(
+          ids,
+          count,
+          READ_BYTES,
+          (id, terms, element) -> {
+            // A term with an ID is absent only if its shard was just dropped, which fails the read.
+            if (terms == null
+                || (!terms.isUnbound(element) && query.matchesTerm(terms, element, buffer))) {
+              addMatch(id);
+            }
+          });
+      matchCount += (bounds.size() - oldBoundCount) / 2;
       if (matchCount * groupCount > (group + 1L) * matchLimit) {
         return false;
       }

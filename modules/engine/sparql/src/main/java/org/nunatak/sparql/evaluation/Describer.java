@@ -13,7 +13,6 @@ import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
-import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.table.QueryMemory;
@@ -64,7 +63,7 @@ final class Describer {
   }
 
   void writeDescriptions(Evaluation evaluation, PreparedQuery lookup, RowWriter writer) {
-    QueryTerms terms = evaluation.getTerms();
+    TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
 
     while (!pendingIds.isEmpty()) {
       long[] subjectIds = new long[BATCH_SIZE];
@@ -72,7 +71,7 @@ final class Describer {
 
       // A triple repeats only in several graphs, and so within the batch of its subject.
       try (QueryMemory memory = evaluation.createMemory()) {
-        GraphOutput output = new GraphOutput(writer, terms::getTerms, memory);
+        GraphOutput output = new GraphOutput(writer, terms, memory);
         evaluation
             .setParameterIds(subjectIds)
             .runPlan(

@@ -16,21 +16,20 @@ import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.DistinctRows;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.results.RowWriter;
-import org.nunatak.sparql.results.TermRows;
 
 /**
  * Writes each constructed triple once. The set of written triples spills like other query state.
  */
 final class GraphOutput implements QuadTemplate.StatementSink {
   private final RowWriter writer;
-  private final TermRows.Decoder decoder;
+  private final TemplateTerms terms;
   private final @Nullable DistinctRows writtenTriples;
   private final DistinctRows.Selector selector = new DistinctRows.Selector();
 
   /** {@code memory} holds the set of written triples; it is null if no triple can repeat. */
-  GraphOutput(RowWriter writer, TermRows.Decoder decoder, @Nullable QueryMemory memory) {
+  GraphOutput(RowWriter writer, TemplateTerms terms, @Nullable QueryMemory memory) {
     this.writer = writer;
-    this.decoder = decoder;
+    this.terms = terms;
     this.writtenTriples = memory == null ? null : new DistinctRows(memory, 3);
   }
 
@@ -67,6 +66,6 @@ final class GraphOutput implements QuadTemplate.StatementSink {
         Buffers.gatherValues(column, selector.getSelectedRows(), newCount, column, 0);
       }
     }
-    writer.writeTriples(columns, newCount, decoder);
+    writer.writeTriples(columns, newCount, terms, terms.getDeadline());
   }
 }

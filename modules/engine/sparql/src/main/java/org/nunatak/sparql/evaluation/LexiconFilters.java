@@ -151,9 +151,9 @@ final class LexiconFilters {
   /** Decodes the minted terms of this node. A portable filter looks up no term. */
   private record ReplicaDictionary(Lexicon lexicon) implements TermDictionary {
     @Override
-    public TermBatch getTerms(long[] ids, int count) {
-      TermBatch terms = lexicon.getTerms(ids, count);
-      for (int index = 0; index < count; index++) {
+    public TermBatch getTerms(long[] ids, int count, int byteLimit) {
+      TermBatch terms = lexicon.getTerms(ids, count, byteLimit);
+      for (int index = 0; index < terms.getCount(); index++) {
         if (terms.isUnbound(index) && ids[index] != TermIds.UNBOUND) {
           throw new StoreException(
               StoreException.Code.WRONG_NODE, "the node has no term with ID " + ids[index]);

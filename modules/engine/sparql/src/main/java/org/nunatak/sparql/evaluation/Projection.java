@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpExtend;
@@ -18,6 +19,7 @@ import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.nunatak.expression.Expression;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.sparql.results.TermRows;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -90,31 +92,82 @@ final class Projection {
     return variables;
   }
 
-  TermRows projectRows(Evaluation evaluation, long[][] columns, int rowCount) {
-    QueryTerms queryTerms = evaluation.getTerms();
-    TermRows rows = TermRows.decodeColumns(queryTerms::getTerms, columns, columnCount, rowCount);
-    if (expressionsByColumn.isEmpty()) {
-      return rows;
+  /** Passes the result rows to {@code consumer}, in parts of bounded bytes. */
+  void projectRows(
+      Evaluation evaluation, long[][] columns, int rowCount, Consumer<TermRows> consumer) {
+    QueryTerms terms = evaluation.getTerms();
+    TermRows.decodeColumns(
+        terms,
+        terms.getDeadline(),
+        columns,
+        columnCount,
+        rowCount,
+        (rows, firstRow) -> {
+          if (expressionsByColumn.isEmpty()) {
+            consumer.accept(rows);
+            return;
+          }
+          for (int start = 0, rowLimit = rows.rowCount(); start < rows.rowCount(); ) {
+            int count = Math.min(rowLimit, rows.rowCount() - start);
+            long[][] inputs = selectInputs(evaluation, columns, firstRow + start, count);
+            try (HeapReservation reservation = new HeapReservation(terms.getDeadline())) {
+              TermRows part = addAssignments(rows, start, inputs, count, terms, reservation);
+              consumer.accept(part);
+              start += part.rowCount();
+              rowLimit = 2 * part.rowCount();
+            }
+          }
+        });
+  }
+
+  /**
+   * Returns the columns that the assignments read, for {@code rowCount} rows from {@code start}.
+   */
+  private long[][] selectInputs(Evaluation evaluation, long[][] columns, int start, int rowCount) {
+    long[][] inputs = new long[variables.size() + parameterIndexes.length][];
+    for (int column = 0; column < variables.size(); column++) {
+      inputs[column] = Arrays.copyOfRange(columns[column], start, start + rowCount);
     }
-    long[][] inputs = Arrays.copyOf(columns, variables.size() + parameterIndexes.length);
     for (int index = 0; index < parameterIndexes.length; index++) {
       inputs[variables.size() + index] = new long[rowCount];
       Arrays.fill(
           inputs[variables.size() + index], evaluation.getParameterIds()[parameterIndexes[index]]);
     }
-    TermBatchBuilder terms =
-        new TermBatchBuilder(columnCount * rowCount, 2 * rows.terms().data().length);
-    for (int index = 0; index < rows.terms().getCount(); index++) {
-      terms.addTerm(rows.terms(), index);
+    return inputs;
+  }
+
+  /** Returns one to {@code rowLimit} of {@code rows} from {@code start} on, with assigned cells. */
+  private TermRows addAssignments(
+      TermRows rows,
+      int start,
+      long[][] inputs,
+      int rowLimit,
+      QueryTerms terms,
+      HeapReservation reservation) {
+    Map<Integer, TermBatch> valuesByColumn = new TreeMap<>();
+    int rowCount = rowLimit;
+    long valueBytes = 0;
+    for (Map.Entry<Integer, Expression> entry : expressionsByColumn.entrySet()) {
+      TermBatch values = entry.getValue().evaluateTerms(inputs, rowCount, terms, reservation);
+      valuesByColumn.put(entry.getKey(), values);
+      rowCount = values.getCount();
+      valueBytes += values.getByteCount();
     }
-    expressionsByColumn.forEach((column, expression) -> {
-      TermBatch values = expression.evaluateTerms(inputs, rowCount, queryTerms);
+    int[] termIndexes =
+        Arrays.copyOfRange(
+            rows.termIndexes(), start * columnCount, (start + rowCount) * columnCount);
+    long byteCount = rows.terms().getByteCount() + valueBytes;
+    reservation.reserveBytes(byteCount);
+    TermBatchBuilder merged = new TermBatchBuilder(termIndexes.length, Math.toIntExact(byteCount));
+    merged.addTerms(rows.terms());
+    for (Map.Entry<Integer, TermBatch> entry : valuesByColumn.entrySet()) {
+      TermBatch values = entry.getValue();
       for (int row = 0; row < rowCount; row++) {
-        rows.termIndexes()[row * columnCount + column] =
-            values.isUnbound(row) ? -1 : terms.addTerm(values, row);
+        termIndexes[row * columnCount + entry.getKey()] =
+            values.isUnbound(row) ? -1 : merged.addTerm(values, row);
       }
-    });
-    return new TermRows(terms.buildView(), rows.termIndexes(), columnCount, rowCount);
+    }
+    return new TermRows(merged.buildView(), termIndexes, columnCount, rowCount);
   }
 
   /** A copy of a variable is left to the engine, where it is free. */

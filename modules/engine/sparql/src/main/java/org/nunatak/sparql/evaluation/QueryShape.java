@@ -117,7 +117,8 @@ public final class QueryShape {
             writer.writeColumns(
                 columns,
                 rowCount,
-                (part, count) -> projection.projectRows(evaluation, part, count));
+                (part, count, consumer) ->
+                    projection.projectRows(evaluation, part, count, consumer));
             return true;
           }));
       writer.finishResult();

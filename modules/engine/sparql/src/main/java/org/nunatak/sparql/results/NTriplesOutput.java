@@ -34,6 +34,8 @@ public final class NTriplesOutput {
       cursor.setBatch(TermBatch.fromNodes(List.of(LoadableTerms.repairNode(terms.getNode(index)))));
       cursor.writeNTriples(0);
     }
+    // The caller releases the memory of the batch.
+    cursor.setBatch(TermBatch.EMPTY);
   }
 
   /** Writes {@code bytes} unchanged. */

@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResponseSink;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermSource;
 
 /** Writes a result, batch by batch. The rows of a graph are triples. Not thread-safe. */
 public abstract class RowWriter {
@@ -38,9 +42,9 @@ public abstract class RowWriter {
     output.writeText(header);
   }
 
-  /** Decodes the first {@code rowCount} rows of some columns. */
+  /** Decodes the first {@code rowCount} rows of some columns, and passes them on in parts. */
   public interface RowDecoder {
-    TermRows decodeRows(long[][] columns, int rowCount);
+    void decodeRows(long[][] columns, int rowCount, Consumer<TermRows> consumer);
   }
 
   /** Returns a writer from {@code factory} that can create others for parts of its result. */
@@ -112,32 +116,25 @@ public abstract class RowWriter {
     part.output.drainBuffer();
     chunks.clear();
     part.isFirstRow = false;
-    part.writeRows(decoder.decodeRows(columns, rowCount));
+    part.writeDirectly(columns, rowCount, decoder);
     part.output.finishOutput();
     return chunks;
   }
 
-  /** Decodes and writes rows. A batch whose terms exceed a size limit is written in halves. */
+  /** Decodes and writes rows on the calling thread. */
   final void writeDirectly(long[][] columns, int rowCount, RowDecoder decoder) {
-    TermRows rows;
-    try {
-      rows = decoder.decodeRows(columns, rowCount);
-    } catch (StoreException failure) {
-      if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || rowCount <= 1) {
-        throw failure;
-      }
-      int half = rowCount / 2;
-      writeDirectly(columns, half, decoder);
-      writeDirectly(copyRows(columns, half, rowCount), rowCount - half, decoder);
-      return;
-    }
-    writeRows(rows);
+    decoder.decodeRows(columns, rowCount, this::writeRows);
   }
 
   /** Writes the first {@code rowCount} rows of three columns. */
-  public final void writeTriples(long[][] columns, int rowCount, TermRows.Decoder decoder) {
+  public final void writeTriples(
+      long[][] columns, int rowCount, TermSource source, Deadline deadline) {
     writeColumns(
-        columns, rowCount, (part, count) -> TermRows.decodeColumns(decoder, part, 3, count));
+        columns,
+        rowCount,
+        (part, count, consumer) ->
+            TermRows.decodeColumns(
+                source, deadline, part, 3, count, (rows, _) -> consumer.accept(rows)));
   }
 
   private static long[][] copyRows(long[][] columns, int start, int end) {
@@ -153,6 +150,7 @@ public abstract class RowWriter {
       writeRow(rows.termIndexes(), row * rows.columnCount());
       isFirstRow = false;
     }
+    cursor.setBatch(TermBatch.EMPTY);
   }
 
   /** Completes the document. Not called after a failure, so a partial result stays malformed. */

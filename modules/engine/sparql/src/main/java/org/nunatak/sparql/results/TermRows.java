@@ -1,7 +1,13 @@
 package org.nunatak.sparql.results;
 
+import com.google.common.primitives.Ints;
+import java.util.function.ObjIntConsumer;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermPartReader;
+import org.nunatak.term.TermSource;
 
 /**
  * Decoded rows.
@@ -9,44 +15,79 @@ import org.nunatak.term.TermIds;
  * @param termIndexes for each cell, row by row, its index in {@code terms}; -1 if it is unbound
  */
 public record TermRows(TermBatch terms, int[] termIndexes, int columnCount, int rowCount) {
-  /** Decodes IDs to terms. */
-  public interface Decoder {
-    TermBatch getTerms(long[] ids, int count);
-  }
-
   private static final int MAX_RECENT_COUNT = 1024;
 
-  /** Decodes the first {@code columnCount} columns with one lookup. */
-  public static TermRows decodeColumns(
-      Decoder decoder, long[][] columns, int columnCount, int rowCount) {
+  /**
+   * Decodes the first {@code columnCount} columns, and passes them on in parts of bounded bytes,
+   * each with the index of its first row. A part is reserved until {@code consumer} returns.
+   */
+  public static void decodeColumns(
+      TermSource source,
+      Deadline deadline,
+      long[][] columns,
+      int columnCount,
+      int rowCount,
+      ObjIntConsumer<TermRows> consumer) {
     long[] cells = new long[columnCount * rowCount];
     for (int column = 0; column < columnCount; column++) {
       for (int row = 0; row < rowCount; row++) {
         cells[row * columnCount + column] = columns[column][row];
       }
     }
-    return decodeCells(decoder, cells, columnCount, rowCount);
+    decodeCells(source, deadline, cells, columnCount, rowCount, consumer);
   }
 
-  /** Decodes IDs that are stored row by row, and overwrites them. Most repeats are decoded once. */
-  public static TermRows decodeCells(Decoder decoder, long[] cells, int columnCount, int rowCount) {
+  /** Like {@link #decodeColumns}, for IDs that are stored row by row. */
+  public static void decodeCells(
+      TermSource source,
+      Deadline deadline,
+      long[] cells,
+      int columnCount,
+      int rowCount,
+      ObjIntConsumer<TermRows> consumer) {
+    try (HeapReservation reservation = new HeapReservation(deadline)) {
+      TermPartReader reader = new TermPartReader(source, reservation);
+      for (int start = 0, rowLimit = rowCount; start < rowCount; ) {
+        if (start > 0) {
+          deadline.checkActive();
+        }
+        TermRows part =
+            decodePrefix(reader, cells, columnCount, start, Math.min(rowLimit, rowCount - start));
+        consumer.accept(part, start);
+        start += part.rowCount;
+        rowLimit = 2 * part.rowCount;
+      }
+    }
+  }
+
+  /** Decodes one or more rows from {@code firstRow} on. Most repeats are decoded once. */
+  private static TermRows decodePrefix(
+      TermPartReader reader, long[] cells, int columnCount, int firstRow, int rowCount) {
     int[] termIndexes = new int[columnCount * rowCount];
+    long[] ids = new long[termIndexes.length];
     int[] recentIndexes =
         new int[Math.min(MAX_RECENT_COUNT, Integer.highestOneBit(2 * termIndexes.length + 1))];
-    int distinctCount = 0;
+    int idCount = 0;
+    int firstRowIdCount = 0;
     for (int cell = 0; cell < termIndexes.length; cell++) {
-      long id = cells[cell];
+      long id = cells[firstRow * columnCount + cell];
       int slot = (int) ((id * 0x9E3779B97F4A7C15L) >>> 40) & (recentIndexes.length - 1);
       if (id == TermIds.UNBOUND) {
         termIndexes[cell] = -1;
         continue;
       }
-      if (recentIndexes[slot] >= distinctCount || cells[recentIndexes[slot]] != id) {
-        recentIndexes[slot] = distinctCount;
-        cells[distinctCount++] = id;
+      if (recentIndexes[slot] >= idCount || ids[recentIndexes[slot]] != id) {
+        recentIndexes[slot] = idCount;
+        ids[idCount++] = id;
       }
       termIndexes[cell] = recentIndexes[slot];
+      firstRowIdCount = cell < columnCount ? idCount : firstRowIdCount;
     }
-    return new TermRows(decoder.getTerms(cells, distinctCount), termIndexes, columnCount, rowCount);
+    TermBatch terms = reader.readPart(ids, 0, idCount, firstRowIdCount);
+    if (terms.getCount() == idCount) {
+      return new TermRows(terms, termIndexes, columnCount, rowCount);
+    }
+    int firstMissingCell = Ints.indexOf(termIndexes, terms.getCount());
+    return new TermRows(terms, termIndexes, columnCount, firstMissingCell / columnCount);
   }
 }

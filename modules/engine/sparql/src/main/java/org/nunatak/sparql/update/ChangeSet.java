@@ -35,6 +35,9 @@ final class ChangeSet implements AutoCloseable {
   /** The most added quads whose new terms get their IDs with the commit. */
   private static final int DEFERRED_LIMIT = 1_000;
 
+  /** The most bytes of those terms. The reservation of a small update covers them. */
+  private static final int DEFERRED_BYTE_LIMIT = 64 << 10;
+
   /** A quad, its entry in a map, and its copy in a transaction. */
   private static final int BYTES_PER_CHANGE = 128;
 
@@ -102,9 +105,11 @@ final class ChangeSet implements AutoCloseable {
     }
   }
 
-  /** Returns whether {@link #deferQuads} may take {@code quadCount} quads. */
-  boolean canDefer(int quadCount) {
-    return !retainsAdds && deferredAdds.size() / WIDTH + quadCount <= DEFERRED_LIMIT;
+  /** Returns whether {@link #deferQuads} may take {@code quadCount} quads with {@code terms}. */
+  boolean canDefer(int quadCount, TermBatch terms) {
+    return !retainsAdds
+        && (long) deferredTerms.getSizeInBytes() + terms.getByteCount() <= DEFERRED_BYTE_LIMIT
+        && deferredAdds.size() / WIDTH + quadCount <= DEFERRED_LIMIT;
   }
 
   /** Adds quads that hold placeholders for {@code terms}, which saves a trip through the log. */

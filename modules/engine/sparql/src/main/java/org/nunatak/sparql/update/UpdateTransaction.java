@@ -8,14 +8,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.encode.QuadEncoder;
+import org.nunatak.load.parse.ParseLimits;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -25,6 +26,7 @@ import org.nunatak.protocol.Placeholders;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ResultSink;
 import org.nunatak.runtime.AuditLog;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
@@ -41,6 +43,9 @@ import org.nunatak.term.TermIds;
 /** The reads and writes of one request, at one base snapshot. */
 final class UpdateTransaction implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+
+  /** The copies that interning makes of a term: its batch, its message and its log record. */
+  private static final long INTERN_COPY_COUNT = 4;
 
   private final QueryRunner runner;
   private final RequestOptions options;
@@ -64,7 +69,8 @@ final class UpdateTransaction implements AutoCloseable {
     changes = new ChangeSet(bulkWriters, options.memoryReserver());
     documentEncoder = bulkWriters.getDocumentEncoder();
     dictionary =
-        new TransactionDictionary(runner.getGateway().getDictionary(), changes::retainsAdds);
+        new TransactionDictionary(
+            runner.getGateway().getDictionary(), changes::retainsAdds, options);
     if (options.snapshot().isPresent()) {
       // It must not be collected while documents arrive.
       requestSnapshot();
@@ -302,12 +308,18 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private void addQuads(TemplateTerms terms, long[] ids, int quadCount) {
-    TermBatch newTerms = addPlaceholders(terms, ids, quadCount);
-    if (newTerms.getCount() > 0 && changes.canDefer(quadCount)) {
-      changes.deferQuads(ids, quadCount, newTerms);
-    } else {
-      changes.addQuads(internTerms(newTerms, ids, quadCount), quadCount);
-    }
+    decodeNewTerms(
+        terms,
+        ids,
+        quadCount,
+        (quads, newTerms) -> {
+          int count = quads.length / WIDTH;
+          if (newTerms.getCount() > 0 && changes.canDefer(count, newTerms)) {
+            changes.deferQuads(quads, count, newTerms);
+          } else {
+            changes.addQuads(internTerms(newTerms, quads), count);
+          }
+        });
   }
 
   /**
@@ -315,32 +327,53 @@ final class UpdateTransaction implements AutoCloseable {
    * can still collide with a later add.
    */
   private void retractQuads(TemplateTerms terms, long[] ids, int quadCount) {
-    changes.retractQuads(
-        internTerms(addPlaceholders(terms, ids, quadCount), ids, quadCount), quadCount);
+    decodeNewTerms(
+        terms,
+        ids,
+        quadCount,
+        (quads, newTerms) ->
+            changes.retractQuads(internTerms(newTerms, quads), quads.length / WIDTH));
   }
 
-  /** Returns the quads with store IDs in place of the placeholders for {@code newTerms}. */
-  private long[] internTerms(TermBatch newTerms, long[] ids, int quadCount) {
-    return newTerms.getCount() == 0
-        ? ids
-        : Placeholders.resolve(
-            Arrays.copyOf(ids, quadCount * WIDTH), dictionary.internTerms(newTerms));
+  /** Returns {@code quads} with store IDs in place of the placeholders for {@code newTerms}. */
+  private long[] internTerms(TermBatch newTerms, long[] quads) {
+    if (newTerms.getCount() == 0) {
+      return quads;
+    }
+    for (int index = 0; index < newTerms.getCount(); index++) {
+      ParseLimits.checkTermLength(newTerms.getLength(index));
+    }
+    try (HeapReservation reservation = new HeapReservation(options.deadline())) {
+      reservation.reserveBytes(INTERN_COPY_COUNT * newTerms.getByteCount());
+      return Placeholders.resolve(quads, dictionary.internTerms(newTerms));
+    }
   }
 
-  /** Replaces local IDs and new blank nodes with placeholders, and returns their terms. */
-  private static TermBatch addPlaceholders(TemplateTerms terms, long[] ids, int quadCount) {
-    int[] cells =
-        IntStream.range(0, quadCount * WIDTH)
-            .filter(cell -> ids[cell] < 0 || TermIds.isLocal(ids[cell]))
-            .toArray();
-    if (cells.length == 0) {
-      return TermBatch.EMPTY;
-    }
-    long[] newIds = Arrays.stream(cells).mapToLong(cell -> ids[cell]).toArray();
-    TermRows distinct = TermRows.decodeCells(terms, newIds, 1, cells.length);
-    for (int index = 0; index < cells.length; index++) {
-      ids[cells[index]] = Placeholders.create(distinct.termIndexes()[index]);
-    }
-    return distinct.terms();
+  /**
+   * Passes the quads on in parts, with placeholders for local IDs and new blank nodes, and with the
+   * terms of those.
+   */
+  private static void decodeNewTerms(
+      TemplateTerms terms, long[] ids, int quadCount, BiConsumer<long[], TermBatch> consumer) {
+    long[] newIds = new long[quadCount * WIDTH];
+    Arrays.setAll(
+        newIds, cell -> ids[cell] < 0 || TermIds.isLocal(ids[cell]) ? ids[cell] : TermIds.UNBOUND);
+    TermRows.decodeCells(
+        terms,
+        terms.getDeadline(),
+        newIds,
+        WIDTH,
+        quadCount,
+        (rows, firstRow) -> {
+          int[] termIndexes = rows.termIndexes();
+          long[] quads = new long[rows.rowCount() * WIDTH];
+          Arrays.setAll(
+              quads,
+              cell ->
+                  termIndexes[cell] < 0
+                      ? ids[firstRow * WIDTH + cell]
+                      : Placeholders.create(termIndexes[cell]));
+          consumer.accept(quads, rows.terms());
+        });
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.term.MemoryDictionary;
@@ -138,12 +138,14 @@ class ResultWritersTest {
     writer.writeColumns(
         columns,
         objectIds.length,
-        (part, rowCount) -> {
-          if (rowCount > 4) {
-            throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, "the batch must be split");
-          }
-          return TermRows.decodeColumns(dictionary::getTerms, part, part.length, rowCount);
-        });
+        (part, rowCount, consumer) ->
+            TermRows.decodeColumns(
+                (ids, count, byteLimit) -> dictionary.getTerms(ids, Math.min(count, 4), byteLimit),
+                Deadline.createUnlimited(),
+                part,
+                part.length,
+                rowCount,
+                (rows, _) -> consumer.accept(rows)));
     writer.finishResult();
   }
 

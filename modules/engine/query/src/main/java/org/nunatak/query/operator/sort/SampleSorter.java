@@ -87,7 +87,7 @@ final class SampleSorter implements Sorter {
     for (int key = 0; key < sample.length; key++) {
       rows.gatherColumn(key, sampledRows, sampledRows.length, sample[key]);
     }
-    return new Splitters(execution.getTerms(), keys, sample, count);
+    return new Splitters(execution.getTerms(), execution.getMemory(), keys, sample, count);
   }
 
   /** Orders the rows by partition. Returns the first row of each, and then the row count. */

@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.nunatak.expression.QueryTerms;
-import org.nunatak.expression.SortKeyPermit;
 import org.nunatak.expression.TermOrder;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
 
 /**
  * Rows of a sample that divide a sort order into partitions. The rows that equal a splitter form a
@@ -22,8 +22,16 @@ final class Splitters {
 
   private final int count;
 
-  /** Takes {@code count} evenly spaced rows of {@code sample}, which it sorts. */
-  Splitters(QueryTerms terms, List<Pattern.SortKey> keys, long[][] sample, int count) {
+  /**
+   * Takes {@code count} evenly spaced rows of {@code sample}, which it sorts. Their keys stay
+   * reserved in {@code memory}.
+   */
+  Splitters(
+      QueryTerms terms,
+      QueryMemory memory,
+      List<Pattern.SortKey> keys,
+      long[][] sample,
+      int count) {
     this.terms = terms;
     this.passes = SortPass.listPasses(keys);
     this.count = count;
@@ -34,7 +42,21 @@ final class Splitters {
       long[] column = sample[passes.get(pass).column()];
       long[] ids = new long[count];
       Arrays.setAll(ids, i -> column[(int) ((i + 1L) * sampleSize / (count + 1))]);
-      splitterKeys[pass] = TermOrder.createKeys(terms, ids, count, passes.get(pass).criterion());
+      byte[][] passKeys = new byte[count][];
+      TermOrder.visitKeys(
+          terms,
+          ids,
+          count,
+          passes.get(pass).criterion(),
+          (key, index) -> {
+            if (index > 0 && Arrays.equals(key, passKeys[index - 1])) {
+              passKeys[index] = passKeys[index - 1];
+            } else {
+              memory.reserveBytes(key.length);
+              passKeys[index] = key;
+            }
+          });
+      splitterKeys[pass] = passKeys;
     }
   }
 
@@ -53,24 +75,33 @@ final class Splitters {
     for (int pass = 0; pass < passes.size() && tiedCount > 0; pass++) {
       long[] ids = new long[tiedCount];
       Buffers.gatherValues(columns[passes.get(pass).column()], tiedRows, tiedCount, ids, 0);
-      try (var _ = SortKeyPermit.acquirePermit(terms, ids, tiedCount)) {
-        byte[][] rowKeys =
-            TermOrder.createKeys(terms, ids, tiedCount, passes.get(pass).criterion());
-        tiedCount = 0;
-        for (int i = 0; i < rowKeys.length; i++) {
-          int row = tiedRows[i];
-          int start = findSplitter(pass, rowKeys[i], starts[row], ends[row], 0);
-          boolean isTied =
-              start < ends[row] && Arrays.equals(splitterKeys[pass][start], rowKeys[i]);
-          starts[row] = start;
-          ends[row] = isTied ? findSplitter(pass, rowKeys[i], start, ends[row], 1) : start;
-          tiedRows[tiedCount] = row;
-          tiedCount += isTied ? 1 : 0;
-        }
-      }
+      tiedCount = narrowRanges(pass, ids, tiedRows, starts, ends);
     }
     Arrays.setAll(starts, row -> 2 * starts[row] + (ends[row] > starts[row] ? 1 : 0));
     return starts;
+  }
+
+  /**
+   * Narrows the splitter range of each of {@code tiedRows}, whose keys of {@code pass} are {@code
+   * ids}. Keeps the rows that still equal a splitter, and returns their number.
+   */
+  private int narrowRanges(int pass, long[] ids, int[] tiedRows, int[] starts, int[] ends) {
+    int[] tiedCount = {0};
+    TermOrder.visitKeys(
+        terms,
+        ids,
+        ids.length,
+        passes.get(pass).criterion(),
+        (key, index) -> {
+          int row = tiedRows[index];
+          int start = findSplitter(pass, key, starts[row], ends[row], 0);
+          boolean isTied = start < ends[row] && Arrays.equals(splitterKeys[pass][start], key);
+          starts[row] = start;
+          ends[row] = isTied ? findSplitter(pass, key, start, ends[row], 1) : start;
+          tiedRows[tiedCount[0]] = row;
+          tiedCount[0] += isTied ? 1 : 0;
+        });
+    return tiedCount[0];
   }
 
   /** Returns the first splitter of a range whose order to {@code bytes} is at least minOrder. */

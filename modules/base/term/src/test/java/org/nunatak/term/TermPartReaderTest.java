@@ -1,0 +1,50 @@
+package org.nunatak.term;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.TermHeap;
+
+class TermPartReaderTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readsEveryTermInReservedParts(int minCount) {
+    SplittableRandom random = new SplittableRandom(minCount);
+    TermBatchBuilder builder = new TermBatchBuilder();
+    for (int index = 0; index < 300; index++) {
+      builder.appendByte(TermBytes.STRING).appendDigits(index, 1 << random.nextInt(4, 22));
+      builder.finishTerm();
+    }
+    TermBatch expected = builder.build();
+    MemoryDictionary dictionary = new MemoryDictionary();
+    long[] ids = dictionary.internTerms(expected);
+    TermHeap heap = new TermHeap(128 << 20);
+    TermSource source =
+        (partIds, count, byteLimit) -> {
+          assertThat(heap.getUsedBytes() + (128 << 10)).isGreaterThan(byteLimit);
+          return dictionary.getTerms(partIds, count, byteLimit);
+        };
+    try (HeapReservation reservation =
+        new HeapReservation(heap, Deadline.createUnlimited(), Duration.ZERO)) {
+      TermPartReader reader = new TermPartReader(source, reservation);
+      for (int next = 0; next < ids.length; ) {
+        int requiredCount = Math.min(minCount, ids.length - next);
+        TermBatch part = reader.readPart(ids, next, ids.length, requiredCount);
+        assertThat(part.getCount()).isGreaterThanOrEqualTo(requiredCount);
+        assertThat(
+                part.getCount() == requiredCount
+                    || part.getByteCount() <= TermPartReader.PART_BYTES)
+            .isTrue();
+        for (int index = 0; index < part.getCount(); index++) {
+          assertThat(part.isEqual(index, expected, next++)).as("term %d", next).isTrue();
+        }
+      }
+    }
+    assertThat(heap.getUsedBytes()).isZero();
+  }
+}
