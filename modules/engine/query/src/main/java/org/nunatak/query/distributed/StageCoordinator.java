@@ -65,6 +65,8 @@ public final class StageCoordinator {
   private final Cache<Plan, StagedPlan> slicedPlans = createPlanCache();
   private final Map<Plan, ObservedSize> sizesByPlan = new MapMaker().weakKeys().makeMap();
   private final LongAdder finishedFragmentCount = new LongAdder();
+  private final LongAdder slicedFragmentCount = new LongAdder();
+  private final LongAdder failedFragmentCount = new LongAdder();
 
   private volatile DistributionMode mode = DistributionMode.AUTO;
 
@@ -99,6 +101,16 @@ public final class StageCoordinator {
   /** Returns the number of fragments that have run on the cluster. */
   public long getFinishedFragmentCount() {
     return finishedFragmentCount.sum();
+  }
+
+  /** Returns how many of the finished fragments ran on nodes that have all statements. */
+  public long getSlicedFragmentCount() {
+    return slicedFragmentCount.sum();
+  }
+
+  /** Returns the number of fragments that ran without stages after these had failed. */
+  public long getFailedFragmentCount() {
+    return failedFragmentCount.sum();
   }
 
   /** Returns the number of attempts that had to be repeated, on the cluster or on this node. */
@@ -236,12 +248,16 @@ public final class StageCoordinator {
           StagedPlan onOwners = getStagedPlan(planned, plan.shape().basis(), false);
           return runFragments(planned, onOwners, snapshot, execution);
         }
+        failedFragmentCount.increment();
         continue;
       }
       BlockBuffer rows = result.rows();
       StageInput input = new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0));
       fragment.stages().getLast().output().setInput(execution, input);
       finishedFragmentCount.increment();
+      if (plan.shape().isFullyReplicated()) {
+        slicedFragmentCount.increment();
+      }
       finished.add(fragment);
       reports.putAll(result.reports());
     }
