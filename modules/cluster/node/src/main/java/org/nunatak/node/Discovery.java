@@ -104,7 +104,7 @@ final class Discovery {
                   resultsBySeed.put(
                       peer,
                       failure == null
-                          ? "%s:%d has no cluster".formatted(peer.host(), peer.port())
+                          ? describeAnswer(peer, announcement)
                           : String.valueOf(StoreException.from(failure).getMessage()));
                 }
                 return Optional.ofNullable(announcement);
@@ -149,6 +149,12 @@ final class Discovery {
 
   void forgetAddresses() {
     transport.clearDiscoveredPeers();
+  }
+
+  private static String describeAnswer(Peer seed, Announcement announcement) {
+    return announcement.clusterId() == 0
+        ? "%s:%d has no cluster".formatted(seed.host(), seed.port())
+        : "%s:%d is in cluster %x".formatted(seed.host(), seed.port(), announcement.clusterId());
   }
 
   private CompletableFuture<Answer> answer(Request request) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.placement.Balancer;
 import org.nunatak.placement.Placement;
@@ -43,6 +44,10 @@ public final class NodeFactory {
   private final Discovery discovery;
   private final long startNanos;
   private long lastWarningNanos;
+  private boolean hasFoundSeveralClusters;
+
+  /** The identity whose store is missing, if the node is to rejoin that cluster. */
+  private @Nullable NodeIdentity formerIdentity;
 
   /** The last announcement that a member of a cluster sent to this node. */
   private volatile Discovery.@Nullable Announcement receivedAnnouncement;
@@ -58,7 +63,7 @@ public final class NodeFactory {
     this.settings = settings;
     loop = transport.createControlLoop(environment::halt);
     disk = environment.getDisk();
-    hasData = !NodeIdentity.listStoreDirectories(disk).isEmpty();
+    hasData = NodeIdentity.isPresent(disk) || !NodeIdentity.listStoreDirectories(disk).isEmpty();
     joinList = new JoinList(settings);
     discovery = new Discovery(this.transport, environment.getRandom().nextLong(), hasData);
     startNanos = loop.getNanoTime();
@@ -150,22 +155,17 @@ public final class NodeFactory {
       // Version 1 has no address, so this also keeps earlier releases from the converted files.
       updated.write(disk);
     }
-    try {
-      openNode(updated);
-    } catch (CorruptDataException failure) {
-      if (!identity.knownPeers().isEmpty()) {
-        // A member repairs its files in place, unless it has the only copy of their data.
-        throw failure;
-      }
-      replaceIdentity(identity, failure);
-    }
+    // A member repairs damaged files in place, unless it has the only copy of their data.
+    openNode(updated);
   }
 
-  /** Treats damaged files as a lost disk, provided that there are other nodes to copy from. */
+  /**
+   * Treats missing files as a lost disk, provided that there are other nodes to copy from. The
+   * identity stays until one of them has answered, so that the files can still be put back.
+   */
   private void replaceIdentity(@Nullable NodeIdentity damaged, CorruptDataException failure) {
-    boolean hasPeers = damaged != null && !damaged.knownPeers().isEmpty();
     List<Peer> otherSeeds = joinList.readOtherSeeds();
-    if (!hasPeers && otherSeeds.isEmpty()) {
+    if (damaged == null ? otherSeeds.isEmpty() : damaged.knownPeers().isEmpty()) {
       throw failure;
     }
     if (UnreplicatedMarker.isPresent(disk)) {
@@ -178,7 +178,11 @@ public final class NodeFactory {
     if (damaged == null) {
       discoverCluster(otherSeeds);
     } else {
-      createNode(damaged.clusterId(), false, damaged.knownPeers(), damaged.initialNodeCount());
+      formerIdentity = damaged;
+      discoverCluster(
+          Stream.concat(damaged.knownPeers().stream().map(Peer::withoutNodeId), otherSeeds.stream())
+              .distinct()
+              .toList());
     }
   }
 
@@ -186,7 +190,8 @@ public final class NodeFactory {
     if (loop.getNanoTime() - lastWarningNanos > WARNING_INTERVAL.toNanos()) {
       lastWarningNanos = loop.getNanoTime();
       LOGGER.warn(
-          "waiting for a member of a cluster at {}: {}",
+          "waiting for {} at {}: {}",
+          hasFoundSeveralClusters ? "the nodes to agree on one cluster" : "a member of a cluster",
           joinList.describeOtherSeeds(),
           discovery.describeSeeds(otherSeeds));
     }
@@ -198,15 +203,20 @@ public final class NodeFactory {
   }
 
   private void handleAnswers(List<Discovery.Announcement> answers, List<Peer> otherSeeds) {
-    for (Discovery.Announcement answer : answers) {
-      if (answer.clusterId() != 0) {
-        joinCluster(answer);
-        return;
-      }
-    }
+    List<Discovery.Announcement> members = answers.stream().filter(this::isJoinable).toList();
+    // After a forced recovery, a removed node may still announce the cluster that has no leader.
+    List<Discovery.Announcement> ledMembers =
+        members.stream().filter(member -> member.leader() != null).toList();
+    List<Discovery.Announcement> candidates = ledMembers.isEmpty() ? members : ledMembers;
+    hasFoundSeveralClusters =
+        candidates.stream().map(Discovery.Announcement::clusterId).distinct().count() > 1;
     boolean isFirstSeed = joinList.isFirstSeed();
     Discovery.Announcement announcement = receivedAnnouncement;
-    if (isFirstSeed && announcement != null) {
+    if (hasFoundSeveralClusters) {
+      loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(otherSeeds));
+    } else if (!candidates.isEmpty()) {
+      joinCluster(candidates.getFirst());
+    } else if (isFirstSeed && announcement != null && isJoinable(announcement)) {
       LOGGER.warn(
           "joining the cluster of {}, which expects a node at this address", announcement.self());
       joinCluster(announcement);
@@ -223,6 +233,13 @@ public final class NodeFactory {
     }
   }
 
+  private boolean isJoinable(Discovery.Announcement announcement) {
+    NodeIdentity former = formerIdentity;
+    return former == null
+        ? announcement.clusterId() != 0
+        : announcement.clusterId() == former.clusterId();
+  }
+
   /** Counts this node and those that have answered. A list may name a node more than once. */
   private int countNodes(List<Discovery.Announcement> answers) {
     Set<Long> processIds = new HashSet<>(List.of(discovery.getProcessId()));
@@ -231,10 +248,14 @@ public final class NodeFactory {
   }
 
   private void joinCluster(Discovery.Announcement member) {
+    NodeIdentity former = formerIdentity;
+    List<Peer> knownPeers = former == null ? List.of() : former.knownPeers();
     createNode(
         member.clusterId(),
         false,
-        List.of(requireNonNull(member.self())),
+        Stream.concat(Stream.of(requireNonNull(member.self())), knownPeers.stream())
+            .distinct()
+            .toList(),
         member.initialNodeCount());
   }
 

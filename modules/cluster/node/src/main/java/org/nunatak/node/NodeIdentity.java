@@ -60,6 +60,10 @@ record NodeIdentity(
     return random.nextLong(1, ID_LIMIT);
   }
 
+  static boolean isPresent(Disk disk) {
+    return disk.exists(FILE_NAME);
+  }
+
   static @Nullable NodeIdentity read(Disk disk) {
     byte[] bytes;
     try {

@@ -37,6 +37,22 @@ final class ForcedRecoveryTest {
   }
 
   @Test
+  void aReplacementJoinsTheSurvivorAndNotARemovedNodeThatIsListedFirst() {
+    startFilledCluster(3);
+    List<Member> members = cluster.listMembers();
+    members.getFirst().getMachine().crash();
+    cluster.retireMember(members.getLast());
+    recoverSurvivors(List.of(members.get(1)));
+    cluster.startMember(members.getFirst());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    Member replacement = cluster.addMember();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(replacement.getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
   void continuesFromOneZoneOfThree() {
     startFilledCluster(9);
 
@@ -101,6 +117,10 @@ final class ForcedRecoveryTest {
     cluster.listMembers().stream()
         .filter(member -> !survivors.contains(member))
         .forEach(cluster::retireMember);
+    recoverSurvivors(survivors);
+  }
+
+  private void recoverSurvivors(List<Member> survivors) {
     simulation.runFor(Duration.ofSeconds(5));
     for (Member survivor : survivors) {
       survivor.getMachine().kill();
