@@ -249,7 +249,10 @@ final class RandomRecoveryTest {
             session
                 .call(
                     "decode",
-                    gateway -> gateway.getTermResolver().getTerms(keptIds, keptIds.length))
+                    gateway ->
+                        gateway
+                            .getTermResolver()
+                            .getTerms(keptIds, keptIds.length, Integer.MAX_VALUE))
                 .thenAccept(terms -> each.uniqueTermIds().checkMappings(session, terms, keptIds)));
       }
     }
