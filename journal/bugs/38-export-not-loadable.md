@@ -8,12 +8,12 @@
 a `\U` escape.
 
 **Fix.** `IRI` checks its result, `LoadableTerms` checks the terms of a `SERVICE`, and both SPARQL parsers refuse those escapes. For terms
-that are already stored, the export and the change feed write a valid replacement. Not covered: an update can store a literal that is larger
-than the term limit of loads.
+that are already stored, the export and the change feed write a valid replacement. The same mistake: an update could store a literal above the term limit of loads, and now gets 413.
+Not covered: such a literal that is already stored, and one whose escapes more than double it past the line limit of loads.
 
 **Cost.** The export scans each IRI once more. It does not reproduce an invalid term exactly; a backup does.
 
-**Test.** `ExportRoundTripTest` is a seeded property test of eleven write routes; those of `IRI` and `SERVICE` failed without the fix. So
-did `RemoteAccessTest.serviceFailsForATermThatALoadRefuses` and `ResultWritersTest.exportRepairsTermsThatALoadRefuses`.
+**Test.** `ExportRoundTripTest` is a seeded property test of eleven write routes; those of `IRI` and `SERVICE` failed without the fix. So did
+`UpdateTest.refusesToAddATermThatALoadWouldRefuse`, `RemoteAccessTest.serviceFailsForATermThatALoadRefuses` and `ResultWritersTest.exportRepairsTermsThatALoadRefuses`.
 
 **Scenario.** `reports-export-not-loadable`, `clients-service-unchecked-terms` failed on 0.2.0. They pass, with their controls.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.load.parse.ParseLimits;
 import org.nunatak.runtime.StoreException;
 
 class UpdateTest {
@@ -62,6 +63,18 @@ class UpdateTest {
             base.deadline(), base.snapshot(), null, List.of(), List.of(), true, base.baseIri());
     assertThatThrownBy(() -> cluster.runUpdate(update, union))
         .hasMessageContaining("union-graph=false");
+  }
+
+  @Test
+  void refusesToAddATermThatALoadWouldRefuse() {
+    String factor = "x".repeat((int) Math.sqrt(ParseLimits.MAX_TERM_BYTES) + 1);
+    for (String update :
+        List.of(
+            "INSERT DATA { :s :p '%s' }".formatted("x".repeat(ParseLimits.MAX_TERM_BYTES)),
+            "INSERT { :s :p ?o } WHERE { BIND(REPLACE('%s', 'x', '%<s') AS ?o) }"
+                .formatted(factor))) {
+      assertThatThrownBy(() -> cluster.runUpdate(update)).hasMessageContaining("a term of");
+    }
   }
 
   @Test

@@ -89,6 +89,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Commits a request that consists of {@code data}, and returns the commit timestamp. */
   CompletableFuture<Long> commitData(DataUpdate data) {
+    checkAddedTerms(data);
     Transaction transaction = createTransaction(data);
     if (transaction == null) {
       applyData(data);
@@ -96,6 +97,16 @@ final class UpdateTransaction implements AutoCloseable {
     }
     options.deadline().checkActive();
     return keepSnapshotDuring(runner.getGateway().commit(transaction, options.deadline()));
+  }
+
+  private static void checkAddedTerms(DataUpdate data) {
+    for (DataUpdate.Block block : data.blocks()) {
+      for (int termIndex : block.quadTerms()) {
+        if (block.inserts() && termIndex >= 0) {
+          ParseLimits.checkTermLength(data.terms().getLength(termIndex));
+        }
+      }
+    }
   }
 
   /** Returns null if {@code data} is too large for the log, or may retract its own adds. */
