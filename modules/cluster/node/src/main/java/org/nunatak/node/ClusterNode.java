@@ -46,6 +46,7 @@ final class ClusterNode implements Node {
   /** The read copies get the cache memory divided by this. */
   private static final double COPY_CACHE_FRACTION = 0.375;
 
+  private final Environment environment;
   private final EventLoop loop;
   private final ReplicaStorage storage;
   private final LeaderTracker leaderTracker;
@@ -63,6 +64,7 @@ final class ClusterNode implements Node {
       NodeIdentity identity,
       Discovery discovery,
       Supplier<Placement> placementFactory) {
+    this.environment = environment;
     this.loop = loop;
     Peer peer = new Peer(identity.nodeId(), settings.host(), settings.port());
     NodeInfo self = new NodeInfo(peer, settings.zone(), settings.httpUrl(), NodeInfo.State.ACTIVE);
@@ -222,6 +224,7 @@ final class ClusterNode implements Node {
   @Override
   public boolean isReady() {
     return leaderTracker.hasServingLeader()
+        && !environment.isDiskStalled()
         && replica.getClusterState().findNode(gateway.getNodeId()) != null
         && initialReplication.isComplete(replica.getClusterState())
         && leaderTracker.getCommittedPosition() - replica.getAppliedPosition() < READY_LAG_LIMIT;

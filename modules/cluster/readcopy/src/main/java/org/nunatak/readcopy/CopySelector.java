@@ -91,6 +91,11 @@ final class CopySelector {
     return plan;
   }
 
+  /** Measures the data again, because the plan has turned out too large. */
+  void expireSizes() {
+    nextMeasurementNanos = context.loop().getNanoTime();
+  }
+
   /** Queries wait for the copy loop, so the plan is computed elsewhere. */
   private void startPlanning(List<DemandTable.Chunk> chunks, Cell cell, long budgetBytes) {
     isPlanning = true;

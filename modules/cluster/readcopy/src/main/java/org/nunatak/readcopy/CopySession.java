@@ -17,6 +17,7 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.storage.LsmStore;
+import org.nunatak.storage.StoreMaintenance;
 
 /**
  * The copies in one directory, from their creation until they are discarded. Confined to the copy
@@ -42,6 +43,7 @@ final class CopySession implements AutoCloseable {
 
   final StatementCopies statements;
   final TermFileSet termFiles;
+  final CopyBudget budget = new CopyBudget(this::getStoredBytes);
 
   /** The terms of recent commits, which are in no file yet. Thread-safe. */
   final TermCache recentTerms;
@@ -82,11 +84,12 @@ final class CopySession implements AutoCloseable {
             FILL_RATE_FACTOR * copyBytesPerSecond,
             () ->
                 context.isLeader(context.self().nodeId()) && overloadController.isUnderPressure());
-    versionFetcher = new VersionFetcher(context, sources, statements, pacer);
+    versionFetcher = new VersionFetcher(context, sources, statements, pacer, budget);
     termFileFetcher =
         new TermFileFetcher(
             context,
             termFiles,
+            budget,
             pacer,
             new TransferPacer(
                 context.loop()::getNanoTime,
@@ -97,6 +100,7 @@ final class CopySession implements AutoCloseable {
             context,
             statements,
             sources.loadRows,
+            budget,
             new TransferPacer(
                 context.loop()::getNanoTime,
                 PREFETCH_RATE_FACTOR * copyBytesPerSecond,
@@ -137,6 +141,15 @@ final class CopySession implements AutoCloseable {
   /** See {@link TermFileFetcher#listCopiedShards}. */
   List<Span> listCopiedShards() {
     return termFileFetcher.listCopiedShards();
+  }
+
+  long getStatementBytes() {
+    StoreMaintenance.Statistics store = statements.getStore().getStatistics();
+    return store.currentBytes() + store.historyBytes();
+  }
+
+  private long getStoredBytes() {
+    return getStatementBytes() + termFiles.getByteCount();
   }
 
   /** Returns whether statements of the last plan are still being fetched. */

@@ -29,7 +29,7 @@ final class LoadPrefetcher implements AutoCloseable {
   private static final int MAX_FETCH_COUNT = 3;
 
   /** The rows that {@code sourceId} had sealed for {@code span}. */
-  private record Piece(Span span, long sourceId, DetachedRun run) {}
+  private record Piece(Span span, long sourceId, DetachedRun run, long byteCount) {}
 
   private static final class Load {
     final Deque<LogRecord.StagedSpan> missingSpans = new ArrayDeque<>();
@@ -46,11 +46,17 @@ final class LoadPrefetcher implements AutoCloseable {
   private final CopyContext context;
   private final StatementCopies copies;
   private final TransferPacer pacer;
+  private final CopyBudget budget;
   private final LoadRowSource rowSource;
   private final Map<Long, Load> loadsById = new TreeMap<>();
 
   LoadPrefetcher(
-      CopyContext context, StatementCopies copies, LoadRowSource rowSource, TransferPacer pacer) {
+      CopyContext context,
+      StatementCopies copies,
+      LoadRowSource rowSource,
+      CopyBudget budget,
+      TransferPacer pacer) {
+    this.budget = budget;
     this.rowSource = rowSource;
     this.context = context;
     this.copies = copies;
@@ -138,7 +144,7 @@ final class LoadPrefetcher implements AutoCloseable {
         && SpanSet.of(sealedSpans).contains(piece.span());
   }
 
-  /** A span that fails is left to the gap that the publication opens. */
+  /** A span that fails, or does not fit, is left to the gap that the publication opens. */
   private void startFetch(long loadId, Load load, LogRecord.StagedSpan staged) {
     load.fetchCount++;
     LoadRowSource.Request request = new LoadRowSource.Request(loadId, staged);
@@ -155,6 +161,12 @@ final class LoadPrefetcher implements AutoCloseable {
       Load load, LogRecord.StagedSpan staged, long sourceId, TransferChunk chunk) {
     pacer.chargeBytes(chunk.getByteCount());
     Span span = staged.span();
+    long byteCount = chunk.getByteCount();
+    if (!budget.tryReserve(byteCount)) {
+      load.missingSpans.clear();
+      endFetch(load);
+      return;
+    }
     if (chunk.end().compareTo(span.getEnd()) < 0) {
       load.missingSpans.addFirst(
           new LogRecord.StagedSpan(
@@ -166,9 +178,14 @@ final class LoadPrefetcher implements AutoCloseable {
         run -> {
           if (loadsById.containsValue(load)) {
             load.pieces.add(
-                new Piece(Span.of(span.keyspace(), span.getStart(), chunk.end()), sourceId, run));
+                new Piece(
+                    Span.of(span.keyspace(), span.getStart(), chunk.end()),
+                    sourceId,
+                    run,
+                    byteCount));
           } else {
             run.close();
+            budget.release(byteCount);
           }
           endFetch(load);
         },
@@ -183,7 +200,10 @@ final class LoadPrefetcher implements AutoCloseable {
   private void removeLoad(long loadId) {
     Load load = loadsById.remove(loadId);
     if (load != null) {
-      load.pieces.forEach(piece -> piece.run().close());
+      load.pieces.forEach(piece -> {
+        piece.run().close();
+        budget.release(piece.byteCount());
+      });
       load.completion.complete(Empty.INSTANCE);
     }
   }

@@ -27,7 +27,6 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.storage.StoreMaintenance;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -44,6 +43,9 @@ public final class NodeReadCopies implements ReadCopies {
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(10);
   private static final int CHUNKS_PER_RANGE = 64;
   private static final int MAX_CHUNK_BYTES = 4 << 20;
+
+  /** The output of a compaction, which exists beside its input. It is no larger than the copies. */
+  private static final long COMPACTION_BYTES = 32 << 20;
 
   private final CopyContext context;
   private final ClusterSettings settings;
@@ -220,16 +222,21 @@ public final class NodeReadCopies implements ReadCopies {
   }
 
   private void updatePlan(CopySession current) {
-    StoreMaintenance.Statistics store = current.statements.getStore().getStatistics();
-    long statementBytes = store.currentBytes() + store.historyBytes();
+    long statementBytes = current.getStatementBytes();
+    long usedBytes = current.budget.getUsedBytes();
     long termBytes = current.termFiles.getByteCount();
     ClusterState state = context.getState();
     // The replicas keep at least half of the free space, also where nodes share a machine.
     long freeBytes =
         context.environment().getDisk().getUsableBytes()
             / Math.max(1, state.countColocatedNodes(context.self().nodeId()));
-    long budgetBytes =
-        Math.min(settings.localCopyByteLimit(), freeBytes / 2 + (statementBytes + termBytes) / 2);
+    long diskBytes = Math.min(settings.localCopyByteLimit(), freeBytes / 2 + usedBytes / 2);
+    long budgetBytes = diskBytes - Math.min(diskBytes / 2, COMPACTION_BYTES);
+    current.budget.setLimit(budgetBytes);
+    context.replica().setReclaimableBytes(usedBytes);
+    if (current.budget.pollExceeded()) {
+      selector.expireSizes();
+    }
     Cell cell = Cell.findCell(state, context.self().nodeId());
     CopyPlan plan = selector.updatePlan(cell, budgetBytes);
     current.setPlan(plan);
@@ -277,6 +284,8 @@ public final class NodeReadCopies implements ReadCopies {
     requireNonNull(sessionEnvironment).stopTasks();
     localShards = SpanSet.EMPTY;
     statistics = Statistics.NONE;
+    context.replica().setReclaimableBytes(0);
+    selector.expireSizes();
     cellDirectory.pollMembers(List.of());
     close();
     retryNanos = context.loop().getNanoTime() + FAILURE_DELAY.toNanos();

@@ -28,6 +28,7 @@ final class TermFileFetcher {
 
   private final CopyContext context;
   private final TermFileSet files;
+  private final CopyBudget budget;
   private final TransferPacer fillPacer;
 
   /** Paces the files of shards that are copied already, which mostly repeat known terms. */
@@ -45,7 +46,12 @@ final class TermFileFetcher {
   private long lastFileNumber;
 
   TermFileFetcher(
-      CopyContext context, TermFileSet files, TransferPacer fillPacer, TransferPacer refreshPacer) {
+      CopyContext context,
+      TermFileSet files,
+      CopyBudget budget,
+      TransferPacer fillPacer,
+      TransferPacer refreshPacer) {
+    this.budget = budget;
     this.context = context;
     this.files = files;
     this.fillPacer = fillPacer;
@@ -115,7 +121,7 @@ final class TermFileFetcher {
   private void chooseFile(Peer source, CopySources.TermFiles listing) {
     for (TermFile file : listing.files()) {
       if (files.isUseful(file, missingShards::containsShard)) {
-        if (files.getByteCount() < plan.lexiconByteLimit()) {
+        if (files.getByteCount() < plan.lexiconByteLimit() && budget.tryReserve(file.byteCount())) {
           download = new Download(source, listing.bootId(), file, ++lastFileNumber);
         }
         return;
@@ -215,6 +221,7 @@ final class TermFileFetcher {
 
     private void endDownload() {
       download = null;
+      budget.release(file.byteCount());
       if (!hasFailed) {
         sources.addFirst(source);
       }

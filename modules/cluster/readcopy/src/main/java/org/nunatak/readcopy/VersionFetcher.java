@@ -40,6 +40,7 @@ final class VersionFetcher {
   private final CopySources sources;
   private final StatementCopies copies;
   private final TransferPacer pacer;
+  private final CopyBudget budget;
   private final List<Fetch> fetches = new ArrayList<>();
 
   /** The planned chunks that were not stored when the plan arrived, the most useful first. */
@@ -51,7 +52,12 @@ final class VersionFetcher {
   private int undemandedChunkCount;
 
   VersionFetcher(
-      CopyContext context, CopySources sources, StatementCopies copies, TransferPacer pacer) {
+      CopyContext context,
+      CopySources sources,
+      StatementCopies copies,
+      TransferPacer pacer,
+      CopyBudget budget) {
+    this.budget = budget;
     this.context = context;
     this.sources = sources;
     this.copies = copies;
@@ -161,11 +167,19 @@ final class VersionFetcher {
       fetches.remove(fetch);
       return;
     }
+    if (!budget.tryReserve(chunk.getByteCount())) {
+      fetches.remove(fetch);
+      missingChunks.clear();
+      undemandedChunkCount = 0;
+      copies.dropSpans(List.of(span));
+      return;
+    }
     copies.raiseWatermark(reply.watermark());
     Futures.onCompletion(
         copies.getStore().importVersions(span.keyspace().getOrder(), chunk),
         context.loop(),
         _ -> {
+          budget.release(chunk.getByteCount());
           fetches.remove(fetch);
           if (!fetch.isCancelled) {
             copies.closeGap(

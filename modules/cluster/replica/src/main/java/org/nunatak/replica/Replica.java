@@ -50,6 +50,7 @@ public final class Replica {
   private final LongSupplier logSyncedPosition;
   private volatile BooleanSupplier voteCheck = () -> false;
   private @Nullable ProgressReport lastReport;
+  private volatile long reclaimableBytes;
   private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
 
   /**
@@ -91,7 +92,7 @@ public final class Replica {
     leaderTracker.setHeartbeatFilter(new HistoryGuard(context)::acceptHeartbeat);
     new CopyServer(context, copyLimits).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
-    new StatisticsReporter(context, sampler).scheduleReport();
+    new StatisticsReporter(context, sampler, () -> reclaimableBytes).scheduleReport();
     loop.execute(this::tick);
   }
 
@@ -104,6 +105,11 @@ public final class Replica {
   /** Sets the thread-safe test of whether this node could vote in an election of the log. */
   public void setVoteCheck(BooleanSupplier check) {
     voteCheck = check;
+  }
+
+  /** Sets the size of the derived files that shrink when this replica needs their disk space. */
+  public void setReclaimableBytes(long byteCount) {
+    reclaimableBytes = byteCount;
   }
 
   /** Tells the leader if more has become durable since the last report. */
@@ -236,7 +242,11 @@ public final class Replica {
     sendProgress(follower.getRelay(), true);
   }
 
+  /** A node whose disk has stalled is silent, so that the cluster treats it like any failed one. */
   private void sendProgress(@Nullable Peer relay, boolean isForced) {
+    if (context.environment().isDiskStalled()) {
+      return;
+    }
     Peer leader = context.leaderTracker().getLeader();
     ProgressReport report = leader == null ? null : createReport(isForced);
     if (leader == null || report == null) {

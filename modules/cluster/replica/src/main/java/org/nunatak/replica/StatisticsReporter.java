@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.NodeStatistics;
@@ -24,9 +25,11 @@ final class StatisticsReporter {
 
   private final ReplicaContext context;
   private final ReadSampler sampler;
+  private final LongSupplier reclaimableBytes;
   private long lastReportNanos;
 
-  StatisticsReporter(ReplicaContext context, ReadSampler sampler) {
+  StatisticsReporter(ReplicaContext context, ReadSampler sampler, LongSupplier reclaimableBytes) {
+    this.reclaimableBytes = reclaimableBytes;
     this.context = context;
     this.sampler = sampler;
     lastReportNanos = context.loop().getNanoTime();
@@ -80,7 +83,8 @@ final class StatisticsReporter {
   }
 
   private void send(Peer leader, List<NodeStatistics.RangeStatistics> ranges) {
-    long usableBytes = context.environment().getDisk().getUsableBytes();
+    long usableBytes =
+        context.environment().getDisk().getUsableBytes() + reclaimableBytes.getAsLong();
     context
         .transport()
         .send(

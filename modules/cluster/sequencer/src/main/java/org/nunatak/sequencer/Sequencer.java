@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -70,6 +71,7 @@ public final class Sequencer implements AutoCloseable {
   private final CommitTimer timer;
   private final HistoryServer historyServer;
   private final LongSupplier wallClock;
+  private final BooleanSupplier isDiskStalled;
   private final RandomGenerator random;
 
   /** Used on the event loop; other threads only test it for null. */
@@ -108,6 +110,7 @@ public final class Sequencer implements AutoCloseable {
     snapshotDelegate = new SnapshotDelegate(environment.getRandom());
     random = environment.getRandom();
     wallClock = environment::getEpochMillis;
+    isDiskStalled = environment::isDiskStalled;
     history = new SnapshotHistory(settings.retention());
 
     log =
@@ -120,8 +123,14 @@ public final class Sequencer implements AutoCloseable {
     registerHandlers();
   }
 
-  /** Records the leader's current snapshot. Must be called on the event loop. */
+  /**
+   * Records the leader's current snapshot, and hands over if this node leads with a stalled disk.
+   * Must be called on the event loop.
+   */
   public void onHeartbeat(Heartbeat heartbeat) {
+    if (leadership != null && isDiskStalled.getAsBoolean()) {
+      log.transferLeadership();
+    }
 
     hasSeenServingLeader |= heartbeat.snapshot() > 0;
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());

@@ -1,0 +1,79 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+
+final class CopyBudgetTest {
+  private static final long COPY_BYTE_LIMIT = 32 << 10;
+
+  @Test
+  void aLoadDoesNotTakeTheReadCopiesPastTheirLimit() {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            3,
+            defaults.retention(),
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true,
+            COPY_BYTE_LIMIT,
+            0,
+            defaults.relayThreshold(),
+            defaults.directRoundSize());
+    SettledCluster settled = SettledCluster.startCluster(Scenario.createLarge(1, 6, settings));
+    RunContext context = settled.context();
+    Simulation simulation = context.simulation();
+    Writers writers = settled.workload().getWriters();
+    Loaders loaders = new Loaders(context, writers);
+    List<Session> sessions = context.cluster().listSessions();
+    Session client = sessions.getFirst();
+    simulation.await(writers.runPlainTransaction(client));
+    for (Session session : sessions) {
+      ReadCopies copies = session.getNode().getGateway().getReadCopies();
+      for (int count = 0; count < 1000; count++) {
+        copies.recordLookup(IndexOrder.values()[count % 3], Key.MIN);
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(measureLargestCopies(sessions)).isPositive();
+
+    Change change = simulation.await(writers.createChange(client, 10_000, 0));
+    CompletableFuture<Void> publication =
+        loaders
+            .beginLoad(client, change)
+            .thenCompose(load ->
+                loaders
+                    .stageChange(client, load.loadId(), change)
+                    .thenCompose(receipts -> loaders.publishLoad(load, receipts)));
+    for (int step = 0; step < 150; step++) {
+      simulation.runFor(Duration.ofMillis(100));
+      // A compaction needs room for its output beside its input.
+      assertThat(measureLargestCopies(sessions)).isLessThanOrEqualTo(2 * COPY_BYTE_LIMIT);
+    }
+    assertThat(publication).isCompleted();
+  }
+
+  private static long measureLargestCopies(List<Session> sessions) {
+    return sessions.stream()
+        .mapToLong(session ->
+            session.getMember().getMachine().getDisk().getFileSizes().entrySet().stream()
+                .filter(file -> file.getKey().startsWith("read-copies/"))
+                .mapToLong(Map.Entry::getValue)
+                .sum())
+        .max()
+        .orElseThrow();
+  }
+}
