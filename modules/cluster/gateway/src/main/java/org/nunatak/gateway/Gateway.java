@@ -93,6 +93,9 @@ public interface Gateway {
   /** Returns the latest cluster state that this node has applied. */
   ClusterState getClusterState();
 
+  /** Returns a position that a later {@link #getClusterState} includes. */
+  long getAppliedPosition();
+
   long getNodeId();
 
   LeaderTracker getLeaderTracker();

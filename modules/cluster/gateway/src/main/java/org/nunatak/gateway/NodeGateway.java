@@ -201,6 +201,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public long getAppliedPosition() {
+    return context.replica().getAppliedPosition();
+  }
+
+  @Override
   public long getNodeId() {
     return context.self().nodeId();
   }

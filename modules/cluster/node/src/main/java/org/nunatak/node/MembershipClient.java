@@ -77,6 +77,7 @@ final class MembershipClient {
     this.initialReplication = initialReplication;
     lastWarningNanos = loop.getNanoTime();
     this.identity = identity;
+    isMarkedUnreplicated = UnreplicatedMarker.isPresent(environment.getDisk());
     joinRequest = new JoinRequest(self, NodeIdentity.listStoredNodeIds(environment.getDisk()));
     discovery.setRequestListener(this::checkSender);
     loop.execute(
@@ -244,18 +245,21 @@ final class MembershipClient {
             && state.getNodes().stream().noneMatch(node -> node.state() == NodeInfo.State.LOST)
             && joinRequest.directoryNodeIds().stream()
                 .noneMatch(id -> id != self.getNodeId() && state.findNode(id) != null);
-    boolean writesMarker = state.getReplicationFactor() == 1 && !isMarkedUnreplicated;
-    if (!isChanged && !deletesOldStores && !writesMarker) {
+    boolean isUnreplicated = isUnreplicated();
+    boolean changesMarker = isUnreplicated != isMarkedUnreplicated;
+    if (!isChanged && !deletesOldStores && !changesMarker) {
       return CompletableFuture.completedFuture(null);
     }
     identity = updated;
     areOldStoresDeleted |= deletesOldStores;
-    isMarkedUnreplicated |= writesMarker;
+    isMarkedUnreplicated = isUnreplicated;
     Disk disk = environment.getDisk();
     return CompletableFuture.runAsync(
             () -> {
-              if (writesMarker) {
+              if (changesMarker && isUnreplicated) {
                 UnreplicatedMarker.writeMarker(disk);
+              } else if (changesMarker) {
+                UnreplicatedMarker.deleteMarker(disk);
               }
               if (isChanged) {
                 updated.write(disk);
@@ -272,6 +276,17 @@ final class MembershipClient {
           environment.halt(failure);
           return null;
         });
+  }
+
+  private boolean isUnreplicated() {
+    // A node that replays the log may pass through the time when it was alone.
+    boolean isCurrent = gateway.getAppliedPosition() >= leaderTracker.getKnownSnapshot();
+    ClusterState state = gateway.getClusterState();
+    List<Long> selfIds = List.of(self.getNodeId());
+    return state.getReplicationFactor() == 1
+        || ((isMarkedUnreplicated || isCurrent)
+            && state.getRangeMap().getRanges().stream()
+                .anyMatch(range -> range.getFilledReplicas().equals(selfIds)));
   }
 
   /** Another node has admitted these peers, so this one can only refuse its next start. */

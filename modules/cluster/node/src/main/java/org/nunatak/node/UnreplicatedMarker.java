@@ -4,8 +4,8 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 
 /**
- * A file that records a replication factor of 1, so that a node knows that it has the only copy of
- * its data even after it has lost its checkpoint or its identity.
+ * A file that records that this node has the only copy of some of its data, or a replication factor
+ * of 1, so that the node knows that even after it has lost its checkpoint or its identity.
  */
 final class UnreplicatedMarker {
   private static final String FILE_NAME = "unreplicated";
@@ -15,6 +15,11 @@ final class UnreplicatedMarker {
 
   static boolean isPresent(Disk disk) {
     return disk.exists(FILE_NAME);
+  }
+
+  static void deleteMarker(Disk disk) {
+    disk.delete(FILE_NAME);
+    disk.syncDirectory();
   }
 
   static void writeMarker(Disk disk) {

@@ -101,10 +101,11 @@ final class CopyServer {
         state.coverage().findGaps(gap.span()).stream()
             .filter(local -> local.afterTimestamp() < gap.throughPosition())
             .toList();
-    // Nothing after an open gap is collected, although imports raise the collected timestamp.
-    return earlierGaps.isEmpty()
-        ? collectedTimestamp <= gap.afterTimestamp()
-        : earlierGaps.stream().allMatch(local -> local.throughPosition() <= gap.afterTimestamp());
+    // Imports raise the collected timestamp, but nothing after a missed part of the log is
+    // collected.
+    return earlierGaps.stream().allMatch(local -> local.throughPosition() <= gap.afterTimestamp())
+        && (collectedTimestamp <= gap.afterTimestamp()
+            || earlierGaps.stream().anyMatch(local -> local.afterTimestamp() > 0));
   }
 
   private ReplicaMethods.CopiedTerms readTerms(ReplicaMethods.TermCopy copy) {

@@ -104,8 +104,4 @@ public record Coverage(SpanSet stored, List<Gap> gaps, SpanSet served) {
       }
     }
   }
-
-  boolean hasStatementGap() {
-    return gaps.stream().anyMatch(gap -> !gap.span().isLexicon());
-  }
 }

@@ -2,6 +2,7 @@ package org.nunatak.replica;
 
 import com.google.common.base.Throwables;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
@@ -86,8 +87,11 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     }
   }
 
-  /** Fetches a chunk, and passes it to {@code chunkHandler} if the part is still open. */
-  final <T, R extends ReplicaMethods.CopiedChunk> void callSource(
+  /**
+   * Fetches a chunk, and passes it to {@code chunkHandler} if the part is still open. The result
+   * completes after that, or after a failure.
+   */
+  final <T, R extends ReplicaMethods.CopiedChunk> CompletableFuture<Void> callSource(
       RpcMethod<T, R> method,
       T request,
       ReplicaMethods.ChunkLimit limit,
@@ -96,6 +100,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     // Charging in advance keeps the other copies from fetching at the same moment.
     long chargedNanos = throttle.chargeBytes(limit.byteCount(), limit.priority());
     isFetching = true;
+    CompletableFuture<Void> handled = new CompletableFuture<>();
     Futures.onCompletion(
         context.transport().call(source, method, request, CALL_TIMEOUT),
         context.loop(),
@@ -109,6 +114,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
           if (isOpen()) {
             chunkHandler.accept(chunk);
           }
+          handled.complete(null);
           shared.progressListener().run();
         },
         failure -> {
@@ -117,6 +123,8 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
           hasFailed = true;
           throttle.releaseNanos(chargedNanos);
           handleFailure(StoreException.from(failure));
+          handled.complete(null);
         });
+    return handled;
   }
 }

@@ -2,6 +2,7 @@ package org.nunatak.replica;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class RecordApplier {
   /** The versions of consecutive commits, which share one sort and one merge into the store. */
   private final VersionBatch versions = new VersionBatch();
 
+  private final List<Long> watermarkPins = new ArrayList<>();
   private volatile AppliedState state;
   private Predicate<ReplicaDamage> repairer = _ -> false;
 
@@ -120,6 +122,17 @@ final class RecordApplier {
   void discardEndedLoads(long position) {
     ClusterState cluster = state.cluster();
     store.discardLoads(loadId -> loadId > position || cluster.isLoadOpen(loadId));
+  }
+
+  /** Returns the current watermark, and collects no further until {@link #unpinWatermark}. */
+  long pinWatermark() {
+    watermarkPins.add(state.cluster().getWatermark());
+    return watermarkPins.getLast();
+  }
+
+  void unpinWatermark(long pin) {
+    watermarkPins.remove(Long.valueOf(pin));
+    updateWatermark();
   }
 
   /** Closes the parts of gaps whose keys and timestamps lie in {@code copied}, and returns them. */
@@ -365,11 +378,25 @@ final class RecordApplier {
 
   private void updateWatermark() {
     long watermark = state.cluster().getWatermark();
-    // Collecting a retraction during a copy would resurrect the older add when it arrives.
-    if (!state.coverage().hasStatementGap()) {
-      store.setWatermark(watermark);
+    if (state.coverage().gaps().stream().noneMatch(this::stopsCollection)) {
+      store.setWatermark(
+          watermarkPins.isEmpty()
+              ? watermark
+              : Math.min(watermark, Collections.min(watermarkPins)));
     }
     stagedBatches.removeExpiredBatches(watermark);
+  }
+
+  /**
+   * Compaction needs all versions of a key up to the watermark, and peers may need each version
+   * after a gap. The first copy of a learner is exempt: no load counts on a learner, and each chunk
+   * brings all versions of its keys up to its {@linkplain #pinWatermark pin}.
+   */
+  private boolean stopsCollection(Gap gap) {
+    return !gap.span().isLexicon()
+        && (gap.afterTimestamp() > 0
+            || !state.cluster().getRangeMap().findRanges(gap.span()).stream()
+                .allMatch(range -> range.learners().contains(nodeId)));
   }
 
   private SpanSet getAssignedSpans() {

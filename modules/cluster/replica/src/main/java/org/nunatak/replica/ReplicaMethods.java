@@ -113,7 +113,7 @@ public final class ReplicaMethods {
   public static final RpcMethod<Long, StagedSegments> LIST_SEGMENTS =
       RpcMethod.of("replica.listSegments", Long.class, StagedSegments.class);
 
-  /** Returns a staged segment of a load that is not sealed. */
+  /** Returns a staged segment of a load that is not yet published. */
   public static final RpcMethod<SegmentName, byte[]> READ_SEGMENT =
       RpcMethod.ofBulk("replica.readSegment", SegmentName.class, byte[].class);
 

@@ -46,11 +46,17 @@ final class StatementCopy extends RangeCopy {
     Span remainder = Span.of(part.span().keyspace(), nextKey, part.span().getEnd());
     ReplicaMethods.ChunkLimit limit =
         new ReplicaMethods.ChunkLimit(shared.limits().versionChunkBytes(), priority);
+    // A retraction that is collected here must not be missing from the chunk that has its add.
+    long pin = applier.pinWatermark();
+    List<CompletableFuture<Void>> imports = new ArrayList<>();
     callSource(
-        ReplicaMethods.COPY_VERSIONS,
-        new ReplicaMethods.VersionCopy(part.withSpan(remainder), lastMissingPosition, limit),
-        limit,
-        this::importVersions);
+            ReplicaMethods.COPY_VERSIONS,
+            new ReplicaMethods.VersionCopy(
+                part.withSpan(remainder), Math.max(lastMissingPosition, pin), limit),
+            limit,
+            copied -> imports.add(importVersions(copied)))
+        .thenCompose(_ -> Futures.collect(imports))
+        .whenCompleteAsync((_, _) -> applier.unpinWatermark(pin), context.loop());
   }
 
   @Override
@@ -79,7 +85,7 @@ final class StatementCopy extends RangeCopy {
   }
 
   /** If the span is dropped while an import runs, the store discards that import's versions. */
-  private void importVersions(ReplicaMethods.CopiedVersions copied) {
+  private CompletableFuture<Void> importVersions(ReplicaMethods.CopiedVersions copied) {
     Span span = Span.of(part.span().keyspace(), nextKey, copied.chunk().end());
     addFetchedPart(
         copied.isFullCopy() ? new Gap(span, 0, lastMissingPosition) : part.withSpan(span));
@@ -104,6 +110,7 @@ final class StatementCopy extends RangeCopy {
           importCount--;
           handleLocalFailure(failure);
         });
+    return imported;
   }
 
   private void addFetchedPart(Gap fetched) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.runtime.VerifiableFiles;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ final class LexiconVerifier implements VerifiableFiles {
   @Override
   public List<Task> listVerificationTasks() {
     List<Task> tasks = new ArrayList<>();
+    tasks.add(new Task(FileFormat.HEADER_BYTES, segments::repairManifest));
     for (LexiconSegment segment : segments.listSegments()) {
       int runCount = segment.getRuns().size();
       for (int index = 0; index < runCount; ) {

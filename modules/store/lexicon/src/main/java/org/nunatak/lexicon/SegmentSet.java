@@ -2,6 +2,7 @@ package org.nunatak.lexicon;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -294,6 +295,24 @@ final class SegmentSet {
     if (!manifest.equals(savedManifest)) {
       MANIFEST_FORMAT.writeFile(directory, MANIFEST_NAME, MANIFEST_CODEC.encode(manifest));
       savedManifest = manifest;
+    }
+  }
+
+  /** Writes the manifest again if its file is damaged, outdated or missing. Blocking. */
+  synchronized void repairManifest() {
+    if (isClosed || savedManifest.entries().isEmpty()) {
+      return;
+    }
+    try {
+      byte[] bytes = MANIFEST_FORMAT.readFile(directory, MANIFEST_NAME);
+      if (bytes == null || !MANIFEST_CODEC.decode(bytes).equals(savedManifest)) {
+        throw new CorruptDataException("it is missing or outdated");
+      }
+    } catch (CorruptDataException failure) {
+      LOGGER.error("writing the manifest in {} again: {}", directory, failure.getMessage());
+      MANIFEST_FORMAT.writeFile(directory, MANIFEST_NAME, MANIFEST_CODEC.encode(savedManifest));
+    } catch (UncheckedIOException failure) {
+      LOGGER.warn("cannot verify the manifest in {}: {}", directory, failure.getMessage());
     }
   }
 

@@ -96,6 +96,29 @@ final class RangeMoveTest {
     recovery.checkRecovery();
   }
 
+  @Test
+  void aLearnerCollectsOldVersionsWhileItCopies() {
+    ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
+    Member learner = context.cluster().addMember();
+    simulation.runFor(Duration.ofSeconds(1));
+    Session session = context.cluster().listSessions().getFirst();
+    simulation.await(
+        session.getNode().decommission(status.metadata().nodes().getLast().getNodeId()));
+    for (int count = 0; count < 100; count++) {
+      var _ = workload.getWriters().runTransaction(session, 2);
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    long lastChangePosition = context.history().getPosition();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(simulation.await(context.cluster().requestStatus()).orElseThrow().nodes())
+        .anyMatch(node -> node.progress().gaps().stream().anyMatch(gap -> !gap.span().isLexicon()));
+    assertThat(learner.getSession().getNode().getStoreMaintenance().getStatistics().historyBytes())
+        .as("the history up to position %d", lastChangePosition)
+        .isZero();
+    recovery.checkRecovery();
+  }
+
   private Duration measureRebuild(long bytesPerSecond) {
     ClusterStatus status = startFilledCluster(3, bytesPerSecond);
     long startNanos = context.getNanoTime();
@@ -113,11 +136,15 @@ final class RangeMoveTest {
   }
 
   private ClusterStatus startFilledCluster(int nodeCount, long bytesPerSecond) {
+    return startFilledCluster(nodeCount, bytesPerSecond, ClusterSettings.DEFAULTS.retention());
+  }
+
+  private ClusterStatus startFilledCluster(int nodeCount, long bytesPerSecond, Duration retention) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     ClusterSettings settings =
         new ClusterSettings(
             3,
-            defaults.retention(),
+            retention,
             defaults.maximumQueryAge(),
             defaults.logByteLimit(),
             defaults.repairDelay(),

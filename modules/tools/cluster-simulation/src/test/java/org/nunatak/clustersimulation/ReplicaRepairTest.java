@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,7 +183,13 @@ final class ReplicaRepairTest {
           .hasMessageContaining("terms that a load has staged");
     }
 
-    member.getMachine().getDisk().restoreFrom(intactDisk);
+    // The log stays: the failed starts have committed entries, which a restored log would lose.
+    Disk store = member.getMachine().getDisk().openDirectory(member.getStorePath());
+    for (String name : List.of("statements", "lexicon", "wal")) {
+      replaceFiles(
+          intactDisk.openDirectory(member.getStorePath()).openDirectory(name),
+          store.openDirectory(name));
+    }
     context.cluster().startMember(member);
     recovery.checkRecovery();
   }
@@ -227,6 +234,50 @@ final class ReplicaRepairTest {
     assertThat(node.getDamageStatistics().hasUnrepairedDamage()).isTrue();
     assertThat(node.isReady()).isTrue();
     assertThat(member.getMachine().getDisk().getFileSizes()).containsKey(path);
+  }
+
+  @Test
+  void aNodeWithTheOnlyCopyKeepsItsFilesWhileANewNodeCopiesThem() {
+    Member member = startCluster(1, 3).getFirst();
+    Member added = context.cluster().addMember();
+    simulation.runUntil(() -> added.getSession() != null, Duration.ofSeconds(10));
+    added
+        .getSession()
+        .getTransport()
+        .setCallDelay(TappedTransport.COPY_PREFIX, CompletableFuture::new);
+    simulation.runFor(Duration.ofSeconds(5));
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    member.getMachine().crash();
+    member.markCorrupt();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    SimulatedDisk intactDisk = disk.copy();
+    disk.deletePath(findLargestFile(member, ".segment"));
+
+    context.cluster().startMember(member);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(haltCauses).hasSize(1);
+    assertThat(disk.getFileSizes().keySet()).noneMatch(path -> path.contains(".damaged"));
+    disk.restoreFrom(intactDisk);
+    context.cluster().startMember(member);
+    context.cluster().startMember(added);
+    recovery.checkRecovery();
+    assertThat(disk.getFileSizes()).doesNotContainKey("unreplicated");
+  }
+
+  @Test
+  void theScrubWritesADamagedLexiconManifestAgain() {
+    Member member = startCluster(1, 3).getFirst();
+    simulation.await(member.getSession().getNode().prepareShutdown());
+    simulation.runFor(Duration.ofSeconds(1));
+    member.getMachine().getDisk().corruptByte(findLargestFile(member, "lexicon/manifest"), 14);
+    member.getSession().getNode().setScrubInterval(SCRUB_INTERVAL);
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(2));
+
+    context.cluster().startMember(member);
+
+    recovery.checkRecovery();
   }
 
   private List<Member> startCluster(int nodeCount, int replicationFactor) {
@@ -290,9 +341,7 @@ final class ReplicaRepairTest {
     member.getMachine().crash();
     member.markCorrupt();
     SimulatedDisk intactDisk = disk.copy();
-    Disk log = disk.openDirectory(member.getStorePath()).openDirectory("wal");
-    log.listNames().forEach(log::delete);
-    olderLog.listNames().forEach(name -> copyFile(olderLog, name, log, name));
+    replaceFiles(olderLog, disk.openDirectory(member.getStorePath()).openDirectory("wal"));
     return intactDisk;
   }
 
@@ -356,6 +405,13 @@ final class ReplicaRepairTest {
         copyFile(olderDirectory, olderName, directory, name);
       }
     }
+  }
+
+  private static void replaceFiles(Disk sourceDirectory, Disk targetDirectory) {
+    targetDirectory.listNames().forEach(targetDirectory::delete);
+    sourceDirectory
+        .listNames()
+        .forEach(name -> copyFile(sourceDirectory, name, targetDirectory, name));
   }
 
   private static void copyFile(

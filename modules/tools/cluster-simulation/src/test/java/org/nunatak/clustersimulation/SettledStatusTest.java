@@ -3,8 +3,10 @@ package org.nunatak.clustersimulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogStream;
@@ -62,6 +64,30 @@ final class SettledStatusTest {
       simulation.runFor(Duration.ofMillis(100));
       assertThat(confirmSettled()).isTrue();
     }
+  }
+
+  @Test
+  void isNotSettledWhileAZoneLacksItsReplicas() {
+    SettledCluster zoned = SettledCluster.startCluster(Scenario.createLarge(1, 6));
+    SimulatedCluster members = zoned.context().cluster();
+    Simulation clock = zoned.context().simulation();
+    List<Member> zone =
+        members.listMembers().stream().filter(member -> member.getZone().equals("zone2")).toList();
+    Session session = members.listMembers().getFirst().getSession();
+    zone.forEach(member -> member.getMachine().kill());
+    clock.runFor(Duration.ofSeconds(15));
+    // No voter moves while a load is staging.
+    Change change = clock.await(zoned.workload().getWriters().createChange(session, 20, 0));
+    Loaders.Load load = clock.await(zoned.workload().getLoaders().beginLoad(session, change));
+    List<BulkCommits.Receipt> receipts =
+        clock.await(zoned.workload().getLoaders().stageChange(session, load.loadId(), change));
+    zone.forEach(members::startMember);
+    clock.runFor(Duration.ofSeconds(8));
+
+    assertThat(clock.await(members.requestStatus()).orElseThrow().isSettled()).isFalse();
+
+    clock.await(zoned.workload().getLoaders().publishLoad(load, receipts));
+    zoned.recovery().awaitSettled();
   }
 
   /** The node keeps answering heartbeats, and its replica gets no further record. */

@@ -1,5 +1,9 @@
 package org.nunatak.sequencer.coordination;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +14,7 @@ import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.ProgressReport;
+import org.nunatak.protocol.Range;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
@@ -160,11 +165,30 @@ public final class StatusCollector {
   private boolean isLayoutSettled() {
     ClusterState state = context.getState();
     int voterCount = Math.min(state.getReplicationFactor(), state.getNodes().size());
+    Multiset<String> zones = HashMultiset.create();
+    state.getNodes().forEach(node -> zones.add(node.zone()));
     return context.isInitiallyReplicated()
         && state.getNodes().stream().allMatch(this::isNodeSettled)
         && membership.areLogVotersSettled()
         && state.getRangeMap().getRanges().stream()
-            .allMatch(range -> range.isSettled() && range.voters().size() == voterCount);
+            .allMatch(range ->
+                range.isSettled() && range.voters().size() == voterCount && isSpread(range, zones));
+  }
+
+  /**
+   * Returns whether no voter of {@code range} could move to a zone that has at least two fewer.
+   *
+   * @param zones the zone of each node
+   */
+  private boolean isSpread(Range range, Multiset<String> zones) {
+    Multiset<String> voterZones = HashMultiset.create();
+    for (long nodeId : range.voters()) {
+      voterZones.add(requireNonNull(context.getState().findNode(nodeId)).zone());
+    }
+    int maxCount =
+        voterZones.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0);
+    return zones.elementSet().stream()
+        .allMatch(zone -> voterZones.count(zone) >= Math.min(maxCount - 1, zones.count(zone)));
   }
 
   private boolean isNodeSettled(NodeInfo node) {
