@@ -68,6 +68,34 @@ final class SurvivorHistoryTest {
   }
 
   @Test
+  void leavesOutASurvivorWhoseCommitsTheOthersHaveLost() {
+    startCluster(3);
+    Member diverged = findLeader();
+    List<Member> others = listOthers(diverged);
+    List<Runnable> rollbacks =
+        others.stream().map(member -> member.getMachine().getDisk().takeDeviceSnapshot()).toList();
+    commitChanges(diverged, 5);
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.listMembers().forEach(member -> member.getMachine().crash());
+    rollbacks.forEach(Runnable::run);
+    others.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(10));
+    Member survivor = others.getFirst();
+    TermGenerator oldTerms = workload.getTermGenerator();
+    createWorkload();
+    workload.getTermGenerator().skipMarkersOf(oldTerms);
+    commitChanges(survivor, 50);
+    simulation.runFor(Duration.ofSeconds(1));
+    stopCluster(List.of(diverged, survivor));
+
+    RecoveryPlan plan = Survivors.openRecovery(List.of(diverged, survivor)).getPlan();
+
+    assertThat(plan.listMembers())
+        .singleElement()
+        .matches(node -> node.getNodeId() == survivor.getNodeId());
+  }
+
+  @Test
   void rewindsANodeThatIsAheadOfTheVoterOfItsZone() {
     startCluster(6);
     Member nonVoter = findNonVoter();
