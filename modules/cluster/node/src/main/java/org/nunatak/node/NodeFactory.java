@@ -170,7 +170,7 @@ public final class NodeFactory {
     }
     if (UnreplicatedMarker.isPresent(disk)) {
       throw new CorruptDataException(
-          "with replication factor 1 no other node can replace this node's files; put them back or restore a backup: "
+          "this node has the only copy of some data, so no other node can replace its files; put them back or restore a backup: "
               + failure.getMessage(),
           failure);
     }
