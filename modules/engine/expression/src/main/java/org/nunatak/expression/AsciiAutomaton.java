@@ -49,6 +49,10 @@ final class AsciiAutomaton {
                 : Outcome.MATCH);
   }
 
+  int getTableBytes() {
+    return transitions.length * Character.BYTES;
+  }
+
   Outcome searchText(Text text) {
     byte[] data = text.data;
     int state = 0;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.HeapReservation;
@@ -13,8 +14,16 @@ import org.nunatak.runtime.HeapReservation;
 final class EvaluationFrame {
   private static final long[][] NO_COLUMNS = new long[0][];
 
+  /** A few milliseconds of the slowest string functions. */
+  private static final int WORK_BYTES_PER_DEADLINE_CHECK = 256 << 10;
+
+  /** The work of a call apart from its operands. */
+  private static final int CALL_WORK_BYTES = 4;
+
   private final List<Value> registers = new ArrayList<>();
   private final List<Runnable> resetActions = new ArrayList<>();
+  private final List<LongSupplier> sizeEstimates = new ArrayList<>();
+  private long uncheckedWorkBytes;
   private @Nullable QueryTerms terms;
   private @Nullable HeapReservation reservation;
   private boolean hasStaleRegisters;
@@ -42,6 +51,32 @@ final class EvaluationFrame {
   /** Registers an action that discards state after each batch. */
   void addResetAction(Runnable action) {
     resetActions.add(action);
+  }
+
+  /** Registers the size of state that outlasts a batch and does not follow from the expression. */
+  void addSizeEstimate(LongSupplier estimate) {
+    sizeEstimates.add(estimate);
+  }
+
+  long sumSizeEstimates() {
+    long byteCount = 0;
+    for (LongSupplier estimate : sizeEstimates) {
+      byteCount += estimate.getAsLong();
+    }
+    return byteCount;
+  }
+
+  /** Records that a call has processed {@code byteCount}, and throws if the request must stop. */
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not preempted.
+  void recordWork(long byteCount) {
+    uncheckedWorkBytes += CALL_WORK_BYTES + byteCount;
+    if (uncheckedWorkBytes >= WORK_BYTES_PER_DEADLINE_CHECK) {
+      uncheckedWorkBytes = 0;
+      getDeadline().checkActive();
+      if (Thread.currentThread().isVirtual()) {
+        Thread.yield();
+      }
+    }
   }
 
   QueryTerms getTerms() {

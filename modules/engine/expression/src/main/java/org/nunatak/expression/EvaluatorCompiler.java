@@ -117,6 +117,7 @@ final class EvaluatorCompiler {
     Arithmetic operator = Arithmetic.fromExpr(function);
     if (operator != null) {
       XPathCall call = operator.createXPathCall();
+      frame.addResetAction(call::releaseArguments);
       return compileBinary(operands, (a, b, r) -> operator.computeResult(call, a, b, r));
     }
     NumberFunctions numberFunction = NumberFunctions.fromExpr(function);
@@ -203,7 +204,7 @@ final class EvaluatorCompiler {
     frame.addResetAction(buffer::clear);
     return compileUnary(
         reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
-        (s, r) -> StringFunctions.convertCase(upperCase, s, buffer, r));
+        (s, r) -> StringFunctions.convertCase(upperCase, s, buffer, frame.getDeadline(), r));
   }
 
   private List<Evaluator> compileArguments(ExprFunction function) {
@@ -237,11 +238,16 @@ final class EvaluatorCompiler {
   private Evaluator compileXPathCall(String source, List<Evaluator> operands) {
     XPathCall call = new XPathCall(source);
     frame.addResetAction(call::releaseArguments);
-    int copyCount =
-        source.startsWith("normalize-unicode")
-            ? StringReservation.EXPANSION_COPY_COUNT
-            : StringReservation.CODE_POINT_COPY_COUNT;
-    return compileVariadic(reserveCopies(copyCount, operands), call::computeResult);
+    if (source.startsWith("normalize-unicode")) {
+      return compileVariadic(
+          reserveCopies(StringReservation.EXPANSION_COPY_COUNT, operands),
+          (arguments, result) -> {
+            StringFunctions.checkCombiningMarks(arguments.getFirst().getText().toString());
+            return call.computeResult(arguments, result);
+          });
+    }
+    return compileVariadic(
+        reserveCopies(StringReservation.CODE_POINT_COPY_COUNT, operands), call::computeResult);
   }
 
   private List<Evaluator> reserveCopies(int copyCount, List<Evaluator> operands) {
@@ -287,7 +293,7 @@ final class EvaluatorCompiler {
   }
 
   private Evaluator compileMembership(List<Evaluator> operands) {
-    return LogicalOperators.createMembership(resolveConstants(operands), frame.createRegister());
+    return LogicalOperators.createMembership(frame, resolveConstants(operands));
   }
 
   private Evaluator compileHashedMembership(E_OneOfBase list) {
@@ -332,7 +338,12 @@ final class EvaluatorCompiler {
     Value result = frame.createRegister();
     return () -> {
       Value value = operand.evaluate();
-      return value == null ? null : function.computeResult(value, result);
+      if (value == null) {
+        return null;
+      }
+      Value computed = function.computeResult(value, result);
+      frame.recordWork(value.getLoadedSize());
+      return computed;
     };
   }
 
@@ -343,7 +354,12 @@ final class EvaluatorCompiler {
     return () -> {
       Value left = leftOperand.evaluate();
       Value right = left == null ? null : rightOperand.evaluate();
-      return left == null || right == null ? null : function.computeResult(left, right, result);
+      if (left == null || right == null) {
+        return null;
+      }
+      Value computed = function.computeResult(left, right, result);
+      frame.recordWork((long) left.getLoadedSize() + right.getLoadedSize());
+      return computed;
     };
   }
 
@@ -359,7 +375,11 @@ final class EvaluatorCompiler {
         }
         arguments.add(argument);
       }
-      return function.computeResult(arguments, result);
+      Value computed = function.computeResult(arguments, result);
+      for (int index = 0; index < arguments.size(); index++) {
+        frame.recordWork(arguments.get(index).getLoadedSize());
+      }
+      return computed;
     };
   }
 }

@@ -20,6 +20,7 @@ import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CacheEntry;
 import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.TermBatch;
 
@@ -44,7 +45,7 @@ public final class Expression {
   /** The operands of a top-level {@code &&}, so that the second decodes only surviving rows. */
   private final List<Expression> conjuncts;
 
-  private final Deque<Program> idlePrograms = new ConcurrentLinkedDeque<>();
+  private final Deque<CacheEntry<Program>> idlePrograms = new ConcurrentLinkedDeque<>();
 
   private Expression(Expr expr, ToIntFunction<Var> columnOf) {
     this.expr = expr;
@@ -153,7 +154,8 @@ public final class Expression {
       int count,
       QueryTerms terms,
       Function<Program, T> operation) {
-    Program program = idlePrograms.pollFirst();
+    CacheEntry<Program> idle = idlePrograms.pollFirst();
+    Program program = idle == null ? null : idle.getValue();
     if (program == null) {
       program = new Program(expr, columns);
     }
@@ -164,7 +166,7 @@ public final class Expression {
     } finally {
       program.frame.closeBatch();
     }
-    idlePrograms.addFirst(program);
+    idlePrograms.addFirst(program.getCacheEntry());
     return result;
   }
 

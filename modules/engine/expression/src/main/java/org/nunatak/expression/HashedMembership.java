@@ -50,6 +50,7 @@ final class HashedMembership implements Evaluator {
     }
     constantTerms = terms;
     constants = new MemberSet(() -> terms, hasOnlyIdentities);
+    frame.addSizeEstimate(() -> parameters == null ? 0 : parameters.getIndexedTermBytes());
     frame.addResetAction(() -> isBatchPrepared = false);
   }
 
@@ -72,7 +73,9 @@ final class HashedMembership implements Evaluator {
           combineOutcomes(
               outcome,
               member == null ? TermIds.UNBOUND : Comparison.EQUAL.compareValues(value, member));
+      frame.recordWork(member == null ? 0 : member.getLoadedSize());
     }
+    frame.recordWork(value.getLoadedSize());
     return outcome == TermIds.UNBOUND ? null : result.setId(outcome);
   }
 

@@ -53,7 +53,8 @@ final class LogicalOperators {
   }
 
   /** Returns IN for {@code operands}: the tested value, then the candidates. */
-  static Evaluator createMembership(List<Evaluator> operands, Value result) {
+  static Evaluator createMembership(EvaluationFrame frame, List<Evaluator> operands) {
+    Value result = frame.createRegister();
     Evaluator[] evaluators = operands.toArray(Evaluator[]::new);
     return () -> {
       Value value = evaluators[0].evaluate();
@@ -64,6 +65,7 @@ final class LogicalOperators {
             value == null || candidate == null
                 ? TermIds.UNBOUND
                 : Comparison.EQUAL.compareValues(value, candidate);
+        frame.recordWork(candidate == null ? 0 : candidate.getLoadedSize());
         if (id == InlineLiterals.TRUE) {
           return result.setId(id);
         }

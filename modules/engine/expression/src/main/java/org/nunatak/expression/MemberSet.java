@@ -22,19 +22,31 @@ final class MemberSet {
   /** The canonical IDs in the current query, or null if they are unknown. */
   private @Nullable LongOpenHashSet ids;
 
+  private int indexedTermBytes;
+
   /**
    * {@code terms} is called at most once, when a test needs more than IDs.
    *
    * @param hasOnlyIdentities whether all members are IRIs or strings
    */
   MemberSet(Supplier<TermBatch> terms, boolean hasOnlyIdentities) {
-    this.values = Suppliers.memoize(() -> new ValueIndex(terms.get()));
+    this.values =
+        Suppliers.memoize(() -> {
+          TermBatch members = terms.get();
+          indexedTermBytes = members.data().length;
+          return new ValueIndex(members);
+        });
     this.hasOnlyIdentities = hasOnlyIdentities;
   }
 
   /** Returns whether a term of {@code kind} equals only itself. */
   static boolean isIdentity(TermKind kind) {
     return kind != TermKind.NUMERIC && kind != TermKind.TEMPORAL && kind != TermKind.OTHER;
+  }
+
+  /** Returns the bytes of the members' terms, or 0 while no test has needed them. */
+  int getIndexedTermBytes() {
+    return indexedTermBytes;
   }
 
   void setIds(long @Nullable [] memberIds) {

@@ -4,9 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.CacheEntry;
 import org.nunatak.runtime.HeapReservation;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatch;
@@ -19,6 +22,9 @@ final class Program {
 
   private static final int DEADLINE_CHECK_MASK = 0x3FF;
 
+  /** An evaluator with its register. */
+  private static final int NODE_BYTES = 384;
+
   final EvaluationFrame frame = new EvaluationFrame();
 
   private final Expr expr;
@@ -29,6 +35,8 @@ final class Program {
   private final boolean isDeterministic;
   private final @Nullable ComparisonFilter comparisonFilter;
   private final ColumnKernels.@Nullable Kernel kernel;
+  private final long treeBytes;
+  private @Nullable CacheEntry<Program> cacheEntry;
 
   Program(Expr expr, Map<Var, Integer> columns) {
     this.expr = expr;
@@ -39,6 +47,30 @@ final class Program {
     isDeterministic = Expression.isDeterministic(expr);
     comparisonFilter = ComparisonFilter.compileFilter(expr, columns);
     kernel = ColumnKernels.compileKernel(expr, columns);
+    treeBytes = estimateTreeBytes(expr);
+  }
+
+  /** Returns the entry that keeps this program between batches, and accounts for its size. */
+  CacheEntry<Program> getCacheEntry() {
+    long sizeBytes = treeBytes + frame.sumSizeEstimates();
+    if (cacheEntry == null || cacheEntry.getSizeBytes() < sizeBytes) {
+      cacheEntry = CacheEntry.of(this, sizeBytes);
+    }
+    return cacheEntry;
+  }
+
+  private static long estimateTreeBytes(Expr node) {
+    long byteCount = NODE_BYTES;
+    if (node instanceof ExprFunction function) {
+      for (Expr argument : function.getArgs()) {
+        byteCount += estimateTreeBytes(argument);
+      }
+    } else if (node.isConstant()) {
+      Node term = node.getConstant().asNode();
+      byteCount +=
+          2L * (term.isLiteral() ? term.getLiteralLexicalForm() : term.toString()).length();
+    }
+    return byteCount;
   }
 
   /** Writes the passing rows to {@code selected}, which may be the frame's selection. */

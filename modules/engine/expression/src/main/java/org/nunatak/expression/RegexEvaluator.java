@@ -35,6 +35,10 @@ final class RegexEvaluator implements Evaluator {
     replacement = replaces ? parsedOperands.get(1) : null;
     flags = arguments.size() > (replaces ? 3 : 2) ? parsedOperands.getLast() : null;
     resultReservation = new StringReservation(frame, StringReservation.CONVERSION_COPY_COUNT);
+    frame.addSizeEstimate(() ->
+        compiledPattern.getLength()
+            + compiledFlags.getLength()
+            + (compiled == null ? 0 : compiled.estimateRetainedBytes()));
     frame.addResetAction(() -> {
       if (compiled != null) {
         compiled.releaseInput();
@@ -49,6 +53,7 @@ final class RegexEvaluator implements Evaluator {
     if (string == null || !string.isStringLiteral() || regex == null) {
       return null;
     }
+    frame.recordWork(string.getText().getLength());
     if (replacement == null) {
       return result.setBoolean(regex.findMatch(string.getText(), frame.getDeadline()));
     }
@@ -61,6 +66,7 @@ final class RegexEvaluator implements Evaluator {
                 replacementText.toString(),
                 resultReservation,
                 frame.getDeadline());
+    frame.recordWork(replaced == null ? 0 : replaced.length());
     return replaced == null ? null : result.setStringLike(string, replaced);
   }
 
@@ -70,6 +76,7 @@ final class RegexEvaluator implements Evaluator {
     if (patternText == null || flagsText == null) {
       return null;
     }
+    frame.recordWork(patternText.getLength());
     if (!isCompiled
         || !patternText.equalsText(compiledPattern)
         || !flagsText.equalsText(compiledFlags)) {

@@ -9,11 +9,17 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 
 /** A compiled XPath regular expression whose matching obeys the deadline. Not thread-safe. */
 final class RegularExpression {
   /** The bytes that the backtracking matcher reads in the time that an automaton takes to build. */
   private static final int AUTOMATON_THRESHOLD_BYTES = 64 << 10;
+
+  private static final int MAX_TABLE_PATTERN_LENGTH = 4096;
+
+  /** A token with its text, and a node of the matcher. */
+  private static final int BYTES_PER_PATTERN_CHARACTER = 96;
 
   private final RegexTranslation translation;
   private final Matcher matcher;
@@ -33,9 +39,25 @@ final class RegularExpression {
     quoted = flags.contains("q");
     translation = RegexTranslator.translatePattern(pattern, flags, !replaces);
     ignoresCase = translation.ignoresCase();
-    matcher = Pattern.compile(translation.javaPattern()).matcher("");
+    matcher = compileJavaPattern(translation.javaPattern()).matcher("");
     matcher.useTransparentBounds(true);
     requiredText = Text.wrapBytes(translation.findLongestText().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * For a pattern that starts with text, the JDK builds a Boyer-Moore table in quadratic time. An
+   * empty group before a long one prevents that.
+   */
+  private static Pattern compileJavaPattern(String pattern) {
+    return Pattern.compile(
+        pattern.length() > MAX_TABLE_PATTERN_LENGTH ? "(?:)" + pattern : pattern);
+  }
+
+  /** Returns an estimate of the heap that remains after {@link #releaseInput}. */
+  long estimateRetainedBytes() {
+    return (long) BYTES_PER_PATTERN_CHARACTER * translation.javaPattern().length()
+        + lowerCaseText.data.length
+        + (automaton == null ? 0 : automaton.getTableBytes());
   }
 
   /** Returns the compiled pattern, or null if {@code pattern} or {@code flags} is invalid. */
@@ -44,6 +66,13 @@ final class RegularExpression {
     try {
       return new RegularExpression(pattern, flags, replaces);
     } catch (PatternSyntaxException invalidPattern) {
+      // The JDK reports this as a syntax error, although the pattern is valid.
+      if (invalidPattern.getDescription().startsWith("Stack overflow")) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "a regular expression of %d characters is too long to compile"
+                .formatted(pattern.length()));
+      }
       return null;
     }
   }
@@ -122,11 +151,14 @@ final class RegularExpression {
       matcher.reset(input);
       return operation.get();
     } catch (StackOverflowError overflow) {
-      matcher.reset(input);
-      return DeepStack.runTask(
-          operation,
+      return MatcherStacks.runMatch(
+          () -> {
+            matcher.reset(input);
+            return operation.get();
+          },
           "a regular expression exceeded the stack size on a string of %d characters"
-              .formatted(input.text.length()));
+              .formatted(input.text.length()),
+          requireNonNull(input.deadline));
     }
   }
 

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
@@ -17,6 +16,9 @@ import org.nunatak.term.TermKind;
 final class StringFunctions {
   /** The longest string that a function or aggregate may produce, in bytes. */
   static final int LENGTH_LIMIT = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** One run of 10,000 combining marks, and more than any text in a natural language has. */
+  private static final long NORMALIZATION_STEP_LIMIT = 50_005_000;
 
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
@@ -37,6 +39,36 @@ final class StringFunctions {
           StoreException.Code.LIMIT_EXCEEDED,
           "a computed string exceeds the limit of %d bytes".formatted(LENGTH_LIMIT));
     }
+  }
+
+  /**
+   * Throws if the Unicode normalization of {@code text} would take too long. It cannot be stopped,
+   * and sorts each run of combining marks in quadratic time.
+   */
+  static void checkCombiningMarks(String text) {
+    long stepCount = 0;
+    int runLength = 0;
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      index += Character.charCount(codePoint);
+      runLength = isCombiningMark(codePoint) ? runLength + 1 : 0;
+      stepCount += runLength;
+      if (stepCount > NORMALIZATION_STEP_LIMIT) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "fn:normalize-unicode would reorder more than %d pairs of adjacent combining marks"
+                .formatted(NORMALIZATION_STEP_LIMIT));
+      }
+    }
+  }
+
+  /** The half-width voicing marks of katakana are letters that decompose to combining marks. */
+  private static boolean isCombiningMark(int codePoint) {
+    int type = Character.getType(codePoint);
+    return type == Character.NON_SPACING_MARK
+        || type == Character.COMBINING_SPACING_MARK
+        || codePoint == 0xFF9E
+        || codePoint == 0xFF9F;
   }
 
   static @Nullable Value searchString(
@@ -62,15 +94,15 @@ final class StringFunctions {
         : result.setStringLike(string, text.data, index + searched.getLength(), text.end);
   }
 
-  static @Nullable Value convertCase(boolean upperCase, Value string, Text buffer, Value result) {
+  static @Nullable Value convertCase(
+      boolean upperCase, Value string, Text buffer, Deadline deadline, Value result) {
     if (!string.isStringLiteral()) {
       return null;
     }
     Text text = string.getText();
     if (!buffer.setConvertedCase(text, upperCase)) {
-      String decoded = text.toString();
       return result.setStringLike(
-          string, upperCase ? decoded.toUpperCase(Locale.ROOT) : decoded.toLowerCase(Locale.ROOT));
+          string, CaseConversion.convertCase(text.toString(), upperCase, deadline::checkActive));
     }
     return result.setStringLike(string, buffer.data, 0, buffer.end);
   }

@@ -210,6 +210,12 @@ final class Value {
     suffix.clear();
   }
 
+  /** Returns the bytes of the forms that the value has so far. It loads nothing. */
+  int getLoadedSize() {
+    return (typeByte == 0 ? 0 : text.getLength() + suffix.getLength())
+        + (decimal == null ? 0 : decimal.precision());
+  }
+
   /** Returns the ID, or 0 if the value has none yet. */
   long getId() {
     return id;

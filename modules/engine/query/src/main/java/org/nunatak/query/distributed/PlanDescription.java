@@ -84,7 +84,12 @@ record PlanDescription(
           StoreException.Code.INVALID_INPUT, "the node derives another plan than the coordinator");
     }
     return new StagedPlan(
-        fragments, query.symbols().getSlotCount(), plan.batchRowLimit(), shape, CODEC.encode(this));
+        fragments,
+        query.symbols().getSlotCount(),
+        plan.batchRowLimit(),
+        shape,
+        CODEC.encode(this),
+        plan.size().planBytes());
   }
 
   private QueryAlgebra parseAlgebra() {

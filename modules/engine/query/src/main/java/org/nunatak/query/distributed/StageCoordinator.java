@@ -36,7 +36,7 @@ import org.nunatak.term.TermBatch;
 /** Runs the fragments of this node's queries on the cluster. Thread-safe. */
 public final class StageCoordinator {
 
-  private static final int MAX_PLAN_COUNT = 1024;
+  private static final long PLAN_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
   /** About 40 ms on four cores, which is what the rounds of stages on partitioned data take. */
   private static final double MIN_PARTITIONED_PLAN_NANOS = 160e6;
@@ -79,7 +79,8 @@ public final class StageCoordinator {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
         .weakKeys()
-        .maximumSize(MAX_PLAN_COUNT)
+        .maximumWeight(PLAN_CACHE_BYTES)
+        .weigher((Plan _, StagedPlan staged) -> staged.estimateRetainedBytes())
         .build();
   }
 
@@ -221,7 +222,8 @@ public final class StageCoordinator {
               query.symbols().getSlotCount(),
               plan.batchRowLimit(),
               shape,
-              description == null ? new byte[0] : PlanDescription.CODEC.encode(description));
+              description == null ? new byte[0] : PlanDescription.CODEC.encode(description),
+              plan.size().planBytes());
       stagedPlans.put(plan, staged);
     }
     return staged;

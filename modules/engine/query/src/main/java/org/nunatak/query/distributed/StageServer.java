@@ -41,8 +41,8 @@ public final class StageServer implements AutoCloseable {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(PLAN_CACHE_BYTES)
-          .weigher(
-              (ByteBuffer description, StagedPlan _) -> MIN_PLAN_BYTES + description.capacity())
+          .weigher((ByteBuffer _, StagedPlan plan) ->
+              Math.max(MIN_PLAN_BYTES, plan.estimateRetainedBytes()))
           .build();
   private final ExecutorService taskThreads =
       Executors.newCachedThreadPool(ThreadClass.BACKGROUND.createDaemonFactory("query-stage-"));

@@ -26,6 +26,7 @@ import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.CacheEntry;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
@@ -55,7 +56,7 @@ public final class PlanCache {
   /** If a pattern is this small, the plan starts there whatever the range filters select. */
   private static final int SELECTIVE_ROW_COUNT = 64;
 
-  private record Entry(Plan plan, long createdNanos) {}
+  private record Entry(CacheEntry<Plan> plan, long createdNanos) {}
 
   /** The estimates of the patterns without parameters; null for the others and for empty ones. */
   private record FixedEstimates(@Nullable QuadEstimate[] estimates, long createdNanos) {}
@@ -121,25 +122,26 @@ public final class PlanCache {
       }
     }
     Entry entry = entries.get(key);
-    if (entry == null || now - entry.createdNanos > PLAN_LIFETIME_NANOS) {
+    Plan plan =
+        entry == null || now - entry.createdNanos > PLAN_LIFETIME_NANOS
+            ? null
+            : entry.plan.getValue();
+    if (plan == null) {
       PlanInputs inputs =
           new PlanInputs(List.of(estimates), isLocal, heapByteLimit, new ArrayList<>());
       Measurements measurements =
           Measurements.recordValues(statistics, bindings.source(), inputs.measurements());
       try (QueryMemory memory = memoryFactory.get()) {
-        entry =
-            new Entry(
-                createPlan(
-                    inputs, measurements, bindings.terms().getDeadline(), memory::reserveBytes),
-                now);
+        plan =
+            createPlan(inputs, measurements, bindings.terms().getDeadline(), memory::reserveBytes);
       }
       if (entries.size() >= MAX_PLAN_COUNT
-          || entries.size() * entry.plan.size().planBytes() > MAX_CACHED_PLAN_BYTES) {
+          || entries.size() * plan.size().planBytes() > MAX_CACHED_PLAN_BYTES) {
         entries.remove(entries.keySet().stream().findAny().orElse(key));
       }
-      entries.put(key, entry);
+      entries.put(key, new Entry(CacheEntry.of(plan, plan.size().planBytes()), now));
     }
-    return entry.plan;
+    return plan;
   }
 
   /**

@@ -21,6 +21,9 @@ public record PlanSize(int stepCount, int slotCount, int depth, long planBytes) 
   /** An ordinary plan is within the reservation of its request. */
   private static final long MAX_ORDINARY_PLAN_BYTES = 64 << 10;
 
+  /** The nodes that run stages derive the plan again, outside any memory account. */
+  private static final long MAX_STAGED_PLAN_BYTES = 1 << 20;
+
   private static final int STEP_BYTES = 512;
   private static final int OPERATOR_BYTES = 4096;
 
@@ -60,6 +63,8 @@ public record PlanSize(int stepCount, int slotCount, int depth, long planBytes) 
 
   /** Returns whether the plan must run on one thread, with a large stack and reserved memory. */
   public boolean isOversized() {
-    return depth > MAX_ORDINARY_DEPTH || getOperatorBytes() > MAX_ORDINARY_OPERATOR_BYTES;
+    return depth > MAX_ORDINARY_DEPTH
+        || getOperatorBytes() > MAX_ORDINARY_OPERATOR_BYTES
+        || planBytes > MAX_STAGED_PLAN_BYTES;
   }
 }

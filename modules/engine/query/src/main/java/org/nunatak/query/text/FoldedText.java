@@ -2,7 +2,7 @@ package org.nunatak.query.text;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Locale;
+import org.nunatak.expression.CaseConversion;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -89,8 +89,8 @@ final class FoldedText {
   /** The last step is by character, because the lower case of a sigma depends on its position. */
   static String foldCharacters(String text) {
     StringBuilder folded = new StringBuilder(text.length());
-    text.toLowerCase(Locale.ROOT)
-        .toUpperCase(Locale.ROOT)
+    String lowerCaseText = CaseConversion.convertCase(text, false, () -> {});
+    CaseConversion.convertCase(lowerCaseText, true, () -> {})
         .codePoints()
         .forEach(codePoint -> folded.appendCodePoint(Character.toLowerCase(codePoint)));
     return folded.toString();

@@ -1,0 +1,168 @@
+package org.nunatak.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.ref.Reference;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.util.ExprUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.CacheEntry;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.term.MemoryDictionary;
+
+/** The time, stack and retained heap of expressions over long strings. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ExpressionLimitsTest {
+  private static final String NORMALIZE_UNICODE =
+      "<" + Functions.FN_NAMESPACE + "normalize-unicode>";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "STRLEN(?a) > 0",
+        "SUBSTR(?a, 900000, 1) = 'A'",
+        "SHA512(?a) = ''",
+        "<http://www.w3.org/2005/xpath-functions#translate>(?a, 'A', 'T') = ''",
+        "?a <= STR(?a)",
+        "REGEX(?a, '[CG]')"
+      })
+  void oneRowWithALongStringChecksTheDeadline(String text) {
+    Deadline deadline = Deadline.createUnlimited();
+    QueryTerms terms = new QueryTerms(new MemoryDictionary(), 0, deadline);
+    long[][] columns = createRow(terms, "A".repeat(1_000_000));
+    deadline.cancel();
+
+    assertThatThrownBy(() -> compileText(text).filter(columns, 1, new int[1], terms))
+        .hasMessageContaining("cancelled");
+  }
+
+  @Test
+  void refusesToNormalizeAVeryLongRunOfCombiningMarks() {
+    Expression expression = compileText("STRLEN(" + NORMALIZE_UNICODE + "(?a)) > 0");
+
+    assertThat(testString(expression, "e\u0301\u0316".repeat(20_000))).isTrue();
+    assertThatThrownBy(
+            () -> testString(expression, "a" + "\u0301".repeat(6000) + "\u0316".repeat(6000)))
+        .hasMessageContaining("combining marks");
+  }
+
+  /** Each would take several minutes in quadratic time. */
+  @ParameterizedTest
+  @CsvSource({
+    "STRLEN(UCASE(?a)) = 4000000, ß, 2000000",
+    "STRLEN(LCASE(?a)) = 4000000, İ, 2000000",
+    "STRLEN(LCASE(?a)) = 200000, Σ, 200000",
+    "'!REGEX(\"b\", ?a)', a, 1000000"
+  })
+  void takesLinearTime(String text, String character, int count) {
+    assertThat(testString(compileText(text), character.repeat(count))).isTrue();
+  }
+
+  @Test
+  void aValidPatternThatIsTooLongToCompileFailsTheQuery() {
+    assertThatThrownBy(() -> testString(compileText("REGEX(?a, ?a, 'i')"), "a".repeat(300_000)))
+        .hasMessageContaining("too long to compile");
+  }
+
+  @Test
+  void convertsTheCaseOfALongStringLikeTheJdk() {
+    List<String> characters = List.of("Σ", "Α", "ß", "İ", "𐐀", "𐐨", "a", " ", "1", "ΐ");
+    for (int seed = 0; seed < 200; seed++) {
+      String text =
+          new Random(seed)
+              .ints(1000, 0, characters.size())
+              .mapToObj(characters::get)
+              .collect(Collectors.joining());
+
+      assertThat(CaseConversion.convertCase(text, true, () -> {}))
+          .isEqualTo(text.toUpperCase(Locale.ROOT));
+      assertThat(CaseConversion.convertCase(text, false, () -> {}))
+          .isEqualTo(text.toLowerCase(Locale.ROOT));
+    }
+  }
+
+  @Test
+  void aDeepMatchWaitsWhileOthersHoldAllStacks() throws InterruptedException {
+    Expression expression = compileText("REGEX(?a, '^(A|C|G|T)+$')");
+    String sequence = "ACGT".repeat(5000);
+    int holderCount = MatcherStacks.TOTAL_LIMIT_MIB / 8;
+    CountDownLatch started = new CountDownLatch(holderCount);
+    CountDownLatch released = new CountDownLatch(1);
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < holderCount; index++) {
+        executor.execute(() ->
+            MatcherStacks.runMatch(
+                () -> {
+                  started.countDown();
+                  Uninterruptibles.awaitUninterruptibly(released);
+                  return true;
+                },
+                "overflow",
+                Deadline.createUnlimited()));
+      }
+      try {
+        started.await();
+        assertThatThrownBy(
+                () -> testString(expression, sequence, new Deadline(Duration.ofSeconds(1))))
+            .hasMessageContaining("timeout");
+      } finally {
+        released.countDown();
+      }
+    }
+    assertThat(testString(expression, sequence.repeat(2))).isTrue();
+  }
+
+  /** The first has a long input, and the second a long pattern. */
+  @ParameterizedTest
+  @CsvSource({"'REGEX(?a, \"\\\\bacgt[ab]\", \"i\")', 1000000", "'REGEX(\"x\", ?a)', 50000"})
+  void idleExpressionsRetainABoundedHeap(String text, int repeatCount) {
+    String sequence = "ACGT".repeat(repeatCount);
+    long initialBytes = measureLiveHeap();
+    List<Expression> expressions = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      expressions.add(compileText(text));
+      testString(expressions.getLast(), sequence);
+    }
+
+    assertThat(measureLiveHeap() - initialBytes).isLessThan(2 * CacheEntry.TOTAL_LIMIT_BYTES);
+    Reference.reachabilityFence(expressions);
+  }
+
+  private static long measureLiveHeap() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  private static Expression compileText(String text) {
+    return Expression.compile(ExprUtils.parse(text), List.of(Var.alloc("a"))::indexOf);
+  }
+
+  private static boolean testString(Expression expression, String string) {
+    return testString(expression, string, Deadline.createUnlimited());
+  }
+
+  private static boolean testString(Expression expression, String string, Deadline deadline) {
+    QueryTerms terms = new QueryTerms(new MemoryDictionary(), 0, deadline);
+    return expression.filter(createRow(terms, string), 1, new int[1], terms) == 1;
+  }
+
+  private static long[][] createRow(QueryTerms terms, String string) {
+    return new long[][] {terms.resolveNodes(List.of(NodeFactory.createLiteralString(string)))};
+  }
+}

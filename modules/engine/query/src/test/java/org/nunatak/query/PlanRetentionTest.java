@@ -1,0 +1,43 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.CacheEntry;
+
+class PlanRetentionTest {
+  @Test
+  void theCachedPlansOfAllShapesRetainABoundedHeap(@TempDir Path directory) {
+    String path = ":p";
+    for (int depth = 0; depth < 12; depth++) {
+      path = "(:q|%s)+".formatted(path);
+    }
+    try (EngineCluster cluster = new EngineCluster(directory, 1, 64 << 20, 64 << 20)) {
+      long initialBytes = measureLiveHeap();
+      List<PreparedQuery> queries = new ArrayList<>();
+      for (int index = 0; index < 50; index++) {
+        queries.add(cluster.prepareQuery("SELECT ?o { :a %s ?o }".formatted(path)));
+        runQuery(cluster, queries.getLast());
+      }
+
+      assertThat(measureLiveHeap() - initialBytes).isLessThan(2 * CacheEntry.TOTAL_LIMIT_BYTES);
+      assertThat(runQuery(cluster, queries.getFirst())).contains("Path+");
+      Reference.reachabilityFence(queries);
+    }
+  }
+
+  private static String runQuery(EngineCluster cluster, PreparedQuery query) {
+    return cluster.runRequest(
+        List.of(), request -> cluster.getEngine().analyzeQuery(query, request));
+  }
+
+  private static long measureLiveHeap() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}
