@@ -16,7 +16,7 @@ final class MatcherStacks {
 
   /** The stacks are outside the heap, in the part of the process that belongs to the JVM. */
   static final int TOTAL_LIMIT_MIB =
-      (int) Math.max(DeepStack.STACK_BYTES >> 20, Runtime.getRuntime().maxMemory() / 64 >> 20);
+      (int) Math.max(DeepStack.STACK_BYTES >> 20, (Runtime.getRuntime().maxMemory() / 64) >> 20);
 
   private static final Semaphore FREE_MIB = new Semaphore(TOTAL_LIMIT_MIB, true);
   private static final Duration DEADLINE_CHECK_INTERVAL = Duration.ofMillis(250);
