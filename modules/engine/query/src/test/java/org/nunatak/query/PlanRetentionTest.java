@@ -2,7 +2,6 @@ package org.nunatak.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,6 @@ class PlanRetentionTest {
 
       assertThat(measureLiveHeap() - initialBytes).isLessThan(2 * CacheEntry.TOTAL_LIMIT_BYTES);
       assertThat(runQuery(cluster, queries.getFirst())).contains("Path+");
-      Reference.reachabilityFence(queries);
     }
   }
 
