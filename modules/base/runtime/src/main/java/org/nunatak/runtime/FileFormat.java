@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Header layout: the CRC-32C of the name, the version, and the CRC-32C of those two, as
  * big-endian ints. A small file consists of the header, its payload and the payload's CRC-32C.
+ *
+ * @param oldestVersion the first of the versions whose contents are all valid in {@code version}
  */
-public record FileFormat(String name, int version) {
+public record FileFormat(String name, int version, int oldestVersion) {
   public static final int HEADER_BYTES = 12;
+
+  public FileFormat(String name, int version) {
+    this(name, version, version);
+  }
 
   public byte[] createHeader() {
     byte[] bytes = new byte[HEADER_BYTES];
@@ -22,19 +28,24 @@ public record FileFormat(String name, int version) {
     return bytes;
   }
 
-  /** Checks that {@code bytes}, read from {@code fileName}, start with this format's header. */
-  public void checkHeader(byte[] bytes, String fileName) {
+  /**
+   * Checks that {@code bytes}, read from {@code fileName}, start with a readable header, and
+   * returns its version.
+   */
+  public int checkHeader(byte[] bytes, String fileName) {
     checkLength(bytes, HEADER_BYTES, fileName);
     ByteBuffer header = ByteBuffer.wrap(bytes);
     Checksums.verifyChecksum(header.getInt(8), Checksums.computeChecksum(bytes, 0, 8), fileName, 0);
     if (header.getInt(0) != computeMagic()) {
       throw new CorruptDataException("%s is not a file of format %s".formatted(fileName, name));
     }
-    if (header.getInt(4) != version) {
+    int fileVersion = header.getInt(4);
+    if (fileVersion < oldestVersion || fileVersion > version) {
       throw new UnsupportedFormatException(
           "%s has version %d of format %s; this program reads version %d"
-              .formatted(fileName, header.getInt(4), name, version));
+              .formatted(fileName, fileVersion, name, version));
     }
+    return fileVersion;
   }
 
   /** Returns whether {@code bytes} start with an intact header of any version of this format. */

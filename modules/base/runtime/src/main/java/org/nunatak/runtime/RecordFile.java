@@ -50,6 +50,7 @@ public final class RecordFile implements AutoCloseable {
 
   private final DiskFile file;
   private final String fileName;
+  private final int version;
 
   // Lock order: syncLock, writeLock, this. The lock on this is never held during I/O.
   private final Object syncLock = new Object();
@@ -61,7 +62,8 @@ public final class RecordFile implements AutoCloseable {
   private long paddedSize;
   private volatile @Nullable UncheckedIOException firstFailure;
 
-  private RecordFile(DiskFile file, String fileName, long size) {
+  private RecordFile(DiskFile file, String fileName, int version, long size) {
+    this.version = version;
     this.file = file;
     this.fileName = fileName;
     appendedSize = size;
@@ -84,7 +86,8 @@ public final class RecordFile implements AutoCloseable {
       Disk disk, String fileName, FileFormat format, Visitor visitor, TailCheck tailCheck) {
     if (!disk.exists(fileName)) {
       FileFormat.replaceFile(disk, fileName, ByteBuffer.wrap(format.createHeader()));
-      return new RecordFile(disk.openFile(fileName), fileName, FileFormat.HEADER_BYTES);
+      return new RecordFile(
+          disk.openFile(fileName), fileName, format.version(), FileFormat.HEADER_BYTES);
     }
     DiskFile file = disk.openFile(fileName);
     try {
@@ -96,11 +99,16 @@ public final class RecordFile implements AutoCloseable {
       // A killed process leaves writes and renames that are readable but not yet durable.
       file.sync();
       disk.syncDirectory();
-      return new RecordFile(file, fileName, size);
+      return new RecordFile(file, fileName, scanner.getVersion(), size);
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
     }
+  }
+
+  /** Returns the version in the file's header. */
+  public int getVersion() {
+    return version;
   }
 
   /**

@@ -13,6 +13,7 @@ final class RecordFileScanner {
   private final long fileSize;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowOffset;
+  private int version;
   private long provenSize = FileFormat.HEADER_BYTES;
 
   RecordFileScanner(DiskFile file, String fileName) {
@@ -23,10 +24,17 @@ final class RecordFileScanner {
 
   /** Passes each intact record to {@code visitor} and returns the offset after the last one. */
   long scanRecords(FileFormat format, RecordFile.Visitor visitor) {
-    format.checkHeader(readBytes(0, (int) Math.min(fileSize, FileFormat.HEADER_BYTES)), fileName);
+    version =
+        format.checkHeader(
+            readBytes(0, (int) Math.min(fileSize, FileFormat.HEADER_BYTES)), fileName);
     long validSize = visitRecords(FileFormat.HEADER_BYTES, visitor);
     checkTailWasUnsynced(validSize);
     return validSize;
+  }
+
+  /** Returns the version of the file that {@link #scanRecords} has read. */
+  int getVersion() {
+    return version;
   }
 
   /** Visits the intact records from {@code startOffset} and returns the offset after them. */

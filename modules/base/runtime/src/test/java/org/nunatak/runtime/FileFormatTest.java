@@ -15,6 +15,21 @@ class FileFormatTest {
   @TempDir Path directory;
 
   @Test
+  void readsTheVersionsFromTheOldestToItsOwn() {
+    FileFormat format = new FileFormat("test", 3, 2);
+
+    for (int version : new int[] {2, 3}) {
+      assertThat(format.checkHeader(new FileFormat("test", version).createHeader(), "file"))
+          .isEqualTo(version);
+    }
+    for (int version : new int[] {1, 4}) {
+      byte[] header = new FileFormat("test", version).createHeader();
+      assertThatThrownBy(() -> format.checkHeader(header, "file"))
+          .isInstanceOf(UnsupportedFormatException.class);
+    }
+  }
+
+  @Test
   void readsAFileWithoutWriteAccess() {
     Disk disk = new FileDisk(directory);
     FileFormat format = new FileFormat("test", 1);

@@ -33,7 +33,7 @@ final class LogFiles implements AutoCloseable {
   static final String STATE_FILE_NAME = "state";
   private static final String SEGMENT_PREFIX = "segment-";
   private static final FileFormat STATE_FORMAT = new FileFormat("log state", 1);
-  private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 1);
+  private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 2, 1);
   private static final Codec<StateFile> STATE_CODEC = Codecs.of(StateFile.class);
   private static final Codec<Entry[]> RECORD_CODEC = Codecs.of(Entry[].class);
 
@@ -149,7 +149,9 @@ final class LogFiles implements AutoCloseable {
   void appendEntries(List<Entry> entries) {
     int segmentBytes = options.segmentBytes() / (hasStateChanged ? EARLY_ROLL_DIVISOR : 1);
     hasStateChanged = false;
-    if (segments.isEmpty() || segments.lastEntry().getValue().getSize() >= segmentBytes) {
+    if (segments.isEmpty()
+        || segments.lastEntry().getValue().getSize() >= segmentBytes
+        || segments.lastEntry().getValue().getVersion() < SEGMENT_FORMAT.version()) {
       long number = nextSegmentNumber++;
       segments.put(
           number, RecordFile.open(directory, getSegmentName(number), SEGMENT_FORMAT, (_, _) -> {}));

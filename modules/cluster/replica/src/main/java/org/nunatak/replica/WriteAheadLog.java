@@ -19,7 +19,7 @@ import org.nunatak.runtime.RecordFile;
  * task at a time writes and fsyncs everything that has been queued.
  */
 final class WriteAheadLog implements AutoCloseable {
-  private static final FileFormat FORMAT = new FileFormat("replica-wal", 1);
+  private static final FileFormat FORMAT = new FileFormat("replica-wal", 2, 1);
 
   private record Write(long fileNumber, byte[] payload, CompletableFuture<Void> future) {}
 
