@@ -32,9 +32,12 @@ record ReplicaDirectory(Disk disk) {
   }
 
   void deleteQuarantinedFiles() {
-    disk.listNames().stream()
-        .filter(name -> name.endsWith(QUARANTINE_SUFFIX))
-        .forEach(disk::delete);
+    for (String name : disk.listNames()) {
+      if (name.endsWith(QUARANTINE_SUFFIX)) {
+        disk.delete(name);
+        disk.syncDirectory();
+      }
+    }
   }
 
   /** Returns whether a subdirectory has no file, apart from temporary ones. */
