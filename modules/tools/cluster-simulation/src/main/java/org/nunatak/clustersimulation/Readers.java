@@ -162,11 +162,17 @@ final class Readers {
             "decode",
             gateway -> gateway.getTermResolver().getTerms(ids, ids.length, TERM_READ_BYTES))
         .thenCompose(terms -> {
-          checkers.uniqueTermIds().checkMappings(session, terms, ids);
+          // The byte limit may end the terms before the IDs.
+          int count = terms.getCount();
+          checkers.uniqueTermIds().checkMappings(session, terms, Arrays.copyOf(ids, count));
           return session
               .call("lookup", gateway -> gateway.getTermResolver().findIds(terms, snapshot))
-              .thenAccept(
-                  foundIds -> checkers.uniqueTermIds().checkMappings(session, terms, foundIds));
+              .thenCompose(foundIds -> {
+                checkers.uniqueTermIds().checkMappings(session, terms, foundIds);
+                return count == ids.length
+                    ? CompletableFuture.completedFuture(null)
+                    : resolveIds(session, snapshot, Arrays.copyOfRange(ids, count, ids.length));
+              });
         });
   }
 
