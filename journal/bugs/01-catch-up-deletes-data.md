@@ -21,7 +21,7 @@ A copy now only adds versions.
 - A peer that has collected the gap sends all its versions of the keys, with the oldest snapshot for which they are exact.
   `VersionReconciler` gives each key whose presence at that snapshot differs a version there. Every such version is true
   at its timestamp, so an interrupted copy does no harm, and no retracted statement returns.
-- A peer serves the versions of a gap whatever it lacks before it, because nothing after an open gap is collected. So the
+- A peer serves the versions of a gap whatever loads it has missed before, because nothing after those is collected. So the
   replica whose first gap is the latest can always be completed, and then completes the others.
 - The keys that were copied before a source failed leave the gap.
 
@@ -58,7 +58,7 @@ Every other place that deletes data was reviewed:
   turned the missed load into a `Reset`.
 - `ReconciliationTest` compares reconciled stores with a model at every readable snapshot.
 - `simulate --catch-up` has rolling outages with slow copies, and the checker `RetainedData` looks at all disks in every
-  run. On release 0.2.0, 24 of seeds 0 to 99 fail: 9 in `RetainedData` and 15 in `Recovery`.
+  run. On release 0.2.0, 24 of seeds 0 to 99 fail: 9 in `RetainedData` and 15 in `Recovery`. With the fix, seeds 0 to 431 passed.
 
 `liveness-partition-destroys-range`, `liveness-pauses-destroy-ranges` and `leads-catch-up-then-disk-loss` failed on 0.2.0
 (the last in one of two runs), and pass now, as do their controls. A tester of the core (a model) reproduced the `Reset`
