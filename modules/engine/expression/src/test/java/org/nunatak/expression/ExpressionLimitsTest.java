@@ -129,8 +129,11 @@ class ExpressionLimitsTest {
 
   /** The first has a long input, and the second a long pattern. */
   @ParameterizedTest
-  @CsvSource({"'REGEX(?a, \"\\\\bacgt[ab]\", \"i\")', 1000000", "'REGEX(\"x\", ?a)', 50000"})
-  void idleExpressionsRetainABoundedHeap(String text, int repeatCount) {
+  @CsvSource({
+    "'REGEX(?a, \"\\\\bacgt[ab]\", \"i\")', 1000000, true",
+    "'REGEX(\"x\", ?a)', 50000, false"
+  })
+  void idleExpressionsRetainABoundedHeap(String text, int repeatCount, boolean expected) {
     String sequence = "ACGT".repeat(repeatCount);
     long initialBytes = measureLiveHeap();
     List<Expression> expressions = new ArrayList<>();
@@ -140,7 +143,7 @@ class ExpressionLimitsTest {
     }
 
     assertThat(measureLiveHeap() - initialBytes).isLessThan(2 * CacheEntry.TOTAL_LIMIT_BYTES);
-    assertThat(testString(expressions.getFirst(), sequence)).isFalse();
+    assertThat(testString(expressions.getFirst(), sequence)).isEqualTo(expected);
   }
 
   private static long measureLiveHeap() {
