@@ -2,8 +2,16 @@ package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,11 +80,126 @@ class SmallHeapTest {
         .contains("1000");
   }
 
-  private void startCluster(int nodeCount) throws Exception {
+  @Test
+  void joinsConcurrentServiceResponsesThatExceedTheHeap() throws Exception {
+    byte[] response =
+        IntStream.range(0, 300_000)
+            .mapToObj(index ->
+                "{'a':{'type':'bnode','value':'b%d'},'b':{'type':'literal','value':'text %d'}}"
+                    .formatted(index / 2, index))
+            .collect(
+                Collectors.joining(
+                    ",", "{'results':{'bindings':[", "]},'head':{'vars':['a','b']}}"))
+            .replace('\'', '"')
+            .getBytes(StandardCharsets.UTF_8);
+    HttpServer endpoint =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    endpoint.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, response.length);
+            exchange.getResponseBody().write(response);
+          }
+        });
+    endpoint.start();
+    try {
+      startCluster(1, "--allowed-remote-hosts", "127.0.0.1:" + endpoint.getAddress().getPort());
+      assertThat(
+              program
+                  .runSuccessfully(
+                      """
+                      seq 4 | xargs -P 4 -I INDEX bin/nunatak query --format csv \
+                      'SELECT (COUNT(DISTINCT ?a) AS ?n) { SERVICE <http://127.0.0.1:%d/> { ?a <urn:p> ?b } }'
+                      """
+                          .formatted(endpoint.getAddress().getPort()))
+                  .lines()
+                  .filter("150000"::equals))
+          .hasSize(4);
+    } finally {
+      endpoint.stop(0);
+    }
+  }
+
+  @Test
+  void refusesRequestsWhoseParsedFormExceedsTheHeap() throws Exception {
+    startCluster(1);
+    String namespace = "http://example.org/%s/".formatted("v".repeat(40_000));
+    String names = repeatFormat("p:a%d", " ", 20_000);
+    assertRefused(
+        "/sparql",
+        "application/sparql-query",
+        "PREFIX p: <%s> ASK { VALUES ?s { %s } }".formatted(namespace, names));
+    assertRefused(
+        "/sparql",
+        "application/sparql-query",
+        "BASE <%s> ASK { VALUES ?s { %s } }"
+            .formatted(namespace, repeatFormat("<a%d>", " ", 20_000)));
+    assertRefused(
+        "/sparql",
+        "application/sparql-query",
+        "PREFIX p: <%s> ASK { %s }"
+            .formatted(namespace.repeat(15), repeatFormat("?s ?p p:a%d .", " ", 500)));
+    assertRefused(
+        "/update",
+        "application/sparql-update",
+        "PREFIX p: <%s> INSERT DATA { p:s p:p %s }".formatted(namespace, names.replace(' ', ',')));
+    assertRefused(
+        "/update",
+        "application/sparql-update",
+        "INSERT DATA { <urn:s> <urn:p> 0%s }".formatted(",1".repeat(5_000_000)));
+    assertRefused(
+        "/data?default",
+        "application/ld+json",
+        "{\"@id\":\"urn:s\",\"urn:p\":{\"@list\":[0%s]}}".formatted(",1".repeat(1_000_000)));
+    assertRefused(
+        "/data?default",
+        "application/ld+json",
+        "{\"@context\":{\"@vocab\":\"%s\"},%s}"
+            .formatted(namespace, repeatFormat("\"a%d\":1", ",", 20_000)));
+    // A request below the limit is applied in several batches of terms and of quads.
+    String objects = repeatFormat("'" + "x".repeat(50) + "%d'", ",", 120_000);
+    assertThat(
+            post(
+                    "/update",
+                    "application/sparql-update",
+                    "INSERT DATA { <urn:s> <urn:p> %s }".formatted(objects))
+                .statusCode())
+        .isEqualTo(204);
+    assertThat(
+            post("/sparql", "application/sparql-query", "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }")
+                .body())
+        .contains("\"120000\"");
+  }
+
+  private static String repeatFormat(String format, String separator, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining(separator));
+  }
+
+  private void assertRefused(String path, String mediaType, String body) throws Exception {
+    HttpResponse<String> response = post(path, mediaType, body);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(413);
+  }
+
+  private HttpResponse<String> post(String path, String mediaType, String body) throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + program.getBasePort() + path))
+              .header("Content-Type", mediaType)
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private void startCluster(int nodeCount, String... options) throws Exception {
     program.runSuccessfully(
         "bin/nunatak cluster start --nodes %d --data-dir my-cluster --base-port $PORT"
                 .formatted(nodeCount)
-            + " --memory 400m --cores 2 --replication-factor 1");
+            + " --memory 400m --cores 2 --replication-factor 1 "
+            + String.join(" ", options));
   }
 
   private String runFailingQuery(String text) throws Exception {

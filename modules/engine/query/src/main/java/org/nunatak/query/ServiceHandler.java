@@ -1,6 +1,7 @@
 package org.nunatak.query;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.engine.binding.Binding;
@@ -10,9 +11,10 @@ import org.nunatak.query.execution.ServiceInputs;
 @FunctionalInterface
 public interface ServiceHandler {
   /**
-   * Returns the solutions of the pattern of {@code service} at {@code endpoint}, joined with {@code
-   * inputs}. A SILENT failure is handled by the caller. A reply that is too large fails with {@code
-   * LIMIT_EXCEEDED}.
+   * Passes on, in parts, the solutions of the pattern of {@code service} at {@code endpoint},
+   * joined with {@code inputs}. A SILENT failure is handled by the caller. A reply that is too
+   * large fails with {@code LIMIT_EXCEEDED}.
    */
-  List<Binding> callService(Node endpoint, OpService service, ServiceInputs inputs);
+  void callService(
+      Node endpoint, OpService service, ServiceInputs inputs, Consumer<List<Binding>> consumer);
 }

@@ -141,7 +141,7 @@ final class EngineCluster implements AutoCloseable {
               dataset,
               new long[0],
               new long[0],
-              (_, _, _) -> List.of()));
+              (_, _, _, _) -> {}));
     }
   }
 

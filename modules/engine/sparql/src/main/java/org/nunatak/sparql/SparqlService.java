@@ -53,7 +53,8 @@ public final class SparqlService {
   public ParsedQuery parseQuery(String text, RequestOptions options) {
     options.reserveSyntaxMemory(text);
     ShapeCache.Match<QueryShape> match =
-        Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri()));
+        Nesting.guardStack(
+            () -> queryCache.findShape(text, options.baseIri(), options.memoryReserver()));
     return new ParsedQuery(match.shape(), match.parameters());
   }
 

@@ -35,10 +35,23 @@ final class JsonReader {
                   .build())
           .build();
 
+  /** Context strings up to this length are taken not to be prefixes of each other. */
+  private static final int SHORT_IRI_LENGTH = 256;
+
   private final JsonParser parser;
   private final RdfSource source;
   private long documentLineNumber;
   private boolean hasBaseKey;
+  private long valueCount;
+
+  /** The number of {@code @context} keys around the current value. */
+  private int contextDepth;
+
+  /** The length of all long strings in contexts, which can be prefixes of each other. */
+  private long longContextBytes;
+
+  /** The length of the longest other string in a context. */
+  private int shortContextBytes;
 
   JsonReader(InputStream input, RdfSource source) throws IOException {
     parser = FACTORY.createParser(input);
@@ -56,6 +69,9 @@ final class JsonReader {
         throw createError("expected a JSON object or array, found " + parser.getText());
       }
       documentLineNumber = parser.currentTokenLocation().getLineNr();
+      valueCount = 0;
+      longContextBytes = 0;
+      shortContextBytes = 0;
       return (JsonStructure) readValue(0);
     } catch (StreamConstraintsException error) {
       throw createLimitError(
@@ -100,6 +116,7 @@ final class JsonReader {
     if (depth > ParseLimits.MAX_NESTING_DEPTH) {
       throw createLimitError(ParseLimits.describeDeepNesting());
     }
+    countValue();
     return switch (parser.currentToken()) {
       case START_OBJECT -> readObject(depth);
       case START_ARRAY -> readArray(depth);
@@ -111,6 +128,33 @@ final class JsonReader {
       case VALUE_FALSE -> JsonValue.FALSE;
       default -> JsonValue.NULL;
     };
+  }
+
+  private void countValue() throws IOException {
+    if (++valueCount > ParseLimits.MAX_JSON_LD_VALUES) {
+      throw createLimitError(
+          "the JSON-LD document exceeds the limit of %d keys and values"
+              .formatted(ParseLimits.MAX_JSON_LD_VALUES));
+    }
+    if (contextDepth > 0 && parser.currentToken() == JsonToken.VALUE_STRING) {
+      int length = parser.getTextLength();
+      if (length > SHORT_IRI_LENGTH) {
+        longContextBytes += length;
+      } else {
+        shortContextBytes = Math.max(shortContextBytes, length);
+      }
+    }
+    long iriLength = longContextBytes + shortContextBytes;
+    if (valueCount * iriLength > ParseLimits.MAX_JSON_LD_EXPANSION_BYTES) {
+      throw createLimitError(
+          "%d keys and values with context IRIs of %d characters exceed the limit of %d expanded bytes"
+              .formatted(valueCount, iriLength, ParseLimits.MAX_JSON_LD_EXPANSION_BYTES));
+    }
+  }
+
+  private JsonValue readBase() throws IOException {
+    countValue();
+    return JsonProvider.instance().createValue(JsonLdEscapes.escapeBase(parser.getText()));
   }
 
   private JsonValue readArray(int depth) throws IOException {
@@ -125,10 +169,14 @@ final class JsonReader {
     JsonObjectBuilder object = JsonProvider.instance().createObjectBuilder();
     Map<String, JsonValue> values = new HashMap<>();
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+      countValue();
+      int contextCount = key.equals("@context") ? 1 : 0;
+      contextDepth += contextCount;
       JsonValue value =
           parser.nextToken() == JsonToken.VALUE_STRING && key.equals("@base")
-              ? JsonProvider.instance().createValue(JsonLdEscapes.escapeBase(parser.getText()))
+              ? readBase()
               : readValue(depth + 1);
+      contextDepth -= contextCount;
       JsonValue previousValue = values.put(key, value);
       if (previousValue != null && !previousValue.equals(value)) {
         throw createError(

@@ -16,6 +16,12 @@ public final class ParseLimits {
   /** The size of a JSON-LD document, which is processed in memory as a whole. */
   public static final int MAX_JSON_LD_BYTES = divideHeap(80, 256 << 20);
 
+  /** The keys and values of such a document. Expansion makes an object with a map of each. */
+  public static final int MAX_JSON_LD_VALUES = divideHeap(1024, Integer.MAX_VALUE);
+
+  /** The bytes by which the IRIs in its contexts may lengthen its keys and strings. */
+  static final int MAX_JSON_LD_EXPANSION_BYTES = divideHeap(8, Integer.MAX_VALUE);
+
   private ParseLimits() {}
 
   /** Fails if a term of {@code byteCount} bytes, with its type byte, may not be stored. */

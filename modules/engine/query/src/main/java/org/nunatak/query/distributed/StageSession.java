@@ -96,7 +96,7 @@ final class StageSession implements SessionTable.Session {
               plan.batchRowLimit(),
               query,
               memory,
-              (_, _, _) -> {
+              (_, _, _, _) -> {
                 throw new IllegalStateException("a stage must not call a SERVICE");
               },
               context.isProfiled() ? new Profile() : null);

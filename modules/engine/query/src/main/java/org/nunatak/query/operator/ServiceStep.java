@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpService;
@@ -29,6 +31,7 @@ import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -37,6 +40,9 @@ import org.nunatak.term.TermIds;
 /** Joins rows with the solutions of a remote endpoint, to which it sends their bound values. */
 public final class ServiceStep extends Step {
   private static final int MAX_INPUT_ROW_COUNT = 512;
+
+  /** The copies of a value that is sent: its node, the query text, and its URL encoding. */
+  private static final long SENT_VALUE_COPY_COUNT = 16;
 
   /**
    * What the rows of one call have in common. All bind the same variables, so that each solution
@@ -48,6 +54,17 @@ public final class ServiceStep extends Step {
    */
   private record Target(
       long endpoint, IntList sentIndexes, IntList blankIndexes, LongList substitutedIds) {}
+
+  /** The failure of a call, which SILENT ignores and which fewer inputs may avoid. */
+  private static final class RemoteFailure extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    private final StoreException failure;
+
+    RemoteFailure(StoreException failure) {
+      super(failure);
+      this.failure = failure;
+    }
+  }
 
   private final Pattern.Service service;
 
@@ -122,32 +139,41 @@ public final class ServiceStep extends Step {
   /** Joins the rows of {@code inputs} with one reply, or in halves if that reply is too large. */
   private boolean joinInputs(
       PipelineDriver driver, Batch batch, Target target, List<IntList> inputs, BatchWriter writer) {
-    QueryTerms terms = driver.getBindings().terms();
-    List<Binding> bindings = createBindings(terms, batch, target, inputs);
-    List<Binding> solutions;
-    try {
-      solutions = callService(driver, target, bindings);
-    } catch (StoreException failure) {
-      terms.getDeadline().checkActive();
-      if (failure.getCode() == StoreException.Code.LIMIT_EXCEEDED && inputs.size() > 1) {
+    Execution execution = driver.getExecution();
+    int[] slots = service.slots();
+    try (JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length, 0)) {
+      callWithInputs(driver, batch, target, inputs, part -> addSolutions(execution, part, table));
+      return probeTable(driver, batch, inputs, table, writer);
+    } catch (RemoteFailure remote) {
+      execution.getTerms().getDeadline().checkActive();
+      if (remote.failure.getCode() == StoreException.Code.LIMIT_EXCEEDED && inputs.size() > 1) {
         int half = inputs.size() / 2;
         return joinInputs(driver, batch, target, inputs.subList(0, half), writer)
             && joinInputs(driver, batch, target, inputs.subList(half, inputs.size()), writer);
       }
       if (!service.op().getSilent()) {
-        throw failure;
+        throw remote.failure;
       }
-      solutions = List.of(BindingFactory.empty());
     }
-    int[] rows = inputs.stream().flatMapToInt(IntList::intStream).toArray();
-    return joinSolutions(driver, batch.selectRows(rows, rows.length), solutions, writer);
+    try (JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length, 0)) {
+      addSolutions(execution, List.of(BindingFactory.empty()), table);
+      return probeTable(driver, batch, inputs, table, writer);
+    }
   }
 
-  private boolean joinSolutions(
-      PipelineDriver driver, Batch batch, List<Binding> solutions, BatchWriter writer) {
+  private boolean probeTable(
+      PipelineDriver driver,
+      Batch batch,
+      List<IntList> inputs,
+      JoinTable table,
+      BatchWriter writer) {
+    int[] rows = inputs.stream().flatMapToInt(IntList::intStream).toArray();
+    return new JoinProbe(driver, table, service.slots(), writer, null, false)
+        .pushBatch(batch.selectRows(rows, rows.length));
+  }
+
+  private void addSolutions(Execution execution, List<Binding> solutions, JoinTable table) {
     int[] slots = service.slots();
-    Execution execution = driver.getExecution();
-    JoinTable table = new JoinTable(execution.getMemory(), slots, slots.length, 0);
     Batch results = execution.createBatch();
     for (List<Binding> part : Lists.partition(solutions, Batch.MAX_ROW_COUNT)) {
       for (int i = 0; i < slots.length; i++) {
@@ -165,12 +191,52 @@ public final class ServiceStep extends Step {
       results.setRowCount(part.size());
       table.addRows(results);
     }
-    try (table) {
-      return new JoinProbe(driver, table, slots, writer, null, false).pushBatch(batch);
+  }
+
+  /** Makes one call. It throws a {@link RemoteFailure} unless this node itself has failed. */
+  private void callWithInputs(
+      PipelineDriver driver,
+      Batch batch,
+      Target target,
+      List<IntList> inputs,
+      Consumer<List<Binding>> consumer) {
+    QueryMemory memory = driver.getExecution().getMemory();
+    long[] reservedBytes = {0};
+    boolean[] isConsuming = {false};
+    try {
+      List<Binding> bindings =
+          createBindings(
+              driver.getBindings().terms(),
+              batch,
+              target,
+              inputs,
+              byteCount -> {
+                memory.reserveBytes(SENT_VALUE_COPY_COUNT * byteCount);
+                reservedBytes[0] += SENT_VALUE_COPY_COUNT * byteCount;
+              });
+      callService(
+          driver,
+          target,
+          bindings,
+          part -> {
+            isConsuming[0] = true;
+            consumer.accept(part);
+            isConsuming[0] = false;
+          });
+    } catch (StoreException failure) {
+      throw isConsuming[0] || failure.getCode() == StoreException.Code.UNAVAILABLE
+          ? failure
+          : new RemoteFailure(failure);
+    } finally {
+      memory.releaseBytes(reservedBytes[0]);
     }
   }
 
-  private List<Binding> callService(PipelineDriver driver, Target target, List<Binding> inputs) {
+  private void callService(
+      PipelineDriver driver,
+      Target target,
+      List<Binding> inputs,
+      Consumer<List<Binding>> consumer) {
     OpService op = service.op();
     if (!TermIds.isIri(target.endpoint)) {
       throw new StoreException(
@@ -180,16 +246,15 @@ public final class ServiceStep extends Step {
     // A blank node equals no remote term, so only solutions without its variable can match.
     List<Var> unboundVariables =
         target.blankIndexes.intStream().mapToObj(service.variables()::get).toList();
-    return driver
+    driver
         .getExecution()
         .getServiceCaller()
         .callService(
             driver.getBindings().terms().getNode(target.endpoint),
             op,
             new ServiceInputs(
-                inputs,
-                unboundVariables,
-                createSubstitution(driver.getBindings().terms(), target)));
+                inputs, unboundVariables, createSubstitution(driver.getBindings().terms(), target)),
+            consumer);
   }
 
   private Binding createSubstitution(QueryTerms terms, Target target) {
@@ -211,12 +276,17 @@ public final class ServiceStep extends Step {
   }
 
   private List<Binding> createBindings(
-      QueryTerms terms, Batch batch, Target target, List<IntList> inputs) {
+      QueryTerms terms,
+      Batch batch,
+      Target target,
+      List<IntList> inputs,
+      LongConsumer byteReserver) {
     List<BindingBuilder> builders = Stream.generate(Binding::builder).limit(inputs.size()).toList();
     for (int index : target.sentIndexes.toIntArray()) {
       long[] column = batch.getColumn(service.slots()[index]);
       long[] ids = inputs.stream().mapToLong(rows -> column[rows.getInt(0)]).toArray();
       TermBatch values = terms.getTerms(ids, ids.length);
+      byteReserver.accept(values.getByteCount());
       for (int row = 0; row < ids.length; row++) {
         builders.get(row).add(service.variables().get(index), values.getNode(row));
       }

@@ -1,7 +1,5 @@
 package org.nunatak.sparql.evaluation;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +14,7 @@ import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.table.RowTable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.GraphPatterns;
@@ -30,8 +29,17 @@ final class Describer {
   /** Fills a batch; a literal is the subject of no statement. */
   private static final long PADDING_ID = InlineLiterals.FALSE;
 
-  private final LongOpenHashSet seenIds = new LongOpenHashSet();
-  private final LongArrayFIFOQueue pendingIds = new LongArrayFIFOQueue();
+  /**
+   * The distinct resources in the order of their discovery, so also the queue of those to write.
+   */
+  private final RowTable resources;
+
+  private final long[][] newResource = new long[1][1];
+
+  /** {@code memory} holds the set of resources, which spills like other query state. */
+  Describer(QueryMemory memory) {
+    resources = new RowTable(memory, 1);
+  }
 
   /** Plans the lookup of one batch of subjects. */
   static PreparedQuery prepareLookup(QueryEngine engine) {
@@ -49,26 +57,29 @@ final class Describer {
   }
 
   void addResource(long id) {
-    if (id != TermIds.UNBOUND
-        && !TermIds.isLocal(id)
-        && !TermIds.isLiteral(id)
-        && seenIds.add(id)) {
-      pendingIds.enqueue(id);
-      if (seenIds.size() > RESOURCE_LIMIT) {
-        throw new StoreException(
-            StoreException.Code.LIMIT_EXCEEDED,
-            "DESCRIBE exceeds the limit of %d resources".formatted(RESOURCE_LIMIT));
-      }
+    if (id == TermIds.UNBOUND || TermIds.isLocal(id) || TermIds.isLiteral(id)) {
+      return;
+    }
+    newResource[0][0] = id;
+    resources.reserveRows(1);
+    resources.insertRow(newResource, 0, RowTable.mixHash(0, id));
+    if (resources.getRowCount() > RESOURCE_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "DESCRIBE exceeds the limit of %d resources".formatted(RESOURCE_LIMIT));
     }
   }
 
   void writeDescriptions(Evaluation evaluation, PreparedQuery lookup, RowWriter writer) {
     TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
 
-    while (!pendingIds.isEmpty()) {
+    for (int start = 0; start < resources.getRowCount(); ) {
+      int count = Math.min(BATCH_SIZE, resources.getRowCount() - start);
+      long[][] subjects = new long[1][];
+      resources.getRows().readRows(start, count, subjects);
+      start += count;
       long[] subjectIds = new long[BATCH_SIZE];
-      Arrays.setAll(subjectIds, _ -> pendingIds.isEmpty() ? PADDING_ID : pendingIds.dequeueLong());
-
+      Arrays.setAll(subjectIds, index -> index < count ? subjects[0][index] : PADDING_ID);
       // A triple repeats only in several graphs, and so within the batch of its subject.
       try (QueryMemory memory = evaluation.createMemory()) {
         GraphOutput output = new GraphOutput(writer, terms, memory);

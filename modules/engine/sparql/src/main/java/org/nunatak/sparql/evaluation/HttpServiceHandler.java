@@ -1,30 +1,24 @@
 package org.nunatak.sparql.evaluation;
 
-import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.jena.graph.Node;
-import org.apache.jena.graph.NodeFactory;
-import org.apache.jena.query.ResultSet;
-import org.apache.jena.riot.ResultSetMgr;
+import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sparql.algebra.op.OpService;
-import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
-import org.apache.jena.sparql.engine.binding.BindingBuilder;
-import org.nunatak.expression.BlankNodeLabels;
-import org.nunatak.load.parse.LoadableTerms;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.HeapReservation;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.sparql.syntax.ServiceSource;
@@ -34,7 +28,8 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
   private static final long RESPONSE_BYTE_LIMIT = 32 << 20;
 
   @Override
-  public List<Binding> callService(Node endpoint, OpService service, ServiceInputs inputs) {
+  public void callService(
+      Node endpoint, OpService service, ServiceInputs inputs, Consumer<List<Binding>> consumer) {
     String url = endpoint.isURI() ? endpoint.getURI() : endpoint.toString();
     String query = ServiceSource.createQuery(service, inputs);
     HttpRequest.Builder request =
@@ -49,15 +44,33 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
             .POST(
                 HttpRequest.BodyPublishers.ofString(
                     "query=" + URLEncoder.encode(query, StandardCharsets.UTF_8)));
-    HttpResponse<byte[]> response =
-        client.sendRequest(
-            url, request, HttpResponse.BodyHandlers.ofByteArray(), RESPONSE_BYTE_LIMIT, deadline);
-    checkComplete(url, response.headers());
-    try {
-      return readSolutions(response);
-    } catch (RuntimeException exception) {
-      // The JSON and XML readers throw several unrelated exception types.
-      throw RemoteClient.createFailure(url, "invalid result: " + exception.getMessage());
+    try (DownloadFile file = new DownloadFile(client.createDownloadFile())) {
+      HttpResponse<Void> response =
+          client.sendRequest(
+              url,
+              request,
+              HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                  bytes -> bytes.ifPresent(file::appendBytes)),
+              RESPONSE_BYTE_LIMIT,
+              deadline);
+      checkComplete(url, response.headers());
+      Lang format =
+          RemoteClient.getMediaType(response).endsWith("xml")
+              ? ResultSetLang.RS_XML
+              : ResultSetLang.RS_JSON;
+      file.readContent(content -> {
+        try (HeapReservation reservation = new HeapReservation(deadline)) {
+          new SolutionReader(url, content, reservation)
+              .readSolutions(
+                  format,
+                  part -> {
+                    deadline.checkActive();
+                    consumer.accept(part);
+                  });
+        }
+      });
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -74,40 +87,5 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
       throw RemoteClient.createFailure(
           url, "the result is partial, because the endpoint timed out");
     }
-  }
-
-  private static List<Binding> readSolutions(HttpResponse<byte[]> response) {
-    ResultSet results =
-        ResultSetMgr.read(
-            new ByteArrayInputStream(response.body()),
-            RemoteClient.getMediaType(response).endsWith("xml")
-                ? ResultSetLang.RS_XML
-                : ResultSetLang.RS_JSON);
-    // Labels are scoped to the response, so they must not match stored blank nodes.
-    Map<Node, Node> blankNodes = new HashMap<>();
-    List<Binding> solutions = new ArrayList<>();
-    while (results.hasNext()) {
-      BindingBuilder solution = BindingBuilder.create();
-      results
-          .nextBinding()
-          .forEach((Var variable, Node node) ->
-              solution.add(
-                  variable,
-                  node.isBlank()
-                      ? blankNodes.computeIfAbsent(node, _ -> createBlankNode())
-                      : checkNode(node)));
-      solutions.add(solution.build());
-    }
-    return solutions;
-  }
-
-  private static Node checkNode(Node node) {
-    LoadableTerms.checkNode(node);
-    return node;
-  }
-
-  private static Node createBlankNode() {
-    return NodeFactory.createBlankNode(
-        new String(BlankNodeLabels.createLabel(), StandardCharsets.UTF_8));
   }
 }

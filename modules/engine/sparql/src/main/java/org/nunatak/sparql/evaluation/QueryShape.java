@@ -157,28 +157,31 @@ public final class QueryShape {
     int[] parameterIndexes =
         nodes.stream().mapToInt(syntax.parameters()::indexOf).filter(index -> index >= 0).toArray();
     return (evaluation, format, sink) -> {
-      Describer describer = new Describer();
-      Arrays.stream(evaluation.getTerms().resolveTerms(constants)).forEach(describer::addResource);
-      for (int index : parameterIndexes) {
-        describer.addResource(evaluation.getParameterIds()[index]);
+      try (QueryMemory memory = evaluation.createMemory()) {
+        Describer describer = new Describer(memory);
+        Arrays.stream(evaluation.getTerms().resolveTerms(constants))
+            .forEach(describer::addResource);
+        for (int index : parameterIndexes) {
+          describer.addResource(evaluation.getParameterIds()[index]);
+        }
+        if (columnCount > 0) {
+          evaluation.runPlan(
+              plan,
+              (columns, rowCount) -> {
+                for (int column = 0; column < columnCount; column++) {
+                  Arrays.stream(
+                          evaluation.getTerms().canonicalizeIds(columns[column], rowCount),
+                          0,
+                          rowCount)
+                      .forEach(describer::addResource);
+                }
+                return true;
+              });
+        }
+        RowWriter writer = ResultWriters.createGraphWriter(format, sink);
+        describer.writeDescriptions(evaluation, lookup, writer);
+        writer.finishResult();
       }
-      if (columnCount > 0) {
-        evaluation.runPlan(
-            plan,
-            (columns, rowCount) -> {
-              for (int column = 0; column < columnCount; column++) {
-                Arrays.stream(
-                        evaluation.getTerms().canonicalizeIds(columns[column], rowCount),
-                        0,
-                        rowCount)
-                    .forEach(describer::addResource);
-              }
-              return true;
-            });
-      }
-      RowWriter writer = ResultWriters.createGraphWriter(format, sink);
-      describer.writeDescriptions(evaluation, lookup, writer);
-      writer.finishResult();
     };
   }
 }

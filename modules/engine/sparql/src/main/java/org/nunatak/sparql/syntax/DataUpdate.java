@@ -2,6 +2,7 @@ package org.nunatak.sparql.syntax;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -28,10 +29,16 @@ public record DataUpdate(TermBatch terms, List<Block> blocks, @Nullable String c
             !block.inserts() && Arrays.stream(block.quadTerms()).anyMatch(index -> index < 0));
   }
 
-  /** Returns the request in {@code text}, or null if it needs the full parser. */
-  public static @Nullable DataUpdate parseRequest(String text, DefaultPrefixes prefixes) {
+  /**
+   * Returns the request in {@code text}, or null if it needs the full parser. {@code
+   * memoryReserver} receives the bytes by which it outgrows its text.
+   */
+  public static @Nullable DataUpdate parseRequest(
+      String text, DefaultPrefixes prefixes, LongConsumer memoryReserver) {
     Lexer lexer = new Lexer(Lexer.stripByteOrderMark(text));
-    DataUpdateParser parser = new DataUpdateParser(lexer, prefixes);
+    DataUpdateParser parser =
+        new DataUpdateParser(
+            lexer, prefixes, ParsedSize.createForStatements(text.length(), memoryReserver));
     DataUpdate update = parser.parseRequest();
     if (update == null && parser.hasReadDataKeyword() && text.length() > ShapeCache.LENGTH_LIMIT) {
       throw new StoreException(

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.BlankNodeLabels;
+import org.nunatak.load.parse.ParseLimits;
 import org.nunatak.sparql.syntax.DataUpdate.Block;
 import org.nunatak.sparql.syntax.Lexer.Token;
 import org.nunatak.term.InlineLiterals;
@@ -25,7 +26,14 @@ final class DataUpdateParser {
   private static final byte[] RDF_TYPE = (RDF.uri + "type").getBytes(StandardCharsets.UTF_8);
   private static final int DEFAULT_GRAPH = -1;
 
+  /** The offset of a term, and later its ID. */
+  private static final long BYTES_PER_TERM = Integer.BYTES + Long.BYTES;
+
+  /** A prefix, a blank node label or an operation, apart from its text. */
+  private static final long BYTES_PER_ENTRY = 64;
+
   private final Lexer lexer;
+  private final ParsedSize size;
   private final Map<String, byte[]> namespaces = new HashMap<>();
   private final TermBatchBuilder terms;
   private final ConstantReader constants;
@@ -39,10 +47,12 @@ final class DataUpdateParser {
   private boolean inserts;
 
   private int blockStartTerm;
+  private long earlierQuadBytes;
   private boolean hasBlankNodes;
   private boolean hasReadDataKeyword;
 
-  DataUpdateParser(Lexer lexer, DefaultPrefixes prefixes) {
+  DataUpdateParser(Lexer lexer, DefaultPrefixes prefixes, ParsedSize size) {
+    this.size = size;
     namespaces.putAll(prefixes.getEncodedIris());
     this.lexer = lexer;
     terms = new TermBatchBuilder(128, Math.min(lexer.text.length, 1 << 16));
@@ -114,7 +124,9 @@ final class DataUpdateParser {
 
   private boolean readOperation() {
     blockStartTerm = terms.getCount();
+    earlierQuadBytes += (long) Integer.BYTES * quadTerms.size();
     quadTerms.clear();
+    reserveMemory();
     return readBlock(DEFAULT_GRAPH) && blocks.add(new Block(inserts, quadTerms.toIntArray()));
   }
 
@@ -127,6 +139,7 @@ final class DataUpdateParser {
           || !constants.declarePrefix(name.substring(0, name.length() - 1))) {
         return false;
       }
+      reserveMemory();
       lexer.readToken();
     }
     return true;
@@ -168,6 +181,7 @@ final class DataUpdateParser {
         quadTerms.add(predicate);
         quadTerms.add(object);
         quadTerms.add(graph);
+        reserveMemory();
       } while (acceptSymbol(','));
     } while (acceptSymbol(';')
         && !lexer.isSymbol('.')
@@ -244,6 +258,10 @@ final class DataUpdateParser {
   /** Returns the index of the last term, or drops it for an equal recent one, to intern it once. */
   private int mergeLastTerm() {
     int last = terms.getCount() - 1;
+    if (inserts) {
+      ParseLimits.checkTermLength(terms.getEnd(last) - terms.getStart(last));
+    }
+    reserveMemory();
     byte[] data = terms.getData();
     int slot =
         (int) TermBytes.computeHash(data, terms.getStart(last), terms.getEnd(last))
@@ -262,6 +280,15 @@ final class DataUpdateParser {
     }
     recentTerms[slot] = last;
     return last;
+  }
+
+  private void reserveMemory() {
+    size.setBytes(
+        terms.getSizeInBytes()
+            + BYTES_PER_TERM * terms.getCount()
+            + earlierQuadBytes
+            + (long) Integer.BYTES * quadTerms.size()
+            + BYTES_PER_ENTRY * (namespaces.size() + blankNodesByLabel.size() + blocks.size()));
   }
 
   private boolean acceptKeyword(String keyword) {

@@ -51,28 +51,35 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   private final JenaTokenizer tokenizer;
+  private final ParsedSize iriSize;
 
-  private JenaParser(JenaTokenizer tokenizer) {
+  private JenaParser(JenaTokenizer tokenizer, ParsedSize iriSize) {
     super(tokenizer);
+    this.iriSize = iriSize;
     this.tokenizer = tokenizer;
   }
 
-  static Query parseQuery(String text, String baseIri, DefaultPrefixes prefixes) {
-    return parseText(text, parser -> readQuery(parser, baseIri, prefixes));
+  static Query parseQuery(
+      String text, String baseIri, DefaultPrefixes prefixes, ParsedSize iriSize) {
+    return parseText(text, iriSize, parser -> readQuery(parser, baseIri, prefixes));
   }
 
-  static UpdateRequest parseUpdate(String text, String baseIri, DefaultPrefixes prefixes) {
-    return parseText(text, parser -> readUpdate(parser, baseIri, prefixes));
+  static UpdateRequest parseUpdate(
+      String text, String baseIri, DefaultPrefixes prefixes, ParsedSize iriSize) {
+    return parseText(text, iriSize, parser -> readUpdate(parser, baseIri, prefixes));
   }
 
   /** Lenient IRIs are tried second, because {@code ?a<f:g(?b)||?c>0} is valid and contains none. */
-  private static <T> T parseText(String text, Function<JenaParser, T> grammar) {
+  private static <T> T parseText(String text, ParsedSize iriSize, Function<JenaParser, T> grammar) {
     try {
-      return grammar.apply(new JenaParser(new JenaTokenizer(text, false)));
+      return grammar.apply(new JenaParser(new JenaTokenizer(text, false), iriSize));
     } catch (StoreException strictError) {
+      if (strictError.getCode() != StoreException.Code.INVALID_INPUT) {
+        throw strictError;
+      }
       JenaTokenizer tokenizer = new JenaTokenizer(text, true);
       try {
-        return grammar.apply(new JenaParser(tokenizer));
+        return grammar.apply(new JenaParser(tokenizer, iriSize));
       } catch (StoreException lenientError) {
         throw tokenizer.hasReadLenientIri() ? lenientError : strictError;
       }
@@ -195,7 +202,7 @@ final class JenaParser extends SPARQLParser11 {
       return iri;
     }
     try {
-      return getPrologue().getBase().resolve(iri).str();
+      return countExpansion(iri, getPrologue().getBase().resolve(iri).str());
     } catch (IRIException exception) {
       throw new QueryParseException(
           "cannot resolve the IRI " + exception.getMessage(), line, column);
@@ -213,6 +220,16 @@ final class JenaParser extends SPARQLParser11 {
     return datatype == null
         ? super.createLiteral(lexicalForm, language, null)
         : TermNodes.createTypedLiteral(lexicalForm, datatype);
+  }
+
+  @Override
+  protected String resolvePName(String name, int line, int column) {
+    return countExpansion(name, super.resolvePName(name, line, column));
+  }
+
+  private String countExpansion(String name, String iri) {
+    iriSize.addBytes(Math.max(0, iri.length() - name.length()));
+    return iri;
   }
 
   private void applyRule(Rule rule) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   public record Match<S>(S shape, TermBatch parameters) {}
 
   private interface Grammar<T> {
-    T parseRequest(String text, String baseIri, ParameterLifter lifter);
+    T parseRequest(String text, String baseIri, ParameterLifter lifter, ParsedSize iriSize);
   }
 
   private record Skeleton(BitSet liftedConstants, Map<String, byte[]> namespaces) {}
@@ -46,8 +47,9 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   private ShapeCache(Grammar<T> grammar, Function<T, S> compiler) {
     this.grammar =
-        (text, baseIri, lifter) ->
-            Nesting.parseOnDeepStack(text, () -> grammar.parseRequest(text, baseIri, lifter));
+        (text, baseIri, lifter, iriSize) ->
+            Nesting.parseOnDeepStack(
+                text, () -> grammar.parseRequest(text, baseIri, lifter, iriSize));
     this.compiler =
         syntax -> {
           syntax.getPatterns().forEach(UnsupportedFeatures::checkPattern);
@@ -58,21 +60,25 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   public static <S> ShapeCache<QuerySyntax, S> createForQueries(
       DefaultPrefixes prefixes, Function<QuerySyntax, S> compiler) {
     return new ShapeCache<>(
-        (text, baseIri, lifter) ->
-            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri, prefixes), lifter),
+        (text, baseIri, lifter, iriSize) ->
+            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri, prefixes, iriSize), lifter),
         compiler);
   }
 
   public static <S> ShapeCache<UpdateSyntax, S> createForUpdates(
       DefaultPrefixes prefixes, Function<UpdateSyntax, S> compiler) {
     return new ShapeCache<>(
-        (text, baseIri, lifter) ->
-            UpdateSyntax.liftUpdate(JenaParser.parseUpdate(text, baseIri, prefixes), lifter),
+        (text, baseIri, lifter, iriSize) ->
+            UpdateSyntax.liftUpdate(
+                JenaParser.parseUpdate(text, baseIri, prefixes, iriSize), lifter),
         compiler);
   }
 
-  /** Returns the shape of a request. A syntax error names its line and column. */
-  public Match<S> findShape(String requestText, String baseIri) {
+  /**
+   * Returns the shape of a request. A syntax error names its line and column. {@code
+   * memoryReserver} receives the bytes by which names expand to IRIs.
+   */
+  public Match<S> findShape(String requestText, String baseIri, LongConsumer memoryReserver) {
     if (requestText.length() > LENGTH_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
@@ -80,29 +86,31 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     }
     String text = Lexer.stripByteOrderMark(requestText);
     TokenizedRequest tokens = new TokenizedRequest(text, baseIri);
-    Match<S> match = tokens.isLiftable() ? findLiftedShape(tokens, baseIri) : null;
+    ParsedSize iriSize = ParsedSize.createForIris(text.length(), memoryReserver);
+    Match<S> match = tokens.isLiftable() ? findLiftedShape(tokens, baseIri, iriSize) : null;
     if (match != null) {
       return match;
     }
     ByteKey key = tokens.createKey(_ -> false, false);
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
-      shape = compiler.apply(grammar.parseRequest(text, baseIri, new ParameterLifter()));
-      shapes.put(key, shape);
+      shape = compiler.apply(grammar.parseRequest(text, baseIri, new ParameterLifter(), iriSize));
+      putEntry(shapes, key, shape, iriSize);
     }
     return new Match<>(shape, TermBatch.EMPTY);
   }
 
   /** Returns null if the request must be compiled with its constants in place. */
-  private @Nullable Match<S> findLiftedShape(TokenizedRequest tokens, String baseIri) {
+  private @Nullable Match<S> findLiftedShape(
+      TokenizedRequest tokens, String baseIri, ParsedSize iriSize) {
     ByteKey skeletonKey = tokens.createKey(_ -> true, true);
     Skeleton skeleton = skeletons.getIfPresent(skeletonKey);
     if (skeleton == null) {
-      skeleton = analyzeSkeleton(tokens, baseIri);
-      skeletons.put(skeletonKey, skeleton);
+      skeleton = analyzeSkeleton(tokens, baseIri, iriSize);
+      putEntry(skeletons, skeletonKey, skeleton, iriSize);
     }
     BitSet lifted = skeleton.liftedConstants;
-    TermBatch parameters = tokens.readConstants(lifted, skeleton.namespaces);
+    TermBatch parameters = tokens.readConstants(lifted, skeleton.namespaces, iriSize);
     if (parameters == null || lifted.isEmpty()) {
       return null;
     }
@@ -110,19 +118,19 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
       ParameterLifter lifter = new ParameterLifter();
-      T syntax = liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri);
+      T syntax = liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri, iriSize);
       if (syntax == null || !lifter.getLiftedMarkers().equals(lifted) || lifter.hasMissedMarker()) {
         return null;
       }
       shape = compiler.apply(syntax);
-      shapes.put(key, shape);
+      putEntry(shapes, key, shape, iriSize);
     }
     return new Match<>(shape, parameters);
   }
 
-  private Skeleton analyzeSkeleton(TokenizedRequest tokens, String baseIri) {
+  private Skeleton analyzeSkeleton(TokenizedRequest tokens, String baseIri, ParsedSize iriSize) {
     ParameterLifter lifter = new ParameterLifter();
-    T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri);
+    T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri, iriSize);
     Map<String, byte[]> namespaces = new HashMap<>();
     if (syntax == null) {
       return new Skeleton(new BitSet(), namespaces);
@@ -137,7 +145,7 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     lifter
         .getPredicatesByObject()
         .forEach((object, predicate) -> {
-          if (isTypePredicate(predicate, tokens, namespaces)) {
+          if (isTypePredicate(predicate, tokens, namespaces, iriSize)) {
             lifted.clear(object);
           }
         });
@@ -145,23 +153,35 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   }
 
   private static boolean isTypePredicate(
-      Node predicate, TokenizedRequest tokens, Map<String, byte[]> namespaces) {
+      Node predicate, TokenizedRequest tokens, Map<String, byte[]> namespaces, ParsedSize iriSize) {
     int marker = ParameterLifter.findMarker(predicate);
     if (marker < 0) {
       return predicate.equals(RDF.Nodes.type);
     }
     BitSet index = new BitSet();
     index.set(marker);
-    TermBatch term = tokens.readConstants(index, namespaces);
+    TermBatch term = tokens.readConstants(index, namespaces, iriSize);
     return term != null && term.getNode(0).equals(RDF.Nodes.type);
   }
 
   /** Returns null on an error, which the unmarked text then reports at its true position. */
-  private @Nullable T liftMarkers(ParameterLifter lifter, String markedText, String baseIri) {
+  private @Nullable T liftMarkers(
+      ParameterLifter lifter, String markedText, String baseIri, ParsedSize iriSize) {
     try {
-      return grammar.parseRequest(markedText, baseIri, lifter);
-    } catch (StoreException syntaxError) {
+      return grammar.parseRequest(markedText, baseIri, lifter, iriSize);
+    } catch (StoreException failure) {
+      if (failure.getCode() == StoreException.Code.UNAVAILABLE) {
+        throw failure;
+      }
       return null;
+    }
+  }
+
+  /** An entry weighs as much as its text, so one with far longer IRIs is not cached. */
+  private static <V> void putEntry(
+      Cache<ByteKey, V> cache, ByteKey key, V value, ParsedSize iriSize) {
+    if (!iriSize.isFarAbove(key.getSizeInBytes())) {
+      cache.put(key, value);
     }
   }
 

@@ -100,15 +100,18 @@ final class TokenizedRequest {
   }
 
   /** Returns the terms of the constants {@code indexes}, or null if one needs the full parser. */
-  @Nullable TermBatch readConstants(BitSet indexes, Map<String, byte[]> namespaces) {
+  @Nullable TermBatch readConstants(
+      BitSet indexes, Map<String, byte[]> namespaces, ParsedSize iriSize) {
     TermBatchBuilder terms = new TermBatchBuilder();
     ConstantReader reader = new ConstantReader(lexer, namespaces, terms);
     for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
       lexer.end = bounds.getInt(2 * index);
       lexer.readToken();
+      int oldSize = terms.getSizeInBytes();
       if (!reader.addConstant()) {
         return null;
       }
+      iriSize.addBytes(Math.max(0, terms.getSizeInBytes() - oldSize - (lexer.end - lexer.start)));
     }
     return terms.buildView();
   }

@@ -30,7 +30,8 @@ import org.nunatak.term.TermBatchBuilder;
  */
 final class ChangeSet implements AutoCloseable {
   /** The most changes that later operations can depend on. */
-  private static final int RETAINED_LIMIT = 1_000_000;
+  private static final int RETAINED_LIMIT =
+      (int) Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
 
   /** The most added quads whose new terms get their IDs with the commit. */
   private static final int DEFERRED_LIMIT = 1_000;

@@ -14,6 +14,7 @@ import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.evaluation.DownloadFile;
 import org.nunatak.sparql.evaluation.RemoteClient;
 
 /**

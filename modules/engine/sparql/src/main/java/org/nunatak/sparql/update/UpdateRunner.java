@@ -82,7 +82,7 @@ public final class UpdateRunner {
       String text, RequestOptions options, RequestDigest digest) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest)) {
-      DataUpdate data = DataUpdate.parseRequest(text, prefixes);
+      DataUpdate data = DataUpdate.parseRequest(text, prefixes, options.memoryReserver());
       if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {
         throw UpdateShape.createUnionDeletionFailure();
       }
@@ -97,7 +97,8 @@ public final class UpdateRunner {
             : transaction.commitChanges();
       }
       options.reserveSyntaxMemory(text);
-      ShapeCache.Match<UpdateShape> match = shapeCache.findShape(text, options.baseIri());
+      ShapeCache.Match<UpdateShape> match =
+          shapeCache.findShape(text, options.baseIri(), options.memoryReserver());
       match.shape().applyOperations(transaction, match.parameters());
       return transaction.commitChanges();
     }
@@ -108,7 +109,8 @@ public final class UpdateRunner {
       DataUpdate data, RequestOptions options) {
     options.reserveSyntaxMemory(requireNonNull(data.condition()));
     try {
-      return conditionCache.findShape(requireNonNull(data.condition()), options.baseIri());
+      return conditionCache.findShape(
+          requireNonNull(data.condition()), options.baseIri(), options.memoryReserver());
     } catch (StoreException syntaxError) {
       return null;
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
@@ -23,6 +24,7 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ResultSink;
 import org.nunatak.runtime.AuditLog;
@@ -46,6 +48,9 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** The copies that interning makes of a term: its batch, its message and its log record. */
   private static final long INTERN_COPY_COUNT = 4;
+
+  /** The terms of INSERT DATA or DELETE DATA that are interned or committed at once. */
+  private static final int DATA_BATCH_BYTES = 4 << 20;
 
   private final QueryRunner runner;
   private final RequestOptions options;
@@ -111,6 +116,9 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Returns null if {@code data} is too large for the log, or may retract its own adds. */
   private @Nullable Transaction createTransaction(DataUpdate data) {
+    if (data.terms().getByteCount() > DATA_BATCH_BYTES) {
+      return null;
+    }
     LongArrayList adds = new LongArrayList();
     LongArrayList retractions = new LongArrayList();
     for (DataUpdate.Block block : data.blocks()) {
@@ -135,7 +143,7 @@ final class UpdateTransaction implements AutoCloseable {
         data.terms());
   }
 
-  /** Applies INSERT DATA and DELETE DATA operations, whose terms are interned in one batch. */
+  /** Applies INSERT DATA and DELETE DATA operations, in batches of terms and of quads. */
   private void applyData(DataUpdate data) {
     int lastDelete = -1;
     for (int index = 0; index < data.blocks().size(); index++) {
@@ -146,14 +154,39 @@ final class UpdateTransaction implements AutoCloseable {
       // It arrives while the terms are interned.
       requestSnapshot();
     }
-    long[] termIds = dictionary.internTerms(data.terms());
+    long[] termIds = internInBatches(data.terms());
     for (int index = 0; index < data.blocks().size(); index++) {
       DataUpdate.Block block = data.blocks().get(index);
-      int[] quadTerms = block.quadTerms();
-      long[] ids = new long[quadTerms.length];
-      Arrays.setAll(
-          ids, cell -> quadTerms[cell] < 0 ? IndexOrder.DEFAULT_GRAPH : termIds[quadTerms[cell]]);
       beginOperation(false, index < lastDelete);
+      applyBlock(block, termIds);
+    }
+  }
+
+  private long[] internInBatches(TermBatch terms) {
+    long[] ids = new long[terms.getCount()];
+    for (int start = 0, end = 1; start < ids.length; start = end++) {
+      while (end < ids.length
+          && end - start < WIDTH * Transaction.QUAD_LIMIT
+          && terms.getEnd(end) - terms.getStart(start) <= DATA_BATCH_BYTES) {
+        end++;
+      }
+      options.deadline().checkActive();
+      TermBatch batch = TermShards.select(terms, IntStream.range(start, end).toArray());
+      System.arraycopy(dictionary.internTerms(batch), 0, ids, start, end - start);
+    }
+    return ids;
+  }
+
+  private void applyBlock(DataUpdate.Block block, long[] termIds) {
+    int[] quadTerms = block.quadTerms();
+    // One more than fits a transaction, so that a large block goes to the bulk writer at once.
+    int batchLength = WIDTH * (Transaction.QUAD_LIMIT + 1);
+    for (int start = 0; start < quadTerms.length; start += batchLength) {
+      options.deadline().checkActive();
+      long[] ids =
+          Arrays.stream(quadTerms, start, Math.min(quadTerms.length, start + batchLength))
+              .mapToLong(termIndex -> termIndex < 0 ? IndexOrder.DEFAULT_GRAPH : termIds[termIndex])
+              .toArray();
       if (block.inserts()) {
         changes.addQuads(ids, ids.length / WIDTH);
       } else {

@@ -28,12 +28,16 @@ class DataUpdateParserTest {
                       "delete data { GRAPH :g { :s :p%s. } };", "INSERT DATA { :s :p :o%s}")
                   .get(iteration % 3)
                   .formatted(RandomTokens.generateText(random));
-      DataUpdate data = DataUpdate.parseRequest(text, DefaultPrefixes.NONE);
+      DataUpdate data = DataUpdate.parseRequest(text, DefaultPrefixes.NONE, _ -> {});
       if (data != null) {
         acceptedCount++;
         List<Update> expected =
             RandomTokens.parseOrNull(() ->
-                JenaParser.parseUpdate(text, "http://example.org/", DefaultPrefixes.NONE)
+                JenaParser.parseUpdate(
+                        text,
+                        "http://example.org/",
+                        DefaultPrefixes.NONE,
+                        ParsedSize.createForIris(0, _ -> {}))
                     .getOperations());
         assertThat(expected).as(text).hasSameSizeAs(data.blocks());
         for (int index = 0; index < expected.size(); index++) {

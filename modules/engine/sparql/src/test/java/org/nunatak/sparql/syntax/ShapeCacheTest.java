@@ -72,9 +72,15 @@ class ShapeCacheTest {
       String expected =
           RandomTokens.parseOrNull(() ->
               formatPattern(
-                  Algebra.compile(JenaParser.parseQuery(text, BASE, DefaultPrefixes.NONE))));
+                  Algebra.compile(
+                      JenaParser.parseQuery(
+                          text,
+                          BASE,
+                          DefaultPrefixes.NONE,
+                          ParsedSize.createForIris(text.length(), _ -> {})))));
       String actual =
-          RandomTokens.parseOrNull(() -> substituteParameters(cache.findShape(text, BASE)));
+          RandomTokens.parseOrNull(
+              () -> substituteParameters(cache.findShape(text, BASE, _ -> {})));
       assertThat(actual).as(text).isEqualTo(expected);
       validCount += expected == null ? 0 : 1;
     }
@@ -90,7 +96,8 @@ class ShapeCacheTest {
         "SELECT ?s { ?s ?p ?o } GROUP BY ?p|Non-group key"
       })
   void reportsPositionOfError(String text, String expectedMessage) {
-    assertThatThrownBy(() -> cache.findShape(text.replace("\\n", "\n").replace("\\r", "\r"), BASE))
+    assertThatThrownBy(
+            () -> cache.findShape(text.replace("\\n", "\n").replace("\\r", "\r"), BASE, _ -> {}))
         .isInstanceOfSatisfying(
             StoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.INVALID_INPUT))
@@ -104,7 +111,7 @@ class ShapeCacheTest {
   }
 
   private ShapeCache.Match<QuerySyntax> findShape(String text) {
-    return cache.findShape(PREFIX + text, BASE);
+    return cache.findShape(PREFIX + text, BASE, _ -> {});
   }
 
   private static String substituteParameters(ShapeCache.Match<QuerySyntax> match) {

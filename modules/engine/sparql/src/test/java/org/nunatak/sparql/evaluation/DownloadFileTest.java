@@ -1,4 +1,4 @@
-package org.nunatak.sparql.update;
+package org.nunatak.sparql.evaluation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package org.nunatak.sparql.update;
+package org.nunatak.sparql.evaluation;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,9 +13,9 @@ import java.util.zip.CheckedOutputStream;
 import org.nunatak.runtime.StoreException;
 
 /** A temporary file whose checksum is on the heap. It is written once, and then read. */
-final class DownloadFile implements AutoCloseable {
+public final class DownloadFile implements AutoCloseable {
   /** Reads a document. */
-  interface ContentReader {
+  public interface ContentReader {
     void readContent(InputStream content) throws IOException;
   }
 
@@ -27,7 +27,7 @@ final class DownloadFile implements AutoCloseable {
   private boolean isTruncated;
   private final CheckedOutputStream output;
 
-  DownloadFile(Path path) throws IOException {
+  public DownloadFile(Path path) throws IOException {
     this(path, path.toFile()::getUsableSpace);
   }
 
@@ -38,7 +38,7 @@ final class DownloadFile implements AutoCloseable {
   }
 
   /** Without disk space, drops these and all later bytes, and {@link #readContent} fails. */
-  synchronized void appendBytes(byte[] bytes) {
+  public synchronized void appendBytes(byte[] bytes) {
     isTruncated |= usableDiskBytes.getAsLong() - bytes.length < RESERVED_DISK_BYTES;
     if (isTruncated) {
       return;
@@ -51,7 +51,7 @@ final class DownloadFile implements AutoCloseable {
   }
 
   /** Runs {@code reader}, and afterwards throws if it has been given damaged bytes. */
-  synchronized void readContent(ContentReader reader) throws IOException {
+  public synchronized void readContent(ContentReader reader) throws IOException {
     if (isTruncated) {
       // LOAD SILENT ignores the failures of the document, but not those of this node.
       throw new StoreException(
