@@ -23,4 +23,6 @@ for the length of a term first would have needed a second method in eight layers
 `MIN` and `MAX` rank each batch of stored terms. None of this was measured.
 
 **Tests.** `SmallHeapTest.readsBackLongLiteralsFromOtherNodes`, `HeapReservationTest`, `TermPartReaderTest`, `TermOrderTest`.
-The four scenarios failed on 0.2.0 and pass.
+The four scenarios failed on 0.2.0 and pass. The test of `SmallHeapTest` failed without the fix.
+
+**Not fixed.** A `load` of many literals of the maximum length into four nodes with `--memory 256m` still ends nodes, on the write path.

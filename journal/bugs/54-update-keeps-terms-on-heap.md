@@ -11,4 +11,4 @@ The new terms of a batch of quads are decoded and interned in reserved parts, an
 
 **Cost.** A later operation that looks up a new term reads it back. An update with more than 64 KiB of computed terms takes one more trip through the log.
 
-**Test.** `SmallHeapTest.laterOperationFindsComputedTermsThatExceedTheHeap`. The scenario failed on 0.2.0 and passes.
+**Test.** `SmallHeapTest.laterOperationFindsComputedTermsThatExceedTheHeap`. The scenario failed on 0.2.0 and passes. The test of `SmallHeapTest` failed without the fix.

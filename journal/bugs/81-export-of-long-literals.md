@@ -10,4 +10,4 @@
 parts, and waits for memory much longer than a query. `TermCheck`, the text search and the term cache use `Lexicon.visitTerms`, which skips the text of a
 long term. So the check of IDs no longer compares the kind in the ID of a term over 256 KiB.
 
-**Test.** `SmallHeapTest.readsBackLongLiteralsFromOtherNodes`. Both scenarios failed on 0.2.0 and pass.
+**Test.** `SmallHeapTest.readsBackLongLiteralsFromOtherNodes`. Both scenarios failed on 0.2.0 and pass. The test of `SmallHeapTest` failed without the fix.
