@@ -11,3 +11,5 @@ copy into the existing files and set their modification times back. They leave t
 the peers know of the voter ([bug 08](08-rolled-back-voter.md)) exposes such a copy only if a reachable peer has heard of a later state, and the
 one that has may be the node that is down. So ignoring the change time would turn a restored directory, which loses nothing today, into a lost
 commit. This was reasoned from the code; nothing was built.
+
+**Test.** The expected failure `test_chmod_unverified_voter`.

@@ -93,6 +93,12 @@ class Node:
         response = self.send_query(query)
         return list(csv.reader(io.StringIO(response.body)))[1:] if response.status == 200 else None
 
+    def require_rows(self, query: str) -> list[list[str]]:
+        rows = self.select_rows(query)
+        if rows is None:
+            raise SetupError(f"the query failed: {query!r}")
+        return rows
+
     def get_status(self) -> Any:
         response = self.send_request("GET", "/status")
         require_condition(response.status == 200, f"GET /status failed: {response}")
