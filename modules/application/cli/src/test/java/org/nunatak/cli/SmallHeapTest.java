@@ -36,6 +36,7 @@ class SmallHeapTest {
                     query() { bin/nunatak query --format csv "$1" | tail -n +2 | tr -d '\\r'; }
                     query 'SELECT * { ?s ?p ?o }' | wc -l
                     query 'SELECT (UCASE(?o) AS ?text) { ?s ?p ?o }' | wc -l
+                    query 'SELECT ?s { ?s ?p ?o FILTER(CONTAINS(UCASE(?o), "0A")) }' | wc -l
                     query 'SELECT (SUM(STRLEN(?o)) AS ?length) { ?s ?p ?o }'
                     query 'SELECT ?s { ?s ?p ?o } ORDER BY DESC(?o) OFFSET 997'
                     query 'SELECT (SUBSTR(MAX(?o), 1, 4) AS ?start) { ?s ?p ?o }'
@@ -45,7 +46,16 @@ class SmallHeapTest {
                     """)
                 .lines())
         .containsExactly(
-            "1000", "1000", "221200000", "urn:s:2", "urn:s:1", "urn:s:0", "0999", "1000", "1000");
+            "1000",
+            "1000",
+            "100",
+            "221200000",
+            "urn:s:2",
+            "urn:s:1",
+            "urn:s:0",
+            "0999",
+            "1000",
+            "1000");
   }
 
   @Test

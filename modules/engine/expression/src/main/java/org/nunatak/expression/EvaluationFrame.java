@@ -27,6 +27,7 @@ final class EvaluationFrame {
   private @Nullable QueryTerms terms;
   private @Nullable HeapReservation reservation;
   private boolean hasStaleRegisters;
+  private boolean holdsLongString;
 
   /** A column of length 1 has that ID in every row. */
   long[][] columns = NO_COLUMNS;
@@ -48,7 +49,9 @@ final class EvaluationFrame {
     return register;
   }
 
-  /** Registers an action that discards state after each batch. */
+  /**
+   * Registers an action that discards state after each batch, and after a row with a long string.
+   */
   void addResetAction(Runnable action) {
     resetActions.add(action);
   }
@@ -100,6 +103,11 @@ final class EvaluationFrame {
     hasStaleRegisters = true;
   }
 
+  /** Discards the state of the batch before the next row, which then has all memory for itself. */
+  void markLongString() {
+    holdsLongString = true;
+  }
+
   /** Starts a batch. The caller must call {@link #closeBatch}, also after a failure. */
   void openBatch(long[][] newColumns, int @Nullable [] rows, int count, QueryTerms newTerms) {
     columns = newColumns;
@@ -111,7 +119,9 @@ final class EvaluationFrame {
   void moveTo(int newPosition) {
     position = newPosition;
     row = getRow(newPosition);
-    if (hasStaleRegisters) {
+    if (holdsLongString) {
+      discardState();
+    } else if (hasStaleRegisters) {
       hasStaleRegisters = false;
       registers.forEach(Value::clear);
     }
@@ -140,6 +150,12 @@ final class EvaluationFrame {
     columns = NO_COLUMNS;
     selection = null;
     terms = null;
+    discardState();
+  }
+
+  private void discardState() {
+    holdsLongString = false;
+    hasStaleRegisters = false;
     registers.forEach(Value::clear);
     resetActions.forEach(Runnable::run);
     if (reservation != null) {

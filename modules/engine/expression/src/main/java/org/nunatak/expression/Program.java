@@ -105,10 +105,16 @@ final class Program {
 
   /** Writes the ID of each row's value to {@code results}. The frame must select all rows. */
   void evaluateIds(long[] results, boolean needsStoreIds) {
+    try (HeapReservation reservation = new HeapReservation(frame.getDeadline())) {
+      evaluateIds(results, needsStoreIds, new ComputedTerms(reservation));
+    }
+  }
+
+  private void evaluateIds(long[] results, boolean needsStoreIds, ComputedTerms computedTerms) {
     int count = frame.selectedCount;
     long[] knownIds = computeKnownIds();
     DistinctInputs distinct = knownIds == null ? selectRepresentatives() : null;
-    ComputedTerms computedTerms = new ComputedTerms(frame.getReservation());
+
     IntArrayList computedPositions = new IntArrayList();
     long[] ids = distinct == null ? results : new long[frame.selectedCount];
     for (int position = 0; position < frame.selectedCount; position++) {

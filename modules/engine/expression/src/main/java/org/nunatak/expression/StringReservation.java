@@ -2,10 +2,12 @@ package org.nunatak.expression;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermPartReader;
 
 /**
  * Reserves the copies that one call in an expression makes of a string. Its register and buffers
- * keep them until the batch ends, so the reservation follows the longest string of the batch.
+ * keep them until the batch ends, so the reservation follows the longest string of the batch. A
+ * string that is longer than a part is dropped after its row.
  */
 final class StringReservation {
   /** The result of CONCAT, and the previous one. */
@@ -52,6 +54,9 @@ final class StringReservation {
     if (length > reservedLength) {
       frame.getReservation().reserveBytes(copyCount * (length - reservedLength));
       reservedLength = length;
+      if (length > TermPartReader.PART_BYTES) {
+        frame.markLongString();
+      }
     }
   }
 
