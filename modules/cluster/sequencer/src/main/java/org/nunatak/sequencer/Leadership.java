@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.nunatak.placement.PlacementAction;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.PeerHealth;
@@ -78,6 +80,7 @@ final class Leadership {
   private long incompleteSinceNanos;
   private volatile Phase phase = Phase.POLLING;
   private boolean isAcknowledgementScheduled;
+  private boolean isHandingOver;
 
   /**
    * Starts the poll.
@@ -199,6 +202,27 @@ final class Leadership {
       }
       snapshots.tick();
     }
+  }
+
+  /**
+   * Hands over once a new record is committed, if {@code isNeeded} still holds. Only that shows
+   * that a majority can fsync, as an election needs. Without a successor, queries would stop too.
+   */
+  void startHandover(BooleanSupplier isNeeded) {
+    if (isHandingOver) {
+      return;
+    }
+    isHandingOver = true;
+    long position =
+        context.appender().append(new LogRecord.SetLogVoters(context.getState().getLogVoters()));
+    context
+        .appender()
+        .waitForCommit(position)
+        .thenCompose(_ ->
+            isNeeded.getAsBoolean()
+                ? context.log().transferLeadership()
+                : CompletableFuture.completedFuture(null))
+        .whenCompleteAsync((_, _) -> isHandingOver = false, context.loop());
   }
 
   /** See {@link SnapshotCoordinator#createOffer}. */

@@ -129,7 +129,7 @@ public final class Sequencer implements AutoCloseable {
    */
   public void onHeartbeat(Heartbeat heartbeat) {
     if (leadership != null && isDiskStalled.getAsBoolean()) {
-      log.transferLeadership();
+      leadership.startHandover(isDiskStalled);
     }
 
     hasSeenServingLeader |= heartbeat.snapshot() > 0;

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
@@ -39,6 +41,23 @@ final class StalledDiskTest {
     assertThat(status.isSettled()).isFalse();
     assertThat(leader.getSession().getNode().isReady()).isFalse();
     simulation.await(writers.runPlainTransaction(followers.getFirst()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLeaderStaysWhileNoSuccessorCouldBeElected(int stalledFollowerCount) {
+    Latency latency = new Latency(STALL_DURATION, STALL_DURATION);
+    leader.getMachine().setIoLatency(latency);
+    simulation.await(writers.runPlainTransaction(followers.getFirst()));
+    simulation.runFor(Duration.ofSeconds(3));
+    followers
+        .subList(0, stalledFollowerCount)
+        .forEach(session -> session.getMember().getMachine().setIoLatency(latency));
+
+    for (int second = 0; second < 30; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      simulation.await(settled.workload().getReaders().requestTimestamp(followers.getLast()));
+    }
   }
 
   @Test
