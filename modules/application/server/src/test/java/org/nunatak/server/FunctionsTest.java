@@ -186,6 +186,59 @@ class FunctionsTest {
     assertThat(selectRows("SELECT (1<xsd:integer('2')||0>1 AS ?v) {}")).containsExactly("true");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "file:a, x, file:x",
+    "file:/a/b, x, file:/a/x",
+    "file:///a/b, ../x, file:///x",
+    "urn:x:y, #x, urn:x:y#x",
+    "http://example.org/a|b/c, d, http://example.org/a|b/d",
+    "http://example.org/a/, b/c:d, http://example.org/a/b/c:d"
+  })
+  void resolvesRelativeIrisAsLoadsDo(String baseIri, String reference, String expectedIri)
+      throws Exception {
+    for (String expression : List.of("<%s>", "IRI('%s')", "URI('%s')")) {
+      String query =
+          "BASE <%s> SELECT ?v { { SELECT (%s AS ?v) {} } }"
+              .formatted(baseIri, expression.formatted(reference));
+      assertThat(selectRows(query)).as(query).containsExactly(expectedIri);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "SELECT * { { %s } }"})
+  void refusesToAssignAVariableOfTheTrailingValues(String template) throws Exception {
+    String select = "SELECT (?o + 1 AS ?x) { VALUES ?o { 1 2 } } VALUES %s { 2 }";
+    assertThat(selectRows(template.formatted(select.formatted("?o")))).containsExactly("3");
+    HttpResponse<String> response =
+        CLUSTER.createClient(0).sendQuery(template.formatted(select.formatted("?x")));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(400);
+    assertThat(response.body()).contains("?x");
+  }
+
+  @Test
+  void concatenationOfABlankNodeIsAnError() throws Exception {
+    insertData(":a :member 'x', [] . :b :member :c");
+    assertThat(selectRows("SELECT ?s (GROUP_CONCAT(?o) AS ?v) { ?s :member ?o } GROUP BY ?s"))
+        .containsExactlyInAnyOrder(
+            "http://example.org/a,", "http://example.org/b,http://example.org/c");
+  }
+
+  @Test
+  void turtleResultWithBracesInAnIriCanBeLoaded() throws Exception {
+    insertData("GRAPH :source { <urn:a:{b}> :p <urn:a:|^`> }");
+    TestClient client = CLUSTER.createClient(0);
+    String turtle =
+        client
+            .sendQuery(PREFIXES + "CONSTRUCT FROM :source WHERE { ?s ?p ?o }", "format=turtle")
+            .body();
+    HttpResponse<String> load =
+        client.sendText("PUT", "/data?graph=urn:copy", "text/turtle", turtle);
+    assertThat(load.statusCode()).as(load.body()).isEqualTo(201);
+    assertThat(selectRows("SELECT ?s ?o { GRAPH <urn:copy> { ?s ?p ?o } }"))
+        .containsExactly("urn:a:{b},urn:a:|^`");
+  }
+
   private static void insertData(String triples) throws Exception {
     HttpResponse<String> response =
         CLUSTER.createClient(0).sendUpdate(PREFIXES + "INSERT DATA { " + triples + " }");

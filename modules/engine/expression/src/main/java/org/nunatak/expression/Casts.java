@@ -42,6 +42,12 @@ final class Casts {
     if (direct != null || !term.isLiteral()) {
       return direct;
     }
+    if (datatype.getPrimitiveAtomicType().equals(BuiltInAtomicType.STRING)
+        && isNonZeroFloatingPoint(term)) {
+      // Saxon's digits for some powers of two identify another number.
+      String text = NumberFormats.formatAsXPathString(getShortestDecimal(term));
+      return parseText(Text.wrapBytes(text.getBytes(StandardCharsets.UTF_8)), result);
+    }
     TimeValue time = TimeValue.fromTerm(term);
     AtomicValue source = time != null ? time.fields() : term.getXsdValue();
     if (isCastByLexicalForm(term, source)) {
@@ -129,15 +135,24 @@ final class Casts {
         }
         // XPath leaves the precision open. The shortest decimal that identifies the number keeps
         // xsd:decimal(0.1e0) equal to 0.1.
-        yield Double.isFinite(value)
-            ? result.setDecimal(
-                source == NumberType.FLOAT
-                    ? new BigDecimal(Float.toString((float) value))
-                    : BigDecimal.valueOf(value))
-            : null;
+        yield Double.isFinite(value) ? result.setDecimal(getShortestDecimal(number)) : null;
       }
       default -> null;
     };
+  }
+
+  private static boolean isNonZeroFloatingPoint(Value term) {
+    NumberType numberType = term.getNumberType();
+    return (numberType == NumberType.FLOAT || numberType == NumberType.DOUBLE)
+        && Double.isFinite(term.getDouble())
+        && term.getDouble() != 0;
+  }
+
+  /** Returns the shortest decimal that identifies the finite float or double {@code number}. */
+  private static BigDecimal getShortestDecimal(Value number) {
+    return number.getNumberType() == NumberType.FLOAT
+        ? new BigDecimal(Float.toString((float) number.getDouble()))
+        : BigDecimal.valueOf(number.getDouble());
   }
 
   /** Returns the date of an inline date or dateTime, or null if it has a zone offset. */

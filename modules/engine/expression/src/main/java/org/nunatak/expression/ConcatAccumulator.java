@@ -34,7 +34,7 @@ final class ConcatAccumulator implements Accumulator {
   private void addTerms(int[] groups, int firstRow, TermBatch batch) {
     for (int index = 0; index < batch.getCount(); index++) {
       int offset = reserveGroup(groups[firstRow + index]);
-      if (batch.isUnbound(index)) {
+      if (batch.isUnbound(index) || batch.data()[batch.getStart(index)] == TermBytes.BLANK) {
         lists[offset] = FAILED;
       } else {
         int start = batch.getStart(index);

@@ -157,10 +157,10 @@ final class EvaluatorCompiler {
           compileBinary(
               reserveCopies(StringReservation.CONVERSION_COPY_COUNT, operands),
               TermFunctions::createLanguageString);
-      case E_IRI _ ->
+      case E_IRI call ->
           compileUnary(
               reserveCopies(StringReservation.CODE_POINT_COPY_COUNT, operands),
-              (term, r) -> TermFunctions.createIri(function, term, r));
+              (term, r) -> TermFunctions.createIri(call.getParserBase(), term, r));
       case E_Random _ ->
           compileNullary(
               r -> r.setFloatingPoint(NumberType.DOUBLE, ThreadLocalRandom.current().nextDouble()));
@@ -215,6 +215,10 @@ final class EvaluatorCompiler {
     return switch (Functions.getDefinition(call)) {
       case Functions.Alias alias -> compileExpression(alias.rewrite().apply(call.getArgs()));
       case Functions.XPath(String source) -> compileXPathCall(source, compileArguments(call));
+      case Functions.TimeAccessor accessor ->
+          compileUnary(
+              compileArguments(call),
+              (time, r) -> accessor.field().getFieldOfType(accessor.type(), time, r));
       case Functions.Builtin builtin -> {
         List<Evaluator> operands = compileArguments(call);
         yield switch (builtin) {

@@ -1,9 +1,12 @@
 package org.nunatak.expression;
 
+import com.google.common.base.Ascii;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import net.sf.saxon.type.BuiltInAtomicType;
 import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_NumAbs;
@@ -41,6 +44,9 @@ public final class Functions {
 
   /** By an {@link XPathCall}. */
   record XPath(String source) implements Definition {}
+
+  /** As the accessor {@code field}, for operands of the primitive {@code type} only. */
+  record TimeAccessor(TimeFields field, BuiltInAtomicType type) implements Definition {}
 
   /** By an evaluator of its own. */
   enum Builtin implements Definition {
@@ -117,9 +123,12 @@ public final class Functions {
     defineXPath(1, "number", "round-half-to-even");
     for (String name : List.of("round", "round-half-to-even")) {
       // No operand has a digit beyond these bounds, and the cost grows with the precision.
+      String precision =
+          "max((-%d, min((%<d, $b treat as xs:integer))))".formatted(2 * Value.MAX_DIGIT_COUNT + 1);
+      // Saxon's rounding of a 64-bit integer overflows, so an integer is rounded as a decimal.
       String source =
-          "%s($a, max((-%d, min((%<d, $b treat as xs:integer)))))"
-              .formatted(name, 2 * Value.MAX_DIGIT_COUNT + 1);
+          "if ($a instance of xs:integer) then xs:integer(%1$s($a * 1.0, %2$s)) else %1$s($a, %2$s)"
+              .formatted(name, precision);
       define(FN_NAMESPACE + name, 2, new XPath(source));
     }
     define(FN_NAMESPACE + "numeric-mod", 2, new XPath("$a mod $b"));
@@ -167,14 +176,20 @@ public final class Functions {
   }
 
   private static void defineTemporalFunctions() {
-    for (String field : List.of("year", "month", "day")) {
-      defineXPath(1, field + "-from-dateTime", field + "-from-date", field + "s-from-duration");
+    for (TimeFields field : EnumSet.range(TimeFields.YEAR, TimeFields.TIMEZONE)) {
+      for (BuiltInAtomicType type :
+          List.of(BuiltInAtomicType.DATE_TIME, BuiltInAtomicType.DATE, BuiltInAtomicType.TIME)) {
+        if (field.isFieldOf(type)) {
+          String name = Ascii.toLowerCase(field.name()) + "-from-" + type.getName();
+          define(FN_NAMESPACE + name, 1, new TimeAccessor(field, type));
+        }
+      }
     }
-    for (String field : List.of("hours", "minutes", "seconds")) {
-      defineXPath(1, field + "-from-dateTime", field + "-from-time", field + "-from-duration");
+    for (String field : List.of("years", "months", "days", "hours", "minutes", "seconds")) {
+      defineXPath(1, field + "-from-duration");
     }
     for (String type : List.of("dateTime", "date", "time")) {
-      defineXPath(1, "timezone-from-" + type, "adjust-" + type + "-to-timezone");
+      defineXPath(1, "adjust-" + type + "-to-timezone");
       defineXPath(2, "adjust-" + type + "-to-timezone");
     }
     defineXPath(0, "implicit-timezone");

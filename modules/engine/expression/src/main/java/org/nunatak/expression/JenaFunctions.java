@@ -15,7 +15,7 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
-/** Calls Jena for UUIDs, hashes and the resolution of relative IRIs. */
+/** Calls Jena for UUIDs and hashes. */
 final class JenaFunctions {
   static {
     JenaSystem.init();

@@ -18,6 +18,19 @@ final class NumberFormats {
     return Double.isFinite(number) && text.indexOf('E') < 0 ? text + "e0" : text;
   }
 
+  /**
+   * Returns the XPath cast to xsd:string of a finite, non-zero float or double.
+   *
+   * @param number the shortest decimal that identifies it
+   */
+  static String formatAsXPathString(BigDecimal number) {
+    BigDecimal stripped = number.stripTrailingZeros();
+    int exponent = stripped.precision() - stripped.scale() - 1;
+    return exponent >= -6 && exponent < 6
+        ? stripped.toPlainString()
+        : formatDecimal(stripped.movePointLeft(exponent)) + "E" + exponent;
+  }
+
   static String formatFloat(float number) {
     return Float.toString(number).replace("Infinity", "INF");
   }

@@ -2,12 +2,11 @@ package org.nunatak.expression;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.regex.Pattern;
-import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineLiterals;
+import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
@@ -17,10 +16,6 @@ import org.nunatak.term.XsdType;
 final class TermFunctions {
   /** Any other tag could not be written in N-Triples or Turtle. */
   private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(-[a-zA-Z0-9]++)*+");
-
-  /** An IRI with a scheme, and without the characters that a load refuses. */
-  private static final Pattern ABSOLUTE_IRI =
-      Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*+:[^\\x00-\\x20<>]*+");
 
   private static final byte[] XSD_STRING =
       (XsdType.NAMESPACE + "string").getBytes(StandardCharsets.UTF_8);
@@ -79,23 +74,23 @@ final class TermFunctions {
         : null;
   }
 
-  /** Implements IRI. As in a load, an absolute IRI stays as written. {@code call} has the base. */
-  static @Nullable Value createIri(ExprFunction call, Value term, Value result) {
-    if (term.getKind() == TermKind.IRI) {
-      return term;
+  /** Implements IRI. As in a load, an absolute IRI stays as written. */
+  static @Nullable Value createIri(@Nullable String baseIri, Value term, Value result) {
+    if (term.getKind() != TermKind.STRING) {
+      return term.getKind() == TermKind.IRI ? term : null;
     }
-    if (term.getKind() == TermKind.STRING && hasAbsoluteIri(term)) {
+    String reference = term.getText().toString();
+    if (IriSyntax.isAbsolute(reference)) {
       return setText(result, TermBytes.IRI, term.getText());
     }
-    // Jena leaves a string that starts with "_:" unresolved.
-    Value resolved = JenaFunctions.callFunction(call, List.of(term), result);
-    return resolved != null && resolved.getKind() == TermKind.IRI && hasAbsoluteIri(resolved)
-        ? resolved
-        : null;
-  }
-
-  private static boolean hasAbsoluteIri(Value term) {
-    return ABSOLUTE_IRI.matcher(term.getText().toString()).matches();
+    if (baseIri == null
+        || !IriSyntax.isRelativeReference(reference)
+        || reference.chars().anyMatch(IriSyntax::isDelimiter)) {
+      return null;
+    }
+    byte[] iri = IriSyntax.resolveReference(baseIri, reference).getBytes(StandardCharsets.UTF_8);
+    StringFunctions.checkLength(iri.length);
+    return result.setText(TermBytes.IRI, iri, 0, iri.length);
   }
 
   /** Returns an integer that is the same for two terms if {@code =} can be true for them. */

@@ -70,6 +70,12 @@ enum TimeFields {
     };
   }
 
+  /** Like {@link #getField}, but a {@code time} of another primitive type is an error. */
+  @Nullable Value getFieldOfType(BuiltInAtomicType type, Value time, Value result) {
+    TimeValue parsed = TimeValue.fromTerm(time);
+    return parsed != null && parsed.getPrimitiveType().equals(type) ? getField(time, result) : null;
+  }
+
   private @Nullable Value getParsedField(Value time, Value result) {
     TimeValue parsed = TimeValue.fromTerm(time);
     if (parsed == null || !isFieldOf(parsed.getPrimitiveType())) {

@@ -25,9 +25,14 @@ import org.nunatak.term.XsdType;
 /** Converts between literals and Saxon's values of the XML Schema 1.1 datatypes. */
 final class XsdValues {
   private static final ConversionRules RULES = ConversionRules.DEFAULT;
-  private static final Pattern LONG_SECONDS =
-      Pattern.compile("(-?)PT([0-9]{10,18})((?:\\.[0-9]+)?S)");
-  private static final int SECONDS_PER_DAY = 86_400;
+  private static final Pattern LONG_FIELD = Pattern.compile("[PYMTH][0-9]{9}");
+  private static final Pattern DURATION_FIELDS =
+      Pattern.compile(
+          "\\s*+(-?P(?:\\d++Y)?(?:\\d++M)?)(?:(\\d++)D)?"
+              + "(?:T(?=\\d)(?:(\\d++)H)?(?:(\\d++)M)?(?:(\\d++(?:\\.\\d++)?)S)?)?\\s*+");
+
+  /** The seconds per unit of groups 2 to 5 of {@link #DURATION_FIELDS}. */
+  private static final int[] FIELD_SECONDS = {86_400, 3600, 60, 1};
 
   private XsdValues() {}
 
@@ -88,7 +93,7 @@ final class XsdValues {
       // Saxon takes quadratic time in the number of digits.
       return null;
     }
-    String lexicalForm = type.isDurationType() ? carrySeconds(text.toString()) : text.toString();
+    String lexicalForm = type.isDurationType() ? carryDays(text.toString()) : text.toString();
     try {
       return type.getStringConverter(RULES).convertString(StringView.of(lexicalForm))
               instanceof AtomicValue value
@@ -100,20 +105,30 @@ final class XsdValues {
   }
 
   /**
-   * Saxon refuses a field of 2^31 or more, as in a Unix time after 2038 that is written in seconds.
+   * Moves all whole days of a long duration into its day field. Saxon refuses a field of 2^31 or
+   * more, as in a Unix time after 2038 that is written in seconds, but overflows where only the sum
+   * of the fields has that many days.
    */
-  private static String carrySeconds(String duration) {
-    Matcher parts = LONG_SECONDS.matcher(duration);
-    if (!parts.matches()) {
+  private static String carryDays(String duration) {
+    Matcher fields = DURATION_FIELDS.matcher(duration);
+    if (!LONG_FIELD.matcher(duration).find() || !fields.matches()) {
       return duration;
     }
-    long seconds = Long.parseLong(parts.group(2));
-    return parts.group(1)
-        + "P"
-        + seconds / SECONDS_PER_DAY
-        + "DT"
-        + seconds % SECONDS_PER_DAY
-        + parts.group(3);
+    BigDecimal seconds = BigDecimal.ZERO;
+    for (int index = 0; index < FIELD_SECONDS.length; index++) {
+      String field = fields.group(index + 2);
+      if (field != null) {
+        seconds =
+            seconds.add(new BigDecimal(field).multiply(BigDecimal.valueOf(FIELD_SECONDS[index])));
+      }
+    }
+    if (seconds.signum() == 0) {
+      return duration;
+    }
+    BigDecimal[] daysAndSeconds = seconds.divideAndRemainder(BigDecimal.valueOf(FIELD_SECONDS[0]));
+    return "%s%sDT%sS"
+        .formatted(
+            fields.group(1), daysAndSeconds[0].toBigInteger(), daysAndSeconds[1].toPlainString());
   }
 
   /** Returns the converter of the XPath cast of {@code value}, or null if XPath has none. */

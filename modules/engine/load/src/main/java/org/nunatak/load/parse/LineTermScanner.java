@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.apache.jena.riot.system.RiotChars;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.Words;

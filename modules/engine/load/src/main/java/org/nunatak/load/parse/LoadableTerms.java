@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermNodes;
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermNodes;
 
 /**

@@ -6,6 +6,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermNodes;
 
@@ -18,7 +19,6 @@ final class StatementSink {
   private final QuadBatcher batcher;
   private final Runnable statementListener;
   private final byte[] defaultGraph;
-  private final boolean[] forbiddenCharacters = new boolean[128];
   private final String anonymousPrefix;
   private long anonymousCount;
   private boolean hasStatements;
@@ -34,12 +34,6 @@ final class StatementSink {
     this.statementListener = statementListener;
     defaultGraph = source.getGraphTerm();
     anonymousPrefix = source.blankNodeScope() + "a" + source.partIndex() + "_";
-    for (int character = 0; character < forbiddenCharacters.length; character++) {
-      // The W3C suites for Turtle and TriG require an error for braces.
-      forbiddenCharacters[character] =
-          IriSyntax.isDelimiter(character)
-              || (source.format().isTurtleFamily() && (character == '{' || character == '}'));
-    }
   }
 
   /** Sets the position that later errors name. */
@@ -60,7 +54,7 @@ final class StatementSink {
   String resolveIri(@Nullable String baseIri, String reference) {
     for (int index = 0; index < reference.length(); index++) {
       char character = reference.charAt(index);
-      if (character < forbiddenCharacters.length && forbiddenCharacters[character]) {
+      if (IriSyntax.isDelimiter(character)) {
         throw createError(
             "an IRI contains the character U+%04X: <%s>".formatted((int) character, reference));
       }

@@ -1,6 +1,7 @@
 package org.nunatak.load.parse;
 
 import java.io.InputStream;
+import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
@@ -123,9 +124,20 @@ final class TurtleParser extends ParserProfileStd {
   }
 
   private static final class ThrowingErrorHandler implements ErrorHandler {
-    /** Warnings are about characters in IRIs and literals, which are kept as written. */
+    /** The tokenizer reports only a brace that is not written as an escape. */
+    private static final Pattern BRACE_WARNING =
+        Pattern.compile("Illegal character in IRI \\(codepoint (0x|U\\+00)7[BD]");
+
+    /**
+     * Warnings are about characters in IRIs and literals, which are kept as written. The W3C suites
+     * require an error for braces.
+     */
     @Override
-    public void warning(String message, long line, long column) {}
+    public void warning(String message, long line, long column) {
+      if (BRACE_WARNING.matcher(message).lookingAt()) {
+        error(message, line, column);
+      }
+    }
 
     @Override
     public void error(String message, long line, long column) {

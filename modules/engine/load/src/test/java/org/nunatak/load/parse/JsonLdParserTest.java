@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.ParsedQuads;
+import org.nunatak.term.IriSyntax;
 
 /** The documents are written with single quotes. */
 class JsonLdParserTest {

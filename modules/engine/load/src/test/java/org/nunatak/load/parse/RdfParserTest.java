@@ -131,6 +131,17 @@ class RdfParserTest {
         .hasMessageStartingWith("input, line 2, column 11: ");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"TURTLE", "TRIG"})
+  void acceptsBracesInAnIriOnlyAsEscapes(RdfFormat format) {
+    assertThat(parse(format, "<u:\\u007Ba\\u007D> <u:p> 1 .").getFirst().getSubject().getURI())
+        .isEqualTo("u:{a}");
+    for (String iri : new String[] {"u:{a", "u:a}"}) {
+      assertThatThrownBy(() -> parse(format, "<" + iri + "> <u:p> 1 ."))
+          .hasMessageStartingWith("input, line 1");
+    }
+  }
+
   @Test
   void limitsNesting() {
     IntFunction<String> nest =

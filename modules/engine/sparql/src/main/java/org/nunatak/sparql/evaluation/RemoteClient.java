@@ -20,10 +20,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import org.nunatak.load.parse.IriSyntax;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.SparqlSettings;
+import org.nunatak.term.IriSyntax;
 
 /** Sends the HTTP requests of LOAD and SERVICE, to allowed hosts only, also after a redirect. */
 public final class RemoteClient {

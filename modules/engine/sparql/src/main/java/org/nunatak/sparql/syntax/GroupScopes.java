@@ -16,12 +16,13 @@ import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.aggregate.AggSample;
 import org.apache.jena.sparql.syntax.PatternVars;
 
-/** Applies the rules of SPARQL for the variables of a grouped query that Jena omits. */
+/** Applies the rules of SPARQL for the variables of a query that Jena omits. */
 final class GroupScopes {
   private GroupScopes() {}
 
   /** Checks and rewrites {@code query}, but not its subqueries. */
   static void applyRules(Query query) {
+    checkTrailingValues(query);
     if (!query.hasGroupBy() || query.getQueryPattern() == null) {
       return;
     }
@@ -49,6 +50,21 @@ final class GroupScopes {
               new SortCondition(
                   sampleVariables(key.getExpression(), ungroupedVariables, query),
                   key.getDirection()));
+    }
+  }
+
+  /** Section 18.2.4.3 joins VALUES before SELECT assigns, so its variables are in scope there. */
+  private static void checkTrailingValues(Query query) {
+    if (!query.hasValues()) {
+      return;
+    }
+    for (Var variable : query.getValuesVariables()) {
+      if (query.getProject().hasExpr(variable)) {
+        throw new QueryParseException(
+            "SELECT assigns to %s, which the trailing VALUES already binds".formatted(variable),
+            -1,
+            -1);
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package org.nunatak.sparql.syntax;
 
 import com.google.common.base.Ascii;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
@@ -10,11 +9,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
-import org.apache.jena.irix.IRIException;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.shared.JenaException;
+import org.apache.jena.sparql.expr.E_IRI;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
@@ -31,8 +30,8 @@ import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.update.Update;
 import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.load.parse.IriSyntax;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermNodes;
 import org.nunatak.term.XsdType;
 
@@ -52,6 +51,9 @@ final class JenaParser extends SPARQLParser11 {
 
   private final JenaTokenizer tokenizer;
   private final ParsedSize iriSize;
+
+  /** Jena's prologue would resolve a {@code file:} base against the working directory. */
+  private String baseIri = "";
 
   private JenaParser(JenaTokenizer tokenizer, ParsedSize iriSize) {
     super(tokenizer);
@@ -100,7 +102,7 @@ final class JenaParser extends SPARQLParser11 {
     parser.applyRule(() -> {
       query.setSyntax(Syntax.syntaxSPARQL_11);
       query.setStrict(true);
-      query.setBaseURI(baseIri);
+      parser.baseIri = baseIri;
       prefixes.declareIn(query);
       parser.setQuery(query);
       parser.QueryUnit();
@@ -114,7 +116,7 @@ final class JenaParser extends SPARQLParser11 {
       JenaParser parser, String baseIri, DefaultPrefixes prefixes) {
     UpdateRequest request = new UpdateRequest();
     parser.applyRule(() -> {
-      request.setBaseURI(baseIri);
+      parser.baseIri = baseIri;
       prefixes.declareIn(request);
       parser.setUpdate(request, new UpdateRequestSink(request));
       parser.UpdateUnit();
@@ -137,10 +139,7 @@ final class JenaParser extends SPARQLParser11 {
         elements.set(
             index,
             ServiceSource.attachSource(
-                service,
-                tokenizer.popServiceKeyword(),
-                this::resolveName,
-                getPrologue().getBaseURI()));
+                service, tokenizer.popServiceKeyword(), this::resolveName, baseIri));
       }
     }
   }
@@ -197,16 +196,29 @@ final class JenaParser extends SPARQLParser11 {
 
   @Override
   protected String resolveIRI(String iri, int line, int column) {
-    byte[] bytes = iri.getBytes(StandardCharsets.UTF_8);
-    if (ConstantReader.isAbsolute(bytes, 0, bytes.length)) {
+    if (IriSyntax.hasScheme(iri)) {
       return iri;
     }
-    try {
-      return countExpansion(iri, getPrologue().getBase().resolve(iri).str());
-    } catch (IRIException exception) {
+    if (!IriSyntax.isRelativeReference(iri)) {
       throw new QueryParseException(
-          "cannot resolve the IRI " + exception.getMessage(), line, column);
+          "cannot resolve the IRI <%s>: its scheme is invalid".formatted(iri), line, column);
     }
+    return countExpansion(iri, IriSyntax.resolveReference(baseIri, iri));
+  }
+
+  @Override
+  protected void setBase(String iri, int line, int column) {
+    baseIri = resolveIRI(iri, line, column);
+  }
+
+  @Override
+  protected Expr makeFunction_IRI(Expr reference) {
+    return new E_IRI(baseIri, reference);
+  }
+
+  @Override
+  protected Expr makeFunction_URI(Expr reference) {
+    return makeFunction_IRI(reference);
   }
 
   @Override

@@ -1,8 +1,9 @@
-package org.nunatak.load.parse;
+package org.nunatak.term;
 
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Strings.nullToEmpty;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.regex.Matcher;
@@ -16,6 +17,8 @@ public final class IriSyntax {
   /** The authority, path, query and fragment, with delimiters, as in appendix B of RFC 3986. */
   private static final Pattern COMPONENTS =
       Pattern.compile("(//[^/?#]*+)?+([^?#]*+)(\\?[^#]*+)?+(#.*+)?+", Pattern.DOTALL);
+
+  private static final CharMatcher FIRST_SEGMENT_END = CharMatcher.anyOf(":/?#");
 
   private IriSyntax() {}
 
@@ -82,7 +85,17 @@ public final class IriSyntax {
     return character <= ' ' || character == '<' || character == '>';
   }
 
-  static boolean hasScheme(String iri) {
+  /**
+   * Returns whether {@code reference} is relative and has no colon in its first segment, which
+   * section 4.2 of RFC 3986 forbids. A blank node label such as {@code _:b} has one.
+   */
+  public static boolean isRelativeReference(String reference) {
+    int index = FIRST_SEGMENT_END.indexIn(reference);
+    return index < 0 || reference.charAt(index) != ':';
+  }
+
+  /** Returns whether {@code iri} starts with a scheme and its colon. */
+  public static boolean hasScheme(String iri) {
     int index = 0;
     while (index < iri.length() && isSchemeCharacter(iri.charAt(index), index)) {
       index++;
@@ -90,7 +103,8 @@ public final class IriSyntax {
     return index > 0 && iri.startsWith(":", index);
   }
 
-  static boolean hasScheme(byte[] data, int start, int end) {
+  /** Returns whether {@code data[start, end)} starts with a scheme and its colon. */
+  public static boolean hasScheme(byte[] data, int start, int end) {
     int index = start;
     while (index < end && isSchemeCharacter(data[index], index - start)) {
       index++;
@@ -99,9 +113,9 @@ public final class IriSyntax {
   }
 
   private static boolean isSchemeCharacter(int character, int index) {
-    return TextScanner.isLetter(character)
+    return ((character | 0x20) >= 'a' && (character | 0x20) <= 'z')
         || (index > 0
-            && (TextScanner.isDigit(character)
+            && ((character >= '0' && character <= '9')
                 || character == '+'
                 || character == '-'
                 || character == '.'));
