@@ -1,13 +1,15 @@
 package org.nunatak.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.collect.HashMultiset;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,7 +24,6 @@ import org.apache.jena.sparql.exec.QueryExec;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ import org.nunatak.term.TermBatch;
 class RemoteReadTest {
   private static final int ITEM_COUNT = 12_000;
   private static final int CHAIN_LENGTH = 400;
+  private static final int COMMENT_STRIDE = 240;
   private static final DatasetGraph EXPECTED = DatasetGraphFactory.createGeneral();
 
   @SuppressWarnings("NullAway.Init")
@@ -124,10 +126,9 @@ class RemoteReadTest {
     }
   }
 
+  /** No query reads the comment of an odd item, so only reading ahead can load it. */
   @Test
-  @Timeout(60)
   void replicasLoadAndAttachTheTermsOfTheirRows() throws InterruptedException {
-    // No query reads the comment of an odd item, so only reading ahead can load it.
     List<Node> unreadComments =
         IntStream.range(0, ITEM_COUNT / 2).mapToObj(index -> createComment(2 * index + 1)).toList();
     long[] unreadIds =
@@ -136,15 +137,42 @@ class RemoteReadTest {
             .getGateway(0)
             .getDictionary()
             .findIds(TermBatch.fromNodes(unreadComments), 0);
-    // Reading ahead continues only while terms are missed, so each query reads a new comment.
-    for (int index = 0;
-        countAttachedTerms(unreadIds) < unreadIds.length / 50;
-        index = (index + 502) % ITEM_COUNT) {
-      assertAgreesWithJena("SELECT * { :item%d :comment ?comment }".formatted(index));
-      readLabels();
+    // A scan starts at a subject that was read, so it can omit the first ones of a range.
+    int requiredCount = unreadIds.length * 9 / 10;
+
+    // Three nodes have all ranges at first, and a node with the whole lexicon reads nothing ahead.
+    for (int pollCount = 0; pollCount < 600 && hasLocalLexicon(); pollCount++) {
       Thread.sleep(100);
     }
+    assumeFalse(hasLocalLexicon(), "the balancer has left the whole lexicon on a node");
+
+    // Reading ahead continues only while terms are missed, so each round reads new comments.
+    for (int firstIndex = 0;
+        firstIndex < COMMENT_STRIDE && collectAttachedTerms(unreadIds).size() < requiredCount;
+        firstIndex += 2) {
+      for (int index = firstIndex; index < ITEM_COUNT; index += COMMENT_STRIDE) {
+        assertAgreesWithJena("SELECT * { :item%d :comment ?comment }".formatted(index));
+      }
+      readLabels();
+      Thread.sleep(500);
+    }
+
+    Map<Long, Node> attached = collectAttachedTerms(unreadIds);
+    assumeFalse(
+        attached.size() < requiredCount && hasLocalLexicon(),
+        "the balancer has moved the whole lexicon to a node");
+    assertThat(attached.size())
+        .as("attached unread comments")
+        .isGreaterThanOrEqualTo(requiredCount);
+    for (int index = 0; index < unreadIds.length; index++) {
+      Node expected = unreadComments.get(index);
+      assertThat(attached.getOrDefault(unreadIds[index], expected)).isEqualTo(expected);
+    }
     readLabels();
+  }
+
+  private static boolean hasLocalLexicon() {
+    return IntStream.range(0, 6).anyMatch(nodeIndex -> getRowTerms(nodeIndex).isLexiconLocal());
   }
 
   private static void readLabels() {
@@ -153,21 +181,20 @@ class RemoteReadTest {
     }
   }
 
-  private static long countAttachedTerms(long[] ids) {
-    return IntStream.range(0, 6)
-        .mapToObj(nodeIndex -> createAttachment(nodeIndex, ids).ids())
-        .flatMapToLong(Arrays::stream)
-        .distinct()
-        .count();
+  private static Map<Long, Node> collectAttachedTerms(long[] ids) {
+    Map<Long, Node> terms = new HashMap<>();
+    for (int nodeIndex = 0; nodeIndex < 6; nodeIndex++) {
+      RowTerms.Attachment attachment =
+          getRowTerms(nodeIndex).createAttachment(LongArrayList.wrap(ids), new LongArrayList());
+      for (int index = 0; index < attachment.ids().length; index++) {
+        terms.put(attachment.ids()[index], attachment.terms().getNode(index));
+      }
+    }
+    return terms;
   }
 
-  private static RowTerms.Attachment createAttachment(int nodeIndex, long[] ids) {
-    return cluster
-        .getNodes()
-        .getGateway(nodeIndex)
-        .getTermResolver()
-        .getRowTerms()
-        .createAttachment(LongArrayList.wrap(ids), new LongArrayList());
+  private static RowTerms getRowTerms(int nodeIndex) {
+    return cluster.getNodes().getGateway(nodeIndex).getTermResolver().getRowTerms();
   }
 
   private static void assertAgreesWithJena(String text) {

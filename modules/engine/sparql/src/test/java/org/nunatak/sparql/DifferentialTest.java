@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.core.DatasetGraph;
@@ -43,6 +44,8 @@ class DifferentialTest {
   private int forcedPlanCount = 3;
 
   private final List<String> differences = new ArrayList<>();
+  private final List<String> skippedQueries = new ArrayList<>();
+  private int totalQueryCount;
 
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ALWAYS"})
@@ -109,26 +112,60 @@ class DifferentialTest {
     try (TestCluster cluster =
         new TestCluster(directory, nodeCount, createSettings(16 << 10, 1 << 30), _ -> false)) {
       if (nodeCount > 3) {
-        RandomSparql warmUp = new RandomSparql(0, true);
-        cluster.runUpdate("INSERT DATA { " + warmUp.generateComponents(300) + " }");
-        for (int lookup = 0; lookup < 500 * nodeCount; lookup++) {
-          ReadCopies copies = cluster.getCluster().getGateway(lookup % nodeCount).getReadCopies();
-          copies.recordLookup(IndexOrder.SPO, Key.MIN);
-          copies.recordLookup(IndexOrder.POS, Key.MIN);
-        }
-        cluster.waitUntilCopied();
+        startCopies(cluster, 300);
       }
       setMode(cluster, DistributionMode.ALWAYS);
       for (int seed : getSeeds(1)) {
         RandomSparql generator = new RandomSparql(seed, false);
         compareRequests(cluster, generator, generator.generateQuads(150), 100);
       }
-
-      List<StageCoordinator> coordinators = cluster.getCoordinators();
-      assertThat(coordinators).allMatch(node -> node.getFailedAttemptCount() == 0);
-      assertThat(coordinators).allMatch(node -> node.getFinishedFragmentCount() > 0);
+      assertNoDifferences();
+      checkStages(cluster, DistributionMode.ALWAYS);
+      assertThat(cluster.getCoordinators()).allMatch(node -> node.getFinishedFragmentCount() > 0);
     }
-    assertNoDifferences();
+  }
+
+  /**
+   * With little data, the copies of nine nodes become complete, so that the stages run on them. A
+   * copy that lags may refuse an attempt.
+   */
+  @Test
+  void agreesWithJenaOnStagesOverCompleteCopies() throws InterruptedException {
+    forcedPlanCount = 1;
+    try (TestCluster cluster =
+        new TestCluster(directory, 9, createSettings(16 << 10, 1 << 30), _ -> false)) {
+      startCopies(cluster, 1);
+      setMode(cluster, DistributionMode.ALWAYS);
+      for (int seed : getSeeds(1)) {
+        RandomSparql generator = new RandomSparql(seed, false);
+        String update = "DROP ALL ; INSERT DATA { " + generator.generateQuads(150) + " }";
+        DatasetGraph expected = applyUpdates(List.of(update));
+        cluster.runUpdate(update);
+        cluster.waitForCopyHolders();
+        // Copies keep few snapshots, so each query takes the newest.
+        for (int index = 0; index < 100; index++) {
+          compareQuery(cluster, generator.generateQuery(), expected, OptionalLong.empty());
+        }
+      }
+
+      assertNoDifferences();
+      assertThat(sumCounts(cluster, StageCoordinator::getSlicedFragmentCount))
+          .as("fragments that ran on the copies")
+          .isGreaterThan(100);
+    }
+  }
+
+  private static void startCopies(TestCluster cluster, int componentCount)
+      throws InterruptedException {
+    RandomSparql warmUp = new RandomSparql(0, true);
+    cluster.runUpdate("INSERT DATA { " + warmUp.generateComponents(componentCount) + " }");
+    int nodeCount = cluster.getCoordinators().size();
+    for (int lookup = 0; lookup < 500 * nodeCount; lookup++) {
+      ReadCopies copies = cluster.getCluster().getGateway(lookup % nodeCount).getReadCopies();
+      copies.recordLookup(IndexOrder.SPO, Key.MIN);
+      copies.recordLookup(IndexOrder.POS, Key.MIN);
+    }
+    cluster.waitUntilCopied();
   }
 
   /** Repeats queries across updates, at the newest and the previous snapshot. */
@@ -205,14 +242,21 @@ class DifferentialTest {
 
   /** A failed stage is repeated without stages, which would hide its defect from the comparison. */
   private static void checkStages(TestCluster cluster, DistributionMode mode) {
-    List<StageCoordinator> coordinators = cluster.getCoordinators();
-
-    assertThat(coordinators.stream().mapToLong(StageCoordinator::getFailedAttemptCount).sum())
+    assertThat(sumCounts(cluster, StageCoordinator::getFailedFragmentCount))
+        .as("fragments that ran without stages")
+        .isZero();
+    assertThat(sumCounts(cluster, StageCoordinator::getFailedAttemptCount))
+        .as("failed attempts")
         .isZero();
     if (mode == DistributionMode.ALWAYS) {
-      assertThat(coordinators.stream().mapToLong(StageCoordinator::getFinishedFragmentCount).sum())
+      assertThat(sumCounts(cluster, StageCoordinator::getFinishedFragmentCount))
+          .as("finished fragments")
           .isGreaterThan(20);
     }
+  }
+
+  private static long sumCounts(TestCluster cluster, ToLongFunction<StageCoordinator> counter) {
+    return cluster.getCoordinators().stream().mapToLong(counter).sum();
   }
 
   private static int[] getSeeds(int defaultCount) {
@@ -247,6 +291,10 @@ class DifferentialTest {
     assertThat(String.join("\n", differences.subList(0, Math.min(12, differences.size()))))
         .as("%d differences", differences.size())
         .isEmpty();
+    // A wrong answer with too many rows is skipped too. The default seeds need no skip.
+    boolean hasDefaultSeeds =
+        System.getProperty("firstSeed") == null && System.getProperty("seedCount") == null;
+    assertThat(skippedQueries).hasSizeLessThanOrEqualTo(hasDefaultSeeds ? 0 : totalQueryCount / 50);
   }
 
   private void compareRequests(
@@ -269,32 +317,40 @@ class DifferentialTest {
 
   private void compareQuery(
       TestCluster cluster, String query, DatasetGraph expected, long snapshot) {
-    RequestOptions options = TestCluster.createOptions(OptionalLong.of(snapshot), null);
+    compareQuery(cluster, query, expected, OptionalLong.of(snapshot));
+  }
+
+  private void compareQuery(
+      TestCluster cluster, String query, DatasetGraph expected, OptionalLong snapshot) {
+    RequestOptions options = TestCluster.createOptions(snapshot, null);
     String sizeProbe =
         "SELECT * { { "
             + query.replaceAll("FROM (NAMED )?:\\w+", "")
             + " } } LIMIT 1 OFFSET "
             + ROW_LIMIT;
-    String difference;
+    totalQueryCount++;
+    String difference = "";
     try {
       // Jena needs minutes for the rare query that is a large cross product.
-      boolean isTooLarge =
-          !query.equals(ALL_QUADS) && cluster.selectRows(sizeProbe, options).hasNext();
-      difference =
-          isTooLarge ? "" : comparePlans(cluster, new JenaOracle(query, expected), query, options);
+      if (!query.equals(ALL_QUADS) && cluster.selectRows(sizeProbe, options).hasNext()) {
+        skippedQueries.add(query);
+      } else {
+        difference = comparePlans(cluster, new JenaOracle(query, expected), query, options);
+      }
     } catch (StoreException failure) {
       difference = query + "\n  " + failure;
     } catch (RuntimeException failure) {
       // Jena cannot evaluate a pattern whose predicate variable is bound to a literal.
-      boolean isOracleFailure = failure.toString().contains("Unidentified predicate");
-      difference =
-          isOracleFailure
-              ? ""
-              : query
-                  + "\n  "
-                  + failure
-                  + " at "
-                  + Stream.of(failure.getStackTrace()).limit(3).toList();
+      if (failure.toString().contains("Unidentified predicate")) {
+        skippedQueries.add(query);
+      } else {
+        difference =
+            query
+                + "\n  "
+                + failure
+                + " at "
+                + Stream.of(failure.getStackTrace()).limit(3).toList();
+      }
     }
     if (!difference.isEmpty()) {
       differences.add(difference);
@@ -342,7 +398,8 @@ class DifferentialTest {
           compareQuery(cluster, generator.generatePathQuery(), expected, snapshot);
         }
       }
+      assertNoDifferences();
+      checkStages(cluster, mode);
     }
-    assertNoDifferences();
   }
 }

@@ -134,6 +134,16 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Plans forced stages, which polls the other nodes, until every node would use read copies. */
+  void waitForCopyHolders() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    while (!getCoordinators().stream().allMatch(StageCoordinator::hasCopyHolders)) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      explainQuery("SELECT * { ?s ?p ?o . ?o ?q ?r }");
+      Thread.sleep(10);
+    }
+  }
+
   /** Reports lookups until every node has a row cache. */
   void waitForRowCaches() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
@@ -18,8 +18,8 @@ import org.nunatak.simulatedruntime.Simulation;
 /** Reads the history of several leaders, whose simulated wall clocks differ by days. */
 final class CommitHistoryTest {
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void findsTheSnapshotBeforeTheFirstLaterCommit(long seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void findsTheSnapshotBeforeTheFirstLaterCommit(long seed, boolean hasIdleLeaders) {
     SettledCluster settled =
         SettledCluster.startCluster(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS));
     RunContext context = settled.context();
@@ -28,7 +28,7 @@ final class CommitHistoryTest {
     Session session = context.cluster().listSessions().getFirst();
     for (int count = 1; count <= 200; count++) {
       simulation.await(workload.getWriters().runPlainTransaction(session));
-      if (count % 25 == 0 && count < 200) {
+      if (count % 50 == 25 || (hasIdleLeaders && count % 50 == 0 && count < 200)) {
         // Of two successive leaders, the first appends a checkpoint but no commit.
         for (int seconds : count % 50 == 25 ? List.of(20) : List.of(45, 20)) {
           context.cluster().listSessions().forEach(other -> other.getNode().prepareShutdown());

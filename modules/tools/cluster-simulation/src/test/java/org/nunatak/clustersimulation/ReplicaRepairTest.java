@@ -183,12 +183,16 @@ final class ReplicaRepairTest {
           .hasMessageContaining("terms that a load has staged");
     }
 
-    // The log stays: the failed starts have committed entries, which a restored log would lose.
-    Disk store = member.getMachine().getDisk().openDirectory(member.getStorePath());
-    for (String name : List.of("statements", "lexicon", "wal")) {
-      replaceFiles(
-          intactDisk.openDirectory(member.getStorePath()).openDirectory(name),
-          store.openDirectory(name));
+    if (nodeCount > 1) {
+      member.getMachine().getDisk().restoreFrom(intactDisk);
+    } else {
+      // The only log stays: the failed starts have committed entries, which its copy lacks.
+      Disk store = member.getMachine().getDisk().openDirectory(member.getStorePath());
+      for (String name : List.of("statements", "lexicon", "wal")) {
+        replaceFiles(
+            intactDisk.openDirectory(member.getStorePath()).openDirectory(name),
+            store.openDirectory(name));
+      }
     }
     context.cluster().startMember(member);
     recovery.checkRecovery();
@@ -320,7 +324,9 @@ final class ReplicaRepairTest {
   /** A checkpoint at any moment may delete the last file of the write-ahead log. */
   private void writeUntilAllFilesExist(Member member) {
     SimulatedDisk disk = member.getMachine().getDisk();
+    int attemptCount = 0;
     do {
+      assertThat(++attemptCount).as("attempts to have all of %s", FILE_SUFFIXES).isLessThan(100);
       runTransactions(member.getSession());
       simulation.runFor(Duration.ofMillis(200));
     } while (!FILE_SUFFIXES.stream()
