@@ -35,7 +35,9 @@ class Node:
         self._log_path = data_directory.parent.with_name(f"{host}.log")
         self._command = [str(launcher), "server", "--data-dir", str(data_directory)]
         self._command += ["--host", host, "--port", str(self.PORT), "--join", join]
-        self._command += ["--memory", "800m", "--cores", "2", *options]
+        self._command += ["--cores", "2", *options]
+        if "--memory" not in options:
+            self._command += ["--memory", "800m"]
         self._process: subprocess.Popen[bytes] | None = None
 
     def start_process(self) -> None:
