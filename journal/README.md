@@ -95,3 +95,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Scaling to 201 machines](scale.md)
 - [Measurements up to release 0.1.0](earlier-measurements.md)
 - [Measurements during the work on 0.2.0](version-comparisons.md)
+- [What the fixes of 0.3.0 cost](cost-of-fixes.md)
+
+## Bugs
+
+[One file per bug](bugs/README.md), with its finder, cause, fix and test.

@@ -32,6 +32,7 @@ class StoredLayoutTest {
           "node.PeerFile$Contents",
           "node.RecoveryPlan",
           "replica.SavedCheckpoint",
+          "replica.SavedCheckpoint$FirstVersion",
           "replica.WalRecord",
           "storage.Manifest",
           "storage.staging.SealedLoad$CoveredContents");

@@ -82,6 +82,9 @@ public sealed interface LogRecord extends LogPayload {
    */
   record RetainKeys(long[] keyHashes, long lastOutcomePosition) implements VoterRecord {}
 
+  /** Says that the keys through {@code position} have expired, while the watermark is held back. */
+  record ExpireKeys(long position) implements VoterRecord {}
+
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}
 

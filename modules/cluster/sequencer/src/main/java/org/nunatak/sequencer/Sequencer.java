@@ -134,9 +134,7 @@ public final class Sequencer implements AutoCloseable {
 
     hasSeenServingLeader |= heartbeat.snapshot() > 0;
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
-    committedLog
-        .getOutcomes()
-        .expireThrough(Math.max(history.getExpiredSnapshot(), heartbeat.expiredKeyPosition()));
+    committedLog.getOutcomes().expireThrough(history.getExpiredSnapshot());
   }
 
   /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */

@@ -16,6 +16,7 @@ import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.StoreException;
 
 /**
  * The format of backups, in files and over HTTP: a {@link FileFormat} header and then frames, each
@@ -25,7 +26,7 @@ final class BackupStream {
   private static final FileFormat FORMAT = new FileFormat("backup-stream", 1);
   private static final Codec<BackupFrame> CODEC = Codecs.of(BackupFrame.class);
   private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int FRAME_BYTE_LIMIT = 256 << 20;
+  static final int FRAME_BYTE_LIMIT = 256 << 20;
 
   /** A frame and its stored form. */
   record EncodedFrame(BackupFrame frame, byte[] bytes) {}
@@ -45,9 +46,15 @@ final class BackupStream {
   /** Reads the header and all frames, the last one included, and returns the manifest. */
   static BackupManifest readFrames(InputStream input, String name, FrameConsumer consumer)
       throws IOException {
+    return readFrames(input, name, FRAME_BYTE_LIMIT, consumer);
+  }
+
+  /** Like the other form, but refuses a frame above {@code byteLimit} before it holds all of it. */
+  static BackupManifest readFrames(
+      InputStream input, String name, int byteLimit, FrameConsumer consumer) throws IOException {
     FORMAT.checkHeader(input.readNBytes(FileFormat.HEADER_BYTES), name);
     while (true) {
-      EncodedFrame encoded = readFrame(input, name);
+      EncodedFrame encoded = readFrame(input, name, byteLimit);
       consumer.acceptFrame(encoded);
       if (encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)) {
         return manifest;
@@ -77,21 +84,39 @@ final class BackupStream {
 
   /** Reads the next frame, or throws {@link CorruptDataException} if it is damaged or absent. */
   static EncodedFrame readFrame(InputStream input, String name) throws IOException {
+    return readFrame(input, name, FRAME_BYTE_LIMIT);
+  }
+
+  private static EncodedFrame readFrame(InputStream input, String name, int byteLimit)
+      throws IOException {
     ByteBuffer header = ByteBuffer.wrap(readBytes(input, FRAME_HEADER_BYTES, name));
     int length = header.getInt(0);
     if (length < 0 || length > FRAME_BYTE_LIMIT) {
       throw new CorruptDataException("%s has a frame of %d bytes".formatted(name, length));
     }
+    checkFrameSize(length, byteLimit, name);
     byte[] payload = readBytes(input, length, name);
     if (header.getInt(Integer.BYTES) != Checksums.computeChecksum(payload, 0, length)) {
       throw new CorruptDataException("a frame of %s fails its checksum".formatted(name));
     }
     try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(payload))) {
+      byte[] encoding = inflated.readNBytes(byteLimit + 1);
+      checkFrameSize(encoding.length, byteLimit, name);
       return new EncodedFrame(
-          CODEC.decode(inflated.readNBytes(FRAME_BYTE_LIMIT)),
+          CODEC.decode(encoding),
           ByteBuffer.allocate(FRAME_HEADER_BYTES + length).put(header).put(payload).array());
     } catch (ZipException failure) {
       throw new CorruptDataException("a frame of %s is not zlib data".formatted(name), failure);
+    }
+  }
+
+  private static void checkFrameSize(int byteCount, int byteLimit, String name) {
+    if (byteCount > byteLimit) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          ("%s has a frame above the limit of %d bytes; restore it on nodes with at least the"
+                  + " memory of the cluster that wrote it")
+              .formatted(name, byteLimit));
     }
   }
 

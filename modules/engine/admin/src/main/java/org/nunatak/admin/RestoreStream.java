@@ -9,6 +9,10 @@ import org.nunatak.runtime.CorruptDataException;
 final class RestoreStream {
   private static final String STREAM_NAME = "the backup";
 
+  /** Twice what a node with this heap puts in a frame. A restore holds several copies of one. */
+  private static final int FRAME_BYTE_LIMIT =
+      (int) Math.min(BackupStream.FRAME_BYTE_LIMIT, Runtime.getRuntime().maxMemory() / 8);
+
   private RestoreStream() {}
 
   /** Throws {@link CorruptDataException} if the contents differ from the manifest. */
@@ -20,6 +24,7 @@ final class RestoreStream {
         BackupStream.readFrames(
             input,
             STREAM_NAME,
+            FRAME_BYTE_LIMIT,
             encoded -> {
               verifier.verifyFrame(encoded.frame(), STREAM_NAME);
               switch (encoded.frame()) {

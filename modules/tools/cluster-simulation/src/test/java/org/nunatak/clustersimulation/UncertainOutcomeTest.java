@@ -86,6 +86,29 @@ final class UncertainOutcomeTest {
       }
       assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
     }
+    restartCluster();
+
+    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
+    Change other = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    settled.context().history().registerCommit(other);
+    assertThat(commitWithKey(other)).isInstanceOf(Long.class);
+  }
+
+  @Test
+  void expiredKeysStayExpiredAfterARestartWhileAQueryHoldsTheLog() {
+    startCluster(ClusterSettings.DEFAULTS.logByteLimit());
+    simulation.await(client.call("pin", gateway -> gateway.openSnapshot(Readers.TIMEOUT)));
+    long timestamp = simulation.await(settled.workload().getWriters().runPlainTransaction(client));
+    simulation.runFor(ClusterSettings.DEFAULTS.retention().plusMinutes(1));
+
+    restartCluster();
+
+    assertThat(
+            client.getNode().getGateway().getLeaderTracker().getExpiredKeyPosition().orElseThrow())
+        .isGreaterThanOrEqualTo(timestamp);
+  }
+
+  private void restartCluster() {
     List<Member> members =
         settled.context().cluster().listSessions().stream().map(Session::getMember).toList();
     members.forEach(member -> member.getMachine().crash());
@@ -93,11 +116,6 @@ final class UncertainOutcomeTest {
     members.forEach(settled.context().cluster()::startMember);
     settled.recovery().awaitSettled();
     client = settled.context().cluster().listSessions().getFirst();
-
-    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
-    Change other = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
-    settled.context().history().registerCommit(other);
-    assertThat(commitWithKey(other)).isInstanceOf(Long.class);
   }
 
   private Object commitWithKey(Change change) {

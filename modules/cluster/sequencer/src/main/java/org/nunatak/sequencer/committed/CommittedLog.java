@@ -64,6 +64,10 @@ public final class CommittedLog {
         outcomes.add(outcome.id(), position);
       } else if (record instanceof LogRecord.RetainKeys keys) {
         outcomes.addRetainedKeys(keys, position);
+      } else if (record instanceof LogRecord.ExpireKeys(long expiredPosition)) {
+        outcomes.expireThrough(expiredPosition);
+      } else if (record instanceof LogRecord.SetWatermark(long watermark)) {
+        outcomes.expireThrough(watermark);
       } else if (record instanceof LogRecord.Checkpoint checkpoint) {
         byteOffsetsByCheckpoint.put(position, deliveredBytes);
         // A follower's log may have taken this start from the leader before the checkpoint arrived.

@@ -56,6 +56,10 @@ public final class RetentionCoordinator {
     if (watermark > context.getState().getWatermark()) {
       context.appender().append(new LogRecord.SetWatermark(watermark));
     }
+    // After a restart, only the log says which of its keys no longer count toward their limit.
+    if (history.getExpiredSnapshot() > context.getState().getWatermark()) {
+      context.appender().append(new LogRecord.ExpireKeys(history.getExpiredSnapshot()));
+    }
     long firstRetainedPosition = findFirstNeededPosition();
     appendRetainingRecords(firstRetainedPosition - 1);
     long position =

@@ -48,6 +48,8 @@ final class GroupMember implements AutoCloseable {
   /** Once set, nothing more is reported. */
   private boolean hasEnded;
 
+  private boolean isClosed;
+
   private volatile int nodeIndex;
   private volatile GroupState groupState = new GroupState(0, 0, 0, 0, null, 0, null);
 
@@ -114,7 +116,8 @@ final class GroupMember implements AutoCloseable {
 
   /** Starts a new reporter, since the previous one may be waiting for a response. */
   private synchronized void reportState() {
-    if (hasEnded) {
+    // The response to a report that was under way must not revive a closed member.
+    if (hasEnded || isClosed) {
       return;
     }
     MemberState newState =
@@ -238,6 +241,7 @@ final class GroupMember implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    isClosed = true;
     reporter = null;
   }
 }

@@ -1,0 +1,138 @@
+# Bugs
+
+One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../README.md#known-issues).
+
+## Found in 0.2.0, worst first
+
+| # | Bug |
+|---|---|
+| 1 | [Replicas that catch up delete the only copies of a range](01-catch-up-deletes-data.md) |
+| 2 | [A load exits 0 with statements missing if a node dies during a read of the input](02-load-loses-input.md) |
+| 3 | [A backup with more than 262,144 IRI templates cannot be restored](03-restore-many-templates.md) |
+| 4 | [An incremental backup after a return to copied directories holds wrong terms](04-backup-of-another-history.md) |
+| 5 | [The upgrade from 0.1.0 discards all replicas of a range whose nodes hold no terms](05-upgrade-few-terms.md) |
+| 6 | [A new cluster acknowledged commits that only its first node held](06-first-start-single-copy.md) |
+| 7 | [Two processes with one node ID split the cluster](07-two-processes-one-id.md) |
+| 8 | [A rolled-back voter voted as if intact](08-rolled-back-voter.md) |
+| 9 | [An emptied first node founded a second cluster](09-second-cluster.md) |
+| 10 | [RDF/XML loads with statements missing or literals changed](10-rdfxml-misread.md) |
+| 11 | [A dangling link or an empty `.gz` file is skipped silently](11-skipped-input-files.md) |
+| 12 | [A restarted joined loader exits 0 although none of its statements is stored](12-restarted-joined-loader.md) |
+| 13 | [Dropping `<urn:x-arq:DefaultGraphNode>` deletes the default graph](13-default-graph-marker.md) |
+| 14 | [After a clock jump, a time names the wrong snapshot](14-checkpoint-time.md) |
+| 15 | [`recover` said that it kept commits that were lost](15-recover-printed-timestamp.md) |
+| 16 | [`recover` combined survivors of different histories](16-recover-stale-log.md) |
+| 17 | [A `recover --apply` that failed halfway could not be repeated](17-recover-interrupted.md) |
+| 18 | [One start of 0.1.0 made upgraded directories unusable](18-older-release-destroys-directories.md) |
+| 18 | [A dry run of `recover` upgraded directories](18-recover-dry-run.md) |
+| 19 | [`backup` extends a chain that cannot be restored](19-damaged-chain-extended.md) |
+| 20 | [After a power loss, the file of a successful `export` is empty](20-export-not-synced.md) |
+| 21 | [One load deletes the reject file of another](21-reject-file-deleted.md) |
+| 22 | [A replacement aborted no concurrent retraction of what it kept](22-replacement-skips-conflict.md) |
+| 23 | [A node with commits that the cluster lacks rejoins, returns wrong terms, and halts the intact nodes](23-diverged-node-rejoins.md) |
+| 24 | [After `recover`, survivors gave one term different IDs, and `check` passed](24-recover-lexicon-ahead.md) |
+| 25 | [A partial response looks complete](25-partial-response.md) |
+| 26 | [`UUID`, `RAND`, `SAMPLE` and `LIMIT` are evaluated again per joined row](26-pattern-evaluated-again.md) |
+| 27 | [A keyed retry that ran past `retention` committed twice](27-slow-retry-commits-twice.md) |
+| 28 | [A keyed retry committed twice once `max-log-size` had cut the log](28-key-forgotten-with-log.md) |
+| 29 | [An update got 503 and was applied later](29-refused-update-applied.md) |
+| 30 | [A load reports "nothing was loaded" although it is committed, and a pause of 8 s fails a load](30-false-load-outcome.md) |
+| 31 | [`/health?settled` is 200 while a node lacks commits and loads](31-settled-too-early.md) |
+| 32 | [One click on Run commits an update twice](32-page-commits-twice.md) |
+| 33 | [`SERVICE` sends a query with another meaning](33-service-text.md) |
+| 34 | [Pages sorted on all variables omit and repeat rows](34-paging-equal-values.md) |
+| 35 | [The keyed retry of a committed Graph Store write got 410](35-keyed-graph-store-retry.md) |
+| 36 | [`/cancel` confirms the cancellation of a `revert` or `restore`, which then commits](36-cancel-ignored.md) |
+| 37 | [After a 502, `update` reports a failure and withholds its key](37-update-502.md) |
+| 38 | [Invalid IRIs get stored, and `load` refuses the export](38-export-not-loadable.md) |
+| 39 | [A `PUT` to an absent graph writes into other graphs](39-put-to-absent-graph.md) |
+| 40 | [A `POST /data` with an expired key was merged into the earlier graph](40-post-key-reuses-graph.md) |
+| 41 | [A keyed restore commits twice, `ADD` ignores `union-graph`, N-Triples accepts forbidden IRIs](41-write-parameters.md) |
+| 42 | [`LOAD` follows a redirect to the wrong document](42-load-redirect.md) |
+| 43 | [JSON-LD resolves relative IRIs wrongly](43-jsonld-base-resolution.md) |
+| 44 | [RDF/XML output changes `rdf:li`, and is invalid for other names](44-rdfxml-reserved-predicates.md) |
+| 45 | [Comparable durations give an error](45-duration-comparison.md) |
+| 46 | [`ORDER BY`, `MIN` and `MAX` ignore the late digits of long numbers](46-order-of-long-numbers.md) |
+| 47 | [A dateTime with a year beyond 32 bits cannot be cast](47-long-years.md) |
+| 48 | [The web page commits twice, rewrites variables and shows cut results as whole](48-page-outcomes.md) |
+| 49 | [Connections without a TLS handshake halted a node](49-connections-before-handshake.md) |
+| 50 | [Queries on long literals end nodes](50-long-terms-exhaust-heap.md) |
+| 51 | [A short query with nested paths ended a node](51-nested-path-plan.md) |
+| 52 | [A short query with computed strings ends a node](52-computed-strings-exhaust-heap.md) |
+| 53 | [One request within all limits ends a node when it is parsed](53-request-expansion-heap.md) |
+| 54 | [An update with two operations ends a node](54-update-keeps-terms-on-heap.md) |
+| 55 | [Cached plans and regular expressions filled the heap](55-cached-plans-fill-heap.md) |
+| 56 | [A few concurrent SERVICE calls end a node](56-service-heap.md) |
+| 57 | [Concurrent DESCRIBE queries end a node](57-describe-heap.md) |
+| 58 | [`restore` of large literals ends a node](58-restore-large-terms.md) |
+| 59 | [A removed token kept working while the users file had an invalid line](59-invalid-users-file.md) |
+| 60 | [A removed token was valid again after a power loss](60-removed-user-returns.md) |
+| 61 | [Regular expressions took the process to three times its memory](61-regex-stack-memory.md) |
+| 62 | [Spill files filled the data disk](62-spill-fills-disk.md) |
+| 63 | [`DISTINCT` without a bindable variable gets 500](63-distinct-without-columns.md) |
+| 64 | [A node exits when `statements` or `lexicon` is deleted under it (open)](64-deleted-directory.md) |
+| 65 | [A stalled disk on the leader stopped all writes](65-leader-disk-stall.md) |
+| 66 | [A stalled disk on one follower hung loads and large updates](66-follower-disk-stall.md) |
+| 67 | [A leader that accepted no connections kept leading](67-leader-accepts-no-connections.md) |
+| 68 | [A voter with a round trip above 100 ms never caught up](68-slow-link-voter.md) |
+| 69 | [A new leader polled for good](69-leader-polls-for-good.md) |
+| 70 | [After the log was full, writes stayed refused for up to `retention` / 16](70-full-log-stays-full.md) |
+| 71 | [A waiting update ignored `/cancel` and disconnects](71-waiting-update-ignores-cancel.md) |
+| 72 | [Commits to an unavailable range made those to healthy ranges fail](72-blocked-commits-fill-window.md) |
+| 73 | [A large `DROP` never committed beside uploads to other graphs](73-large-retraction-starved.md) |
+| 74 | [One dead node and a `chmod` on another stop the cluster (open)](74-chmod-unverified-voter.md) |
+| 75 | [A new node never joined if the first eight entries of its join list were down](75-long-join-list.md) |
+| 76 | [String functions outlived the timeout, a disconnect and /cancel](76-string-functions-ignore-timeout.md) |
+| 77 | [A chain in `GRAPH ?g` is planned as a cross product](77-graph-variable-estimate.md) |
+| 78 | [`load` spins forever after a Turtle file of 16 bytes](78-spare-buffer-hang.md) |
+| 79 | [`node decommission` never returns, or fails after it has removed a node](79-decommission-never-ends.md) |
+| 80 | [A command waits without limit for a node that is starting](80-command-waits-for-starting-node.md) |
+| 81 | [Export, check and the feed fail on adjacent long literals](81-export-of-long-literals.md) |
+| 82 | [`recover` refused a complete zone, or the one survivor of three](82-recover-refuses-zone.md) |
+| 83 | [A joined load fails after the loss of a zone, a change of nodes, or a node's return](83-joined-load-fails.md) |
+| 84 | [A load fails at its end, because a sealed replica gives no segments to another](84-sealed-replica-gives-no-segments.md) |
+| 85 | [A joined `--replace-named-graphs` load gets a false conflict](85-joined-replace-false-conflict.md) |
+| 86 | [A node collects no old versions while any of its ranges is being copied](86-gap-stops-collection.md) |
+| 87 | [Read copies exceeded their limit, filled the disk and blocked a repair](87-read-copies-exceed-limit.md) |
+| 88 | [One flapping node stopped all balancing](88-flapping-node-stops-balancing.md) |
+| 89 | [A query without `snapshot=` got 410 after a pause](89-paused-query-gets-410.md) |
+| 90 | [`recover` as root left files that the node could not open](90-recover-as-root.md) |
+| 90 | [A backup on a read-only file system cannot be restored](90-restore-read-only.md) |
+| 91 | [`max-request-size` also limits incremental backups](91-backup-manifest-limit.md) |
+| 92 | [`changes --follow` prints no timestamp when a signal ends it](92-changes-follow-position.md) |
+| 93 | [`cluster stop` exits 0 and stops nothing after its directory is renamed](93-cluster-stop-after-rename.md) |
+
+## Found during the work on 0.3.0
+
+- [`BASE <file:a>` resolves against the working directory of the node](new-base-resolution.md)
+- [A closed loader went on reporting to its group](new-closed-loader-revived.md)
+- [Bug: Concurrent `credentials` commands overwrote each other](new-concurrent-remove-user.md)
+- [A damaged entry in the leader's log failed requests with 500 for good](new-damaged-log-entry.md)
+- [Arithmetic before 4713 BC gives malformed or shifted dates](new-dates-before-4713-bc.md)
+- [A disk that drops confirmed log writes loses acknowledged commits (open)](new-dropped-log-writes.md)
+- [Six days divided by 3 are a nanosecond less than two days](new-duration-division.md)
+- [After a restart, expired keys filled the index, and keyed writes got 503](new-expired-keys-fill-index.md)
+- [`GROUP BY (LCASE(?name) AS ?name)` drops rows](new-group-by-rebinds-variable.md)
+- [An update that only inserts ignored `snapshot=`](new-insert-ignores-snapshot.md)
+- [Bug: Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
+- [Writes of literals near the term limit end nodes (open)](new-long-literal-writes.md)
+- [Bug: A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
+- [Bug: A node started with a key that did not match its certificate](new-mismatched-node-key.md)
+- [A node with the only copy quarantines its store once another node is a member](new-only-copy-quarantined.md)
+- [Bug: JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
+- [`LOAD` and `SERVICE` take a partial response for the whole](new-partial-remote-response.md)
+- [`recover` accepted a survivor with a damaged block](new-recover-damaged-block.md)
+- [After `recover`, an empty node joined the cluster of a removed node](new-replacement-joins-removed-node.md)
+- [`restore` into a cluster with less memory ended a node](new-restore-smaller-heap.md)
+- [Wrong values from Saxon at the bounds of numbers and durations](new-saxon-values.md)
+- [The scrub does not see damage on the device under a cached page (open)](new-scrub-page-cache.md)
+- [The scrub never verifies the lexicon's manifest](new-scrub-skips-manifest.md)
+- [A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
+- [`/health?settled` is 200 while a whole zone holds no replica](new-settled-without-zone-spread.md)
+- [Smaller bugs and remainders of fixes (open)](new-smaller-open-bugs.md)
+- [A sole survivor overwrote its identity when one file was missing](new-sole-survivor-identity.md)
+- [A leader with a stalled disk resigns although no successor can be elected](new-stall-handover-stops-queries.md)
+- [A trailing `VALUES` is ignored for a variable that `SELECT` assigns](new-trailing-values.md)
+- [Turtle output with a brace in an IRI cannot be loaded](new-turtle-escaped-brace.md)
+- [`HAVING` and `ORDER BY` see an ungrouped variable as unbound](new-unaggregated-having-order.md)
+- [Bug: After one failed read, a node never read the users file again](new-users-file-not-reread.md)

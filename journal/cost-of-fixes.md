@@ -1,0 +1,25 @@
+# What the fixes of 0.3.0 cost
+
+Several fixes are on the path of every query or commit: the watch of idempotency keys, the voters' versions in log messages, reserved reads of terms,
+the check of repeatable patterns and the tie-break of sorts. They were measured only together.
+
+```sh
+RUN_COUNT=1 WARMUP_SECONDS=12 DURATION_SECONDS=6 benchmarks/compare.sh PEERS /tmp/w 10000000 nunatak-3 'load interactive analytic commits'
+```
+
+Three alternating runs of 3937eeb6 (0.2.0) and fd880136 on an otherwise idle virtual machine with 32 cores. A cell is the median (range). No answer was wrong.
+
+| | 0.2.0 | fd880136 |
+|---|---|---|
+| Load, s | 8.8 (8.4-9.8) | 9.2 (8.7-9.5) |
+| Queries/s, 32 clients | 29,057 (19,326-29,827) | 28,532 (20,997-29,100) |
+| Queries/s, 400 clients | 59,449 (52,998-60,548) | 58,730 (53,198-59,335) |
+| p99 at 400 clients, ms | 25.6 (25.2-26.1) | 26.5 (26.5-27.1) |
+| Analytic geometric mean, ms | 9.0 (8.7-9.8) | 9.8 (9.4-9.9) |
+| Peak commits/s | 14,567 (14,257-15,988) | 14,813 (14,207-15,738) |
+| p99 at 2,000 commits/s, ms | 6.4 (6.2-6.8) | 6.3 (5.8-7.0) |
+
+The median of the analytic queries is 10% slower and the p99 at 400 clients 4%; both lie outside the range of 0.2.0, the first only just. The other medians lie inside it.
+In one run of each version, the host withheld three times as much CPU time as in the others, which gave the low rates of queries.
+
+Not measured: clusters with more nodes than replicas, where terms are read remotely, and the later commits that bound parsed requests and `DESCRIBE`.

@@ -1,0 +1,32 @@
+package org.nunatak.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.apache.jena.graph.NodeFactory;
+import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
+
+final class BackupStreamTest {
+  @Test
+  void refusesAFrameThatInflatesPastTheLimit() throws IOException {
+    TermBatch terms =
+        TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("ACGT".repeat(25_000))));
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    BackupStream.writeHeader(stream);
+    stream.write(BackupStream.encodeFrame(new BackupFrame.Terms(0, 0, terms)));
+
+    assertThatThrownBy(() ->
+            BackupStream.readFrames(
+                new ByteArrayInputStream(stream.toByteArray()), "the backup", 50_000, _ -> {}))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.LIMIT_EXCEEDED))
+        .hasMessageContainingAll("50000 bytes", "memory");
+  }
+}
