@@ -216,6 +216,29 @@ class FunctionsTest {
     assertThat(response.body()).contains("?x");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?target a :Target MINUS { ?drug :binds ?target }",
+        "?target a :Target MINUS { ?other :binds ?target FILTER(?other = ?drug) }",
+        "?drug a :Drug { ?target a :Target MINUS { ?drug :binds ?target } }",
+        "{ ?target a :Target } UNION { ?absent a :Absent } MINUS { ?drug :binds ?target }",
+        "{ SELECT DISTINCT ?target { ?target a :Target } } MINUS { ?drug :binds ?target }"
+      })
+  void existsSubstitutesIntoTheRightOperandOfMinus(String unboundTargets) throws Exception {
+    insertData(
+        ":all a :Drug; :binds :t1, :t2 . :some a :Drug; :binds :t1 . :t1 a :Target . :t2 a :Target");
+    assertThat(
+            selectRows(
+                "SELECT ?drug { ?drug a :Drug FILTER NOT EXISTS { " + unboundTargets + " } }"))
+        .containsExactly("http://example.org/all");
+    // A join substitutes nothing, so both targets are removed.
+    assertThat(
+            selectRows(
+                "SELECT * { ?drug a :Drug { ?target a :Target MINUS { ?drug :binds ?target } } }"))
+        .isEmpty();
+  }
+
   @Test
   void concatenationOfABlankNodeIsAnError() throws Exception {
     insertData(":a :member 'x', [] . :b :member :c");

@@ -201,6 +201,10 @@ class RemoteAccessTest {
         "?g :alias|:symbol ?n FILTER NOT EXISTS { REMOTE { ?h :symbol ?m FILTER(UCASE(?m) = UCASE($n)) } }",
         "?g :kind 1 FILTER EXISTS { REMOTE { ?h :symbol ?m { ?k :alias ?a FILTER(?k = ?g) } { SELECT ?h { ?h ?p ?o } } } }",
         "?g :alias ?n FILTER EXISTS { REMOTE { ?h :dose '5.'^^xsd:decimal OPTIONAL { ?h :symbol ?n } } }",
+        "?g :symbol ?n FILTER EXISTS { REMOTE { ?g :kind ?k MINUS { ?h :symbol ?n } } }",
+        "?g :symbol ?n FILTER EXISTS { REMOTE { { ?g :kind ?k FILTER isLiteral(?n) } MINUS { ?h :symbol ?n } ?g :symbol ?n } }",
+        "?g :symbol|:alias ?n FILTER EXISTS { REMOTE { ?g :kind ?k BIND(STR(?n) AS ?m) BIND('x' AS ?n) FILTER(?m != 'z') } }",
+        "?g :kind 1 FILTER NOT EXISTS { REMOTE { :g1 ?p 1, ?o MINUS { ?g ?p ?o } } } FILTER EXISTS { REMOTE { :g1 :symbol ?n MINUS { ?g :symbol ?n } } }",
         "?g :kind ?n REMOTE { ?g :kind 1 FILTER(!BOUND(?n)) }",
         "?g :blank ?b REMOTE { ?g :kind 1 OPTIONAL { ?g :symbol ?b } }"
       })
@@ -223,6 +227,14 @@ class RemoteAccessTest {
         .map(RemoteAccessTest::removeBlankLabels)
         .containsExactlyInAnyOrderElementsOf(
             Lists.transform(expected, RemoteAccessTest::removeBlankLabels));
+  }
+
+  @Test
+  void serviceReceivesAnExtensionAggregate() {
+    String query =
+        "SELECT * { SERVICE SILENT <%s/sparql> { SELECT (<http://jena.apache.org/ARQ/function/aggregate#stdev>(?o) AS ?x) { ?s ?p ?o } } }";
+    // The endpoint refuses the aggregate, for which SILENT gives one empty solution.
+    assertThat(cluster.selectLines(query.formatted(getUrl(allowed)))).hasSize(1);
   }
 
   @Test

@@ -87,6 +87,21 @@ class RepeatabilityTest {
         .hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ?gene { ?gene :dose ?dose } LIMIT 1000000",
+        "SELECT ?gene { ?gene :dose ?dose } GROUP BY ?gene HAVING(SUM(?dose) > 0)"
+      })
+  void groupWithExistsOfASubqueryStillReceivesSelectiveRows(String subquery) {
+    cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(DistributionMode.NEVER));
+    String query =
+        "SELECT ?gene { :trial1 :targets ?gene { ?gene a :Gene FILTER EXISTS { %s } } }"
+            .formatted(subquery);
+    assertThat(cluster.explainQuery(query)).doesNotContain("HashJoin");
+    assertThat(cluster.selectLines(query)).containsExactly(":gene1");
+  }
+
   @Test
   void groupingStillReceivesSelectiveRows() {
     String query =

@@ -53,7 +53,7 @@ final class JsonLdParser {
       // Expansion discards positions, so errors can name only the start of a later document.
       sink.setPosition(documentCount == 0 ? 0 : reader.getDocumentLineNumber(), 0);
       JsonValue expanded = expandDocument(document);
-      dropCheck.checkDocument(document);
+      dropCheck.checkDocument(document, this::expandDocument);
       mayChangeBase |= reader.hasBaseKey();
       new JsonLdConverter(sink, documentCount++, mayChangeBase ? null : source.baseIri())
           .addDocument(expanded);
@@ -72,7 +72,7 @@ final class JsonLdParser {
     return source.describeError(0, 0, warning);
   }
 
-  private JsonValue expandDocument(JsonStructure document) {
+  private JsonValue expandDocument(JsonValue document) {
     URI base =
         source.baseIri() == null ? null : URI.create(JsonLdEscapes.escapeBase(source.baseIri()));
     try {

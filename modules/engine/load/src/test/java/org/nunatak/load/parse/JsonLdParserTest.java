@@ -63,6 +63,11 @@ class JsonLdParserTest {
           {'@context': {'a': 'u://h#b#', 'b': 'u://h/['}, 'a:p': {'@id': 'b:o]'}} → [] <u://h#b#p> <u://h/[o]> .
           {'@context': {'@base': 'u://[::1]'}, '@id': 'a', 'u:p': 'x]'} → <u://[::1]/a> <u:p> 'x]' .
           {'@context': {'g': '@graph'}, 'g': [null, {'@context': {'g': 'u:p'}, 'g': 1}]} → [] <u:p> 1 .
+          {'@context': {'@vocab': 'u:', 'p': {'@context': {'v': '@value'}}}, 'v': 5, 'p': {'v': 'x'}} → [] <u:v> 5; <u:p> 'x' .
+          [{'@context': {'@vocab': 'u:'}, 'l': [true]}, {'@context': {'l': '@list'}, 'u:p': {'l': []}}] → [] <u:l> true . [] <u:p> () .
+          {'@context': {'g': '@graph'}, 'g': [{'@context': [null, {'@vocab': 'u:'}], 'g': 'x'}]} → [] <u:g> 'x' .
+          {'@context': {'g': '@graph', 'u:p': {'@container': '@index'}}, 'u:p': {'g': 'x'}} → [] <u:p> 'x' .
+          {'@context': {'t': '@type', 'u:p': {'@container': '@index'}}, 'u:p': {'t': '@name'}} → [] <u:p> '@name' .
           {'u:p': [0.30000000000000004, -1e21]} → [] <u:p> 3.0000000000000004E-1, -1.0E21 .
           {'u:p': [1e999999999, 1e-999999999]} → [] <u:p> 1.0E999999999, 1.0E-999999999 .
           """)
@@ -92,6 +97,7 @@ class JsonLdParserTest {
           {'@context': {'g': '@graph', 'v': {'@id': '@value'}}, 'u:p': {'g': {'v': 2}}} → 2 belongs to no property
           [{'u:p': 1}, {'@set': ['x y']}] → "x y" belongs to no property
           {'u:p': 1, '@included': [{'@value': 2}]} → 2 belongs to no property
+          {'@context': {'g': '@graph', 'u:p': {'@container': '@index'}}, 'u:p': {'g': 1}, 'g': [2]} → value 2 belongs to no property
           {'@type': ['@name', 'u:C']} → the @type "@name" has the form of a keyword
           {'u:p': '\\uD800'} → surrogate
           """)

@@ -18,7 +18,7 @@ public record PatternTest(
     @Nullable SlotSet overlapSlots,
     int resultSlot,
     boolean isDeterministic) {
-  /** MINUS substitutes nothing, so its pattern has one result for all rows. */
+  /** MINUS substitutes nothing itself, so its pattern has one result for all its rows. */
   public PatternTest(
       Pattern pattern, SlotSet correlatedSlots, @Nullable SlotSet overlapSlots, int resultSlot) {
     this(
@@ -26,6 +26,6 @@ public record PatternTest(
         correlatedSlots,
         overlapSlots,
         resultSlot,
-        overlapSlots != null || Repeatability.isRepeatable(pattern));
+        overlapSlots != null || Repeatability.hasRepeatableExistence(pattern));
   }
 }

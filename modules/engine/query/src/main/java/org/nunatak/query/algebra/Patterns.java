@@ -43,7 +43,9 @@ public final class Patterns {
       scope = scope.joinScope(item.scope());
     }
     return new Join(
-        List.copyOf(items), List.copyOf(conditions), scope.readSlots(getSlots(conditions)));
+        List.copyOf(items),
+        List.copyOf(conditions),
+        addMinusOperands(scope.readSlots(getSlots(conditions)), conditions));
   }
 
   static LeftJoin createLeftJoin(Pattern left, Pattern right, List<Condition> conditions) {
@@ -51,7 +53,20 @@ public final class Patterns {
         left.scope()
             .combineScope(right.scope(), left.scope().certain())
             .readSlots(right.scope().possible().union(getSlots(conditions)));
-    return new LeftJoin(left, right, List.copyOf(conditions), scope);
+    return new LeftJoin(left, right, List.copyOf(conditions), addMinusOperands(scope, conditions));
+  }
+
+  /** An enclosing EXISTS also substitutes the variables that only the right of a MINUS has. */
+  private static Scope addMinusOperands(Scope scope, List<Condition> conditions) {
+    Scope result = scope;
+    for (Condition condition : conditions) {
+      if (condition instanceof Condition.Existence(PatternTest test, _)
+          && test.overlapSlots() != null) {
+        SlotSet slots = test.pattern().scope().mentioned().subtract(test.correlatedSlots());
+        result = result.addSensitiveSlots(slots).mentionSlots(slots);
+      }
+    }
+    return result;
   }
 
   static Union createUnion(List<Pattern> alternatives) {

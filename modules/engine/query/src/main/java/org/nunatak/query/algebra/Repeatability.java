@@ -12,6 +12,7 @@ import org.apache.jena.sparql.expr.ExprFunction1;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprVisitor;
 import org.apache.jena.sparql.expr.ExprVisitorBase;
+import org.apache.jena.sparql.expr.aggregate.AggCustom;
 import org.apache.jena.sparql.expr.aggregate.Aggregator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Aggregate;
@@ -38,8 +39,31 @@ public final class Repeatability {
   }
 
   /** Returns whether every operator in {@code pattern} is repeatable. */
-  static boolean isRepeatable(Pattern pattern) {
+  private static boolean isRepeatable(Pattern pattern) {
     return !Patterns.containsPattern(pattern, inner -> !isOperatorRepeatable(inner));
+  }
+
+  /**
+   * Returns whether {@code pattern} has a solution either in all evaluations or in none. That does
+   * not depend on which rows a final LIMIT keeps. The rounding of floating-point sums is
+   * disregarded: it decides only a comparison with a value within its error.
+   */
+  static boolean hasRepeatableExistence(Pattern pattern) {
+    return pattern instanceof Pattern.Slice slice && slice.offset() == 0
+        ? hasRepeatableExistence(slice.input())
+        : !Patterns.containsPattern(
+            pattern,
+            inner ->
+                inner instanceof Pattern.Group group
+                    ? group.calls().stream().anyMatch(Repeatability::dependsOnChoice)
+                    : !isOperatorRepeatable(inner));
+  }
+
+  private static boolean dependsOnChoice(Pattern.AggregateCall call) {
+    Aggregate function = call.function();
+    return function != null
+        && (function.kind() == Aggregate.Kind.SAMPLE
+            || function.kind() == Aggregate.Kind.GROUP_CONCAT);
   }
 
   /** Returns whether the results of {@code calls} are independent of the order of the rows. */
@@ -113,7 +137,8 @@ public final class Repeatability {
         ExprList arguments = aggregator.getExprList();
         isRepeatable &=
             (aggregator.getName().equals("COUNT")
-                    || isOrderIndependent(Aggregate.compile(aggregator)))
+                    || (!(aggregator instanceof AggCustom)
+                        && isOrderIndependent(Aggregate.compile(aggregator))))
                 && (arguments == null
                     || arguments.getList().stream().allMatch(Expression::isDeterministic));
       }

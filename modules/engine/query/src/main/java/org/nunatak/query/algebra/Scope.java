@@ -26,6 +26,11 @@ public record Scope(
     return new Scope(certain, possible, mentioned, hidden, sensitive.union(slots));
   }
 
+  /** Returns this scope for a pattern in which {@code slots} also occur. */
+  Scope mentionSlots(SlotSet slots) {
+    return new Scope(certain, possible, mentioned.union(slots), hidden, sensitive);
+  }
+
   /** Returns the scope of a join of two patterns. */
   Scope joinScope(Scope other) {
     return combineScope(other, certain.union(other.certain));

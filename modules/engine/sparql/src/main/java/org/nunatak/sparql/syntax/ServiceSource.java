@@ -15,11 +15,10 @@ import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constan
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
@@ -99,9 +98,11 @@ public final class ServiceSource extends NodeValueString {
         requireNonNull(
             Iterables.getOnlyElement(
                 Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class)));
-    List<String> tokens = new ArrayList<>(source.tokens);
-    inputs.substitution().forEach((variable, term) -> substituteVariable(tokens, variable, term));
-    String pattern = String.join(" ", tokens);
+    Map<String, String> termsByName = new LinkedHashMap<>();
+    inputs
+        .substitution()
+        .forEach((variable, term) -> termsByName.put(variable.getName(), formatTerm(term)));
+    String pattern = ServiceSubstitution.substituteVariables(source.tokens, termsByName);
     if (!inputs.unboundVariables().isEmpty()) {
       pattern =
           inputs.unboundVariables().stream()
@@ -120,37 +121,6 @@ public final class ServiceSource extends NodeValueString {
               .formatted(formatRow(variables.stream().map(Var::toString)), rows, pattern);
     }
     return source.prologue + "SELECT * WHERE " + pattern;
-  }
-
-  /**
-   * Binds {@code variable} at the start of each group that mentions it. Subqueries have a scope of
-   * their own.
-   */
-  private static void substituteVariable(List<String> tokens, Var variable, Node term) {
-    Set<String> spellings = Set.of("?" + variable.getName(), "$" + variable.getName());
-    IntArrayList openBraces = new IntArrayList();
-    BitSet mentioningBraces = new BitSet();
-    int subqueryDepth = 0;
-    for (int index = 0; index < tokens.size(); index++) {
-      String token = tokens.get(index);
-      if (token.startsWith("{")) {
-        if (subqueryDepth > 0 || tokens.get(index + 1).equalsIgnoreCase("SELECT")) {
-          subqueryDepth++;
-        } else {
-          openBraces.push(index);
-        }
-      } else if (token.equals("}")) {
-        if (subqueryDepth > 0) {
-          subqueryDepth--;
-        } else {
-          openBraces.popInt();
-        }
-      } else if (subqueryDepth == 0 && spellings.contains(token)) {
-        openBraces.forEach((int brace) -> mentioningBraces.set(brace));
-      }
-    }
-    String binding = " VALUES %s { %s }".formatted(variable, formatTerm(term));
-    mentioningBraces.stream().forEach(brace -> tokens.set(brace, tokens.get(brace) + binding));
   }
 
   private static String formatRow(Stream<String> cells) {
