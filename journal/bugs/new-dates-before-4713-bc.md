@@ -7,7 +7,7 @@
 **Cause.** Saxon computes with Julian instants, and is wrong where they are negative.
 
 **Fix.** `TimeArithmetic` adds seconds with `java.time` and subtracts by epoch seconds. From the same report: a duration of 2^31 or more
-seconds in the form `PTnS` is read, and `xsd:integer` of a double is exact. Still open: `xsd:string` of some powers of two, `fn:round` near
+seconds in the form `PTnS` is read, and `xsd:integer` of a double is exact. [Fixed later](new-saxon-values.md): `xsd:string` of some powers of two, `fn:round` near
 2^63, and the six digits of `fn:seconds-from-dateTime`.
 
 **Cost.** None.

@@ -49,14 +49,15 @@ public final class Repeatability {
    * disregarded: it decides only a comparison with a value within its error.
    */
   static boolean hasRepeatableExistence(Pattern pattern) {
-    return pattern instanceof Pattern.Slice slice && slice.offset() == 0
-        ? hasRepeatableExistence(slice.input())
-        : !Patterns.containsPattern(
-            pattern,
-            inner ->
-                inner instanceof Pattern.Group group
-                    ? group.calls().stream().anyMatch(Repeatability::dependsOnChoice)
-                    : !isOperatorRepeatable(inner));
+    if (pattern instanceof Pattern.Slice slice && slice.offset() == 0) {
+      return hasRepeatableExistence(slice.input());
+    }
+    return !Patterns.containsPattern(
+        pattern,
+        inner ->
+            inner instanceof Pattern.Group group
+                ? group.calls().stream().anyMatch(Repeatability::dependsOnChoice)
+                : !isOperatorRepeatable(inner));
   }
 
   private static boolean dependsOnChoice(Pattern.AggregateCall call) {
