@@ -232,9 +232,10 @@ class RemoteAccessTest {
   @Test
   void serviceReceivesAnExtensionAggregate() {
     String query =
-        "SELECT * { SERVICE SILENT <%s/sparql> { SELECT (<http://jena.apache.org/ARQ/function/aggregate#stdev>(?o) AS ?x) { ?s ?p ?o } } }";
+        "SELECT * { SERVICE SILENT <%s/sparql> { SELECT (<http://jena.apache.org/ARQ/function/aggregate#stdev>(?o) AS ?x) { ?s ?p ?o } } }"
+            .formatted(getUrl(allowed));
     // The endpoint refuses the aggregate, for which SILENT gives one empty solution.
-    assertThat(cluster.selectLines(query.formatted(getUrl(allowed)))).hasSize(1);
+    assertThat(cluster.selectLines(query)).hasSize(1);
   }
 
   @Test
