@@ -111,12 +111,15 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [Arithmetic before 4713 BC gives malformed or shifted dates](new-dates-before-4713-bc.md)
 - [A disk that drops confirmed log writes loses acknowledged commits (open)](new-dropped-log-writes.md)
 - [Six days divided by 3 are a nanosecond less than two days](new-duration-division.md)
+- [A group with `EXISTS` of a subquery gets no outer rows, and times out](new-exists-subquery-timeout.md)
 - [After a restart, expired keys filled the index, and keyed writes got 503](new-expired-keys-fill-index.md)
 - [`GROUP BY (LCASE(?name) AS ?name)` drops rows](new-group-by-rebinds-variable.md)
 - [An update that only inserts ignored `snapshot=`](new-insert-ignores-snapshot.md)
 - [Bug: Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
+- [Valid JSON-LD is refused because a value "belongs to no property"](new-jsonld-alias-false-refusal.md)
 - [Writes of literals near the term limit end nodes (open)](new-long-literal-writes.md)
 - [Bug: A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
+- [`EXISTS` does not substitute into the right operand of `MINUS`](new-minus-in-exists.md)
 - [Bug: A node started with a key that did not match its certificate](new-mismatched-node-key.md)
 - [A node with the only copy quarantines its store once another node is a member](new-only-copy-quarantined.md)
 - [Bug: JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
@@ -127,6 +130,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [Wrong values from Saxon at the bounds of numbers and durations](new-saxon-values.md)
 - [The scrub does not see damage on the device under a cached page (open)](new-scrub-page-cache.md)
 - [The scrub never verifies the lexicon's manifest](new-scrub-skips-manifest.md)
+- [The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
 - [A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
 - [`/health?settled` is 200 while a whole zone holds no replica](new-settled-without-zone-spread.md)
 - [Smaller bugs and remainders of fixes (open)](new-smaller-open-bugs.md)
