@@ -132,10 +132,12 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [The scrub never verifies the lexicon's manifest](new-scrub-skips-manifest.md)
 - [The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
 - [A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
+- [`EXISTS` does not substitute into a subquery inside `SERVICE` (open)](new-service-subquery-in-exists.md)
 - [`/health?settled` is 200 while a whole zone holds no replica](new-settled-without-zone-spread.md)
 - [Smaller bugs and remainders of fixes (open)](new-smaller-open-bugs.md)
 - [A sole survivor overwrote its identity when one file was missing](new-sole-survivor-identity.md)
 - [A leader with a stalled disk resigns although no successor can be elected](new-stall-handover-stops-queries.md)
+- [Two wrong answers that the fixes of `EXISTS` caused](new-substitution-regressions.md)
 - [A trailing `VALUES` is ignored for a variable that `SELECT` assigns](new-trailing-values.md)
 - [Turtle output with a brace in an IRI cannot be loaded](new-turtle-escaped-brace.md)
 - [`HAVING` and `ORDER BY` see an ungrouped variable as unbound](new-unaggregated-having-order.md)

@@ -240,6 +240,18 @@ class FunctionsTest {
   }
 
   @Test
+  void existsSubstitutesAVariableOfBothOperandsOfMinusIntoAnOptional() throws Exception {
+    insertData(":d1 :treats :flu; :trial :t1 . :t1 :status :closed . :r1 :about :flu; :drug :d2");
+    assertThat(
+            selectRows(
+                """
+                SELECT ?drug { ?drug :treats ?disease FILTER NOT EXISTS { ?drug :trial ?trial
+                  MINUS { ?trial :status :closed OPTIONAL { ?report :about ?disease; :drug ?drug } } } }
+                """))
+        .containsExactly("http://example.org/d1");
+  }
+
+  @Test
   void concatenationOfABlankNodeIsAnError() throws Exception {
     insertData(":a :member 'x', [] . :b :member :c");
     assertThat(selectRows("SELECT ?s (GROUP_CONCAT(?o) AS ?v) { ?s :member ?o } GROUP BY ?s"))

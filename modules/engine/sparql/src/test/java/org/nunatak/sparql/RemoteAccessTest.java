@@ -205,6 +205,7 @@ class RemoteAccessTest {
         "?g :symbol ?n FILTER EXISTS { REMOTE { { ?g :kind ?k FILTER isLiteral(?n) } MINUS { ?h :symbol ?n } ?g :symbol ?n } }",
         "?g :symbol|:alias ?n FILTER EXISTS { REMOTE { ?g :kind ?k BIND(STR(?n) AS ?m) BIND('x' AS ?n) FILTER(?m != 'z') } }",
         "?g :kind 1 FILTER NOT EXISTS { REMOTE { :g1 ?p 1, ?o MINUS { ?g ?p ?o } } } FILTER EXISTS { REMOTE { :g1 :symbol ?n MINUS { ?g :symbol ?n } } }",
+        "?g :symbol ?n FILTER EXISTS { REMOTE { { { SELECT ?k { ?k :symbol ?n } } } MINUS { ?h :symbol ?n } } }",
         "?g :kind ?n REMOTE { ?g :kind 1 FILTER(!BOUND(?n)) }",
         "?g :blank ?b REMOTE { ?g :kind 1 OPTIONAL { ?g :symbol ?b } }"
       })

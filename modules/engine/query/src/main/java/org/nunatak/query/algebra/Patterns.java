@@ -63,7 +63,10 @@ public final class Patterns {
       if (condition instanceof Condition.Existence(PatternTest test, _)
           && test.overlapSlots() != null) {
         SlotSet slots = test.pattern().scope().mentioned().subtract(test.correlatedSlots());
-        result = result.addSensitiveSlots(slots).mentionSlots(slots);
+        result =
+            result
+                .addSensitiveSlots(slots.union(test.pattern().scope().sensitive()))
+                .mentionSlots(slots);
       }
     }
     return result;

@@ -40,6 +40,10 @@ final class ServiceSubstitution {
   private final Set<String> usedNames = new LinkedHashSet<>();
   private final Deque<Group> groups = new ArrayDeque<>();
   private int subqueryDepth;
+
+  /** The depth of the outermost open subquery that lists its variables, or 0. */
+  private int privateDepth;
+
   private int freshVariableCount;
 
   private ServiceSubstitution(List<String> tokens, Map<String, String> termsByName) {
@@ -73,20 +77,47 @@ final class ServiceSubstitution {
       }
       if (subqueryDepth > 0 || tokens.get(index + 1).equalsIgnoreCase("SELECT")) {
         subqueryDepth++;
+        if (group != null
+            && privateDepth == 0
+            && tokens.get(index + 1).equalsIgnoreCase("SELECT")) {
+          readProjection(group, index + 2);
+        }
       } else {
         groups.push(new Group(index));
       }
     } else if (token.equals("}")) {
       if (subqueryDepth > 0) {
+        privateDepth = privateDepth == subqueryDepth ? 0 : privateDepth;
         subqueryDepth--;
       } else {
         closeGroup(groups.pop(), index);
       }
-    } else if (group != null && termsByName.containsKey(getVariableName(token))) {
+    } else if (group != null
+        && privateDepth == 0
+        && termsByName.containsKey(getVariableName(token))) {
       readVariable(group, index);
     } else if (group != null && subqueryDepth == 0) {
       readSyntax(group, token);
     }
+  }
+
+  /** Only the variables that a subquery projects belong to the enclosing {@code group}. */
+  private void readProjection(Group group, int firstIndex) {
+    int parenthesisDepth = 0;
+    for (int index = firstIndex; parenthesisDepth > 0 || !tokens.get(index).equals("{"); index++) {
+      String token = tokens.get(index);
+      boolean isProjected = parenthesisDepth == 0 || tokens.get(index - 1).equalsIgnoreCase("AS");
+      if (token.equals("(")) {
+        parenthesisDepth++;
+      } else if (token.equals(")")) {
+        parenthesisDepth--;
+      } else if (isProjected && token.equals("*")) {
+        return;
+      } else if (isProjected && termsByName.containsKey(getVariableName(token))) {
+        group.boundNames.add(getVariableName(token));
+      }
+    }
+    privateDepth = subqueryDepth;
   }
 
   private void readVariable(Group group, int index) {
