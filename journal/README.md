@@ -99,4 +99,4 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 
 ## Bugs
 
-[One file per bug](bugs/README.md), with its finder, cause, fix and test.
+[One file per bug](bugs/README.md), with its finder, cause, fix and test. [Suspected bugs](leads.md) are listed apart.

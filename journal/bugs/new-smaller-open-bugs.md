@@ -14,4 +14,4 @@ Each is in the README's known issues. No fix was attempted beyond what the linke
 
 These remainders have no test. They are known from the code or from a fix's measurements, and nobody has built a scenario for them:
 [04](04-backup-of-another-history.md), [22](22-replacement-skips-conflict.md), [23](23-diverged-node-rejoins.md), [24](24-recover-lexicon-ahead.md),
-[84](84-sealed-replica-gives-no-segments.md), [86](86-gap-stops-collection.md) and [87](87-read-copies-exceed-limit.md), and a `FILTER` under `MINUS` in `EXISTS`.
+[84](84-sealed-replica-gives-no-segments.md), [86](86-gap-stops-collection.md) and [87](87-read-copies-exceed-limit.md).

@@ -1,0 +1,41 @@
+# Suspected bugs, and what came of them
+
+The first independent tests of 0.2.0 left suspicions from reading the code. Further independent testers (models) tried them on real processes.
+What was reproduced has a [bug file](bugs/README.md).
+
+| Suspicion | Result |
+|---|---|
+| A `Reset` drops a sealed load | Reproduced as a loss; fixed with bug 1 |
+| `reopenGaps` widens gaps | Not reproduced in one run; changed with bug 1 all the same |
+| `NewTermFinder` trusts leftover terms | Reproduced; fixed with bug 23 |
+| A survivor has terms past its position after any copy | Reproduced; fixed with bug 24 |
+| `recover --reports` cannot be repeated | Reproduced; fixed with bug 17 |
+| A shard that restarts after the seal exits 0 | Reproduced; fixed with bug 12 |
+| `DocumentSender` recycles a buffer that is being sent | Refuted, by the code and three paused loads: such bytes reach only discarded data |
+| `check` passes with a flipped byte | Those bytes were served from the heap. The scrub did skip the lexicon's manifest, which is fixed |
+| Too old a time names a snapshot | Reproduced; fixed with bug 14 |
+| `LOAD` commits a 206 or an empty 202 | Reproduced; fixed |
+| Four faults of parsers and writers | All reproduced; fixed |
+| An insert ignores `snapshot=` | Reproduced; fixed |
+| A disk drops confirmed log writes | Reproduced; a known issue |
+| The scrub reads the page cache | Reproduced; a known issue |
+| Races between compaction and copies, and in snapshot delegation | Not reproduced in 228,000 recorded requests |
+| Defects of Saxon | Reproduced as wrong values; those that were found are corrected |
+| Differences from other stores | Not reproduced; the three queries were not compared with another store again |
+| A failed `renew` leaves a mismatched key | Reproduced. A node now refuses to start with it; `renew` is still not atomic |
+| `MembershipClient` swallows a failed write | Reproduced; fixed |
+
+## Not tried
+
+Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, all from reading the code:
+
+- A decommission can leave two log voters while another node is down. `InitialReplication` would then refuse writes after a restart.
+- With a replication factor of 5, a new cluster accepts writes with three log voters.
+- Large retractions that overlap in time may starve a load (bug 73).
+- Records of keys and replacements may not survive `recover`. Its plan trusts a publication's list of nodes.
+- Damage that is found at the start, or that blocks the log, drops its keys without asking the peers.
+- `LogVoterPolicy` can take three of five voters from one zone if the others have one live node each.
+- `CopySelector.listLexiconGroups` once threw an `ArrayIndexOutOfBoundsException`, probably before its first measurement, which discarded the read copies.
+- A backup that is taken just as the templates pass 2^18 may restore an unused IRI that `check` reports.
+- A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
+- An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
