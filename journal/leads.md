@@ -39,3 +39,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A backup that is taken just as the templates pass 2^18 may restore an unused IRI that `check` reports.
 - A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
+- Seed 1864 of the simulation ends with an exception of the checker `RetainedData`, which reads a damaged history file of a node. It shows no violation, but that run is unchecked.
