@@ -224,6 +224,7 @@ final class ClusterNode implements Node {
   @Override
   public boolean isReady() {
     return leaderTracker.hasServingLeader()
+        && !gateway.getLeaderClient().isLeaderUnreachable()
         && !environment.isDiskStalled()
         && replica.getClusterState().findNode(gateway.getNodeId()) != null
         && initialReplication.isComplete(replica.getClusterState())

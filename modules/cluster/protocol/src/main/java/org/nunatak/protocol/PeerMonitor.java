@@ -20,7 +20,7 @@ public final class PeerMonitor {
   private static final RpcMethod<Empty, Long> PING =
       RpcMethod.of("node.ping", Empty.class, Long.class);
 
-  private static final RpcMethod<Empty, Empty> CONTROL_PING =
+  static final RpcMethod<Empty, Empty> CONTROL_PING =
       RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class);
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderMonitor;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LeaderTracker.RelayProcess;
 import org.nunatak.protocol.LogRecord;
@@ -47,6 +48,7 @@ public final class LeaderClient {
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
+  private final LeaderMonitor leaderMonitor;
   private final Retrier retrier;
 
   // Guarded by this, like the fields of each call.
@@ -59,7 +61,13 @@ public final class LeaderClient {
     this.loop = loop;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
+    leaderMonitor = new LeaderMonitor(loop, transport, leaderTracker);
     leaderTracker.addListener(_ -> scanCalls());
+  }
+
+  /** See {@link LeaderMonitor#isLeaderUnreachable}. */
+  public boolean isLeaderUnreachable() {
+    return leaderMonitor.isLeaderUnreachable();
   }
 
   /** Sends a request that is harmless to repeat. */
@@ -246,8 +254,9 @@ public final class LeaderClient {
 
       boolean isLeaderless =
           mayBeOrdered()
-              ? leaderTracker.getSilenceNanos() > UNCERTAIN_TIMEOUT.toNanos()
-              : leaderTracker.isPartitioned();
+              ? Math.max(leaderTracker.getSilenceNanos(), leaderMonitor.getSilenceNanos())
+                  > UNCERTAIN_TIMEOUT.toNanos()
+              : leaderTracker.isPartitioned() || isLeaderUnreachable();
       Deadline deadline = attempts.getDeadline();
       if (deadline.isCancelled()) {
         return attempts.interpretFailure(
