@@ -103,7 +103,9 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
 
   /**
    * Merges and warms exactly the listed segments of a load, discards its others and makes the
-   * result durable regardless of checkpoints. Fails if one is missing. Idempotent and thread-safe.
+   * result durable regardless of checkpoints. Fails if one is missing. A later call may list
+   * further segments; the earlier seal stays valid until that one completes. Idempotent and
+   * thread-safe.
    */
   CompletableFuture<Void> sealLoad(
       long loadId, long[] segmentIds, SealCoverage coverage, @Nullable Replacement replacement);

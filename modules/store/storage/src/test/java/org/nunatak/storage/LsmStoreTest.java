@@ -392,7 +392,7 @@ class LsmStoreTest {
   }
 
   @Test
-  void aSealedLoadGivesItsSegmentsUntilItIsPublishedAndTakesNoOthers() {
+  void aSealedLoadGivesItsSegmentsUntilItIsPublished() {
     // The first two are merged, and the third is published as it is.
     List<byte[]> segments =
         Stream.of(createKeys(0, 100), createKeys(50, 150), createKeys(200, 300))
@@ -408,8 +408,8 @@ class LsmStoreTest {
         assertThat(simulation.await(store.readStagedSegment(1, segmentId)))
             .isEqualTo(segments.get(segmentId));
       }
-      assertThatThrownBy(() -> simulation.await(store.stageSegment(1, 3, ORDER, segments.get(0))))
-          .hasMessageContaining("sealed without segment 3");
+      assertThatThrownBy(() -> simulation.await(store.sealLoad(1, new long[] {0, 1})))
+          .hasMessageContaining("already sealed with other segments");
       node.kill();
       node.restart();
       store = openStore();

@@ -88,12 +88,10 @@ final class LoadSealer {
     Executor executor = staging.getBackgroundExecutor();
     return CompletableFuture.runAsync(this::groupReceipts, executor)
         .thenCompose(_ -> listAllSegments())
-        .thenComposeAsync(
-            _ ->
-                Futures.collect(
-                    inventoriesByNode.keySet().stream().map(this::copyMissingSegments).toList()),
-            executor)
-        // A sealed node takes no segments, so none is sealed while a majority may need its copies.
+        .thenComposeAsync(_ -> copyToNodes(false), executor)
+        // Extending a seal repeats its merge, so that is the last resort, and no node is sealed
+        // while a majority may still need more segments on it.
+        .thenComposeAsync(_ -> copyToNodes(true), executor)
         .thenComposeAsync(_ -> isStagedOnMajorities() ? sealNodes() : forgetNodes(), executor)
         .thenApplyAsync(
             _ ->
@@ -119,14 +117,24 @@ final class LoadSealer {
             response.ifPresent(listed -> inventoriesByNode.put(nodeId, new Inventory(listed))));
   }
 
-  /** Copies one segment at a time, and stops at the first that {@code nodeId} does not get. */
-  private CompletableFuture<Boolean> copyMissingSegments(long nodeId) {
-    Inventory inventory = inventoriesByNode.get(nodeId);
-    if (inventory == null || inventory.listed.isSealed()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    List<Receipt> missingReceipts =
+  /** Completes all ranges on the unsealed nodes, or those without a majority on the sealed ones. */
+  private CompletableFuture<List<Boolean>> copyToNodes(boolean areSealed) {
+    List<RangeSegments> ranges =
         segmentsByRange.values().stream()
+            .filter(segments -> !areSealed || !isStagedOnMajority(segments))
+            .toList();
+    return Futures.collect(
+        inventoriesByNode.entrySet().stream()
+            .filter(entry -> entry.getValue().listed.isSealed() == areSealed)
+            .map(entry -> copyMissingSegments(entry.getKey(), entry.getValue(), ranges))
+            .toList());
+  }
+
+  /** Copies one segment at a time, and stops at the first that {@code nodeId} does not get. */
+  private CompletableFuture<Boolean> copyMissingSegments(
+      long nodeId, Inventory inventory, List<RangeSegments> ranges) {
+    List<Receipt> missingReceipts =
+        ranges.stream()
             .filter(segments -> segments.range.isStoredOn(nodeId))
             .flatMap(segments -> segments.receipts.stream())
             .filter(receipt -> !inventory.segmentIds.contains(receipt.segmentId()))
@@ -176,8 +184,11 @@ final class LoadSealer {
   }
 
   private boolean isStagedOnMajorities() {
-    return segmentsByRange.values().stream()
-        .allMatch(segments -> segments.range.hasMajority(findCompleteNodes(segments)::contains));
+    return segmentsByRange.values().stream().allMatch(this::isStagedOnMajority);
+  }
+
+  private boolean isStagedOnMajority(RangeSegments segments) {
+    return segments.range.hasMajority(findCompleteNodes(segments)::contains);
   }
 
   private List<Long> findCompleteNodes(RangeSegments segments) {

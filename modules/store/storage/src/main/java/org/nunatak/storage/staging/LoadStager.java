@@ -40,9 +40,14 @@ public final class LoadStager {
     /** Those of a seal stay until the publication, for replicas that have missed them. */
     final Map<Long, StagedSegment> stagedSegments = new TreeMap<>();
 
+    /** The segments of the last seal, which may still be running. */
     long[] sealedSegmentIds = {};
+
     @Nullable CompletableFuture<Void> sealResult;
+
+    /** The seal whose file is being written. An earlier seal stays valid until that is durable. */
     @Nullable SealedLoad pendingSeal;
+
     @Nullable SealedLoad sealed;
     boolean isDiscarded;
   }
@@ -130,9 +135,6 @@ public final class LoadStager {
     if (load.stagedSegments.containsKey(segmentId)) {
       return CompletableFuture.completedFuture(null);
     }
-    if (load.sealResult != null) {
-      return CompletableFuture.failedFuture(createSealedError(loadId, segmentId));
-    }
     String label = STAGED_LABEL + "." + loadId + "." + segmentId + "." + order;
     return directory.runTask(() -> {
       if (Segment.verifyReceivedBytes(data).getMaxTimestamp() != 0) {
@@ -193,10 +195,17 @@ public final class LoadStager {
       return CompletableFuture.completedFuture(null);
     }
     Load load = getOrCreateLoad(loadId);
-    if (published != null || load.sealResult != null) {
-      return load.sealResult != null && Arrays.equals(segmentIds, load.sealedSegmentIds)
-          ? load.sealResult.copy()
-          : failSeal("load %d is already sealed with other segments".formatted(loadId));
+    if (load.sealResult != null && Arrays.equals(segmentIds, load.sealedSegmentIds)) {
+      return load.sealResult.copy();
+    }
+    // A publication may count on each row of an earlier seal, so a seal can only be extended.
+    if (published != null
+        || Arrays.stream(load.sealedSegmentIds)
+            .anyMatch(id -> Arrays.binarySearch(segmentIds, id) < 0)) {
+      return failSeal("load %d is already sealed with other segments".formatted(loadId));
+    }
+    if (load.sealResult != null && !load.sealResult.isDone()) {
+      return load.sealResult.thenCompose(_ -> sealLoad(loadId, segmentIds, coverage, replacement));
     }
     List<StagedSegment> segments = new ArrayList<>();
     for (long segmentId : segmentIds) {
@@ -219,7 +228,14 @@ public final class LoadStager {
             .thenCompose(
                 runs -> finishSeal(load, new SealedLoad(loadId, segmentIds, coverage, runs)))
             .whenComplete((_, _) -> releaseSegments(allSegments));
-    return load.sealResult.copy();
+    return load.sealResult.whenComplete((_, _) -> revertFailedExtension(load));
+  }
+
+  private synchronized void revertFailedExtension(Load load) {
+    if (load.sealed != null && requireNonNull(load.sealResult).isCompletedExceptionally()) {
+      load.sealedSegmentIds = load.sealed.segmentIds();
+      load.sealResult = CompletableFuture.completedFuture(null);
+    }
   }
 
   /** Returns whether a published load has all its rows in {@code interval} here. */
@@ -254,12 +270,22 @@ public final class LoadStager {
     Load load = loads.remove(loadId);
     if (load != null && load.sealed != null) {
       publishedLoads.put(loadId, load.sealed);
+      cancelExtension(load, load.sealed);
       publisher.accept(load.sealed);
       releaseSegments(load.stagedSegments.values());
     } else if (load != null) {
       discardLoad(load);
     }
     return publishedLoads.containsKey(loadId);
+  }
+
+  /** Refuses further segments and seals, and leaves {@code published} in the load's file. */
+  private void cancelExtension(Load load, SealedLoad published) {
+    load.isDiscarded = true;
+    SealedLoad extension = load.pendingSeal;
+    if (extension != null) {
+      queueSealWrite(published).thenRun(extension::releaseFiles);
+    }
   }
 
   public synchronized List<Long> getPublishedLoadIds() {
@@ -299,16 +325,12 @@ public final class LoadStager {
 
   private synchronized void addSegment(
       long loadId, Load load, long segmentId, StagedSegment segment) {
-    boolean isDuplicate = load.stagedSegments.containsKey(segmentId);
-    if (!load.isDiscarded && load.sealResult == null && !isDuplicate) {
+    if (!load.isDiscarded && !load.stagedSegments.containsKey(segmentId)) {
       load.stagedSegments.put(segmentId, segment);
       return;
     }
     segment.file().release();
     checkNotDiscarded(loadId, load);
-    if (!isDuplicate) {
-      throw createSealedError(loadId, segmentId);
-    }
   }
 
   private synchronized CompletableFuture<Void> finishSeal(Load load, SealedLoad sealed) {
@@ -318,21 +340,30 @@ public final class LoadStager {
     }
     // A discard from now on queues its deletion behind this write, and before any later seal.
     load.pendingSeal = sealed;
-    return queueFileOperation(() -> sealed.writeFile(directory.getDisk()))
-        .thenRun(() -> markSealed(load, sealed));
+    return queueSealWrite(sealed).thenRun(() -> markSealed(load, sealed));
+  }
+
+  private CompletableFuture<Void> queueSealWrite(SealedLoad sealed) {
+    return queueFileOperation(() -> sealed.writeFile(directory.getDisk()));
   }
 
   private synchronized void markSealed(Load load, SealedLoad sealed) {
     checkNotDiscarded(sealed.loadId(), load);
+    if (load.sealed != null) {
+      load.sealed.releaseFiles();
+    }
     load.sealed = sealed;
+    load.pendingSeal = null;
   }
 
   private void discardLoad(Load load) {
     load.isDiscarded = true;
     releaseSegments(load.stagedSegments.values());
-    SealedLoad sealed = load.sealed != null ? load.sealed : load.pendingSeal;
-    if (sealed != null) {
-      deleteSealedLoad(sealed);
+    if (load.sealed != null) {
+      deleteSealedLoad(load.sealed);
+    }
+    if (load.pendingSeal != null) {
+      deleteSealedLoad(load.pendingSeal);
     }
   }
 
@@ -354,12 +385,6 @@ public final class LoadStager {
               .map(StagedSegment::file)
               .toList());
     }
-  }
-
-  private static StoreException createSealedError(long loadId, long segmentId) {
-    return new StoreException(
-        StoreException.Code.WRONG_NODE,
-        "load %d is sealed without segment %d".formatted(loadId, segmentId));
   }
 
   private static void releaseSegments(Collection<StagedSegment> segments) {
