@@ -2,7 +2,6 @@ package org.nunatak.replica;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -378,25 +377,35 @@ final class RecordApplier {
 
   private void updateWatermark() {
     long watermark = state.cluster().getWatermark();
-    if (state.coverage().gaps().stream().noneMatch(this::stopsCollection)) {
-      store.setWatermark(
-          watermarkPins.isEmpty()
-              ? watermark
-              : Math.min(watermark, Collections.min(watermarkPins)));
+    List<Gap> gaps =
+        state.coverage().gaps().stream().filter(gap -> !gap.span().isLexicon()).toList();
+    // Peers and a forced recovery may need each version after the gap of a filled replica.
+    if (gaps.stream().allMatch(this::isLearnerGap)) {
+      gaps.stream()
+          .filter(gap -> gap.afterTimestamp() > 0 && gap.afterTimestamp() < watermark)
+          .forEach(this::requireFullCopy);
+      long pin = watermarkPins.stream().reduce(watermark, Math::min);
+      // Compaction moves an add up to the store's watermark, even if the gap retracts it. The full
+      // copy then retracts it at its pin, which must be later, because an add wins a tie.
+      store.setWatermark(gaps.isEmpty() ? pin : pin - 1);
     }
     stagedBatches.removeExpiredBatches(watermark);
   }
 
-  /**
-   * Compaction needs all versions of a key up to the watermark, and peers may need each version
-   * after a gap. The first copy of a learner is exempt: no load counts on a learner, and each chunk
-   * brings all versions of its keys up to its {@linkplain #pinWatermark pin}.
-   */
-  private boolean stopsCollection(Gap gap) {
-    return !gap.span().isLexicon()
-        && (gap.afterTimestamp() > 0
-            || !state.cluster().getRangeMap().findRanges(gap.span()).stream()
-                .allMatch(range -> range.learners().contains(nodeId)));
+  /** No load counts on a learner, and no peer copies from it. */
+  private boolean isLearnerGap(Gap gap) {
+    return state.cluster().getRangeMap().findRanges(gap.span()).stream()
+        .allMatch(range -> range.learners().contains(nodeId));
+  }
+
+  /** Once the store has collected past the start of {@code gap}, its versions cannot fill it. */
+  private void requireFullCopy(Gap gap) {
+    publish(
+        state.cluster(),
+        state
+            .coverage()
+            .removeGaps(gap.span(), gap::hasSameCause)
+            .addGaps(List.of(gap.span()), 0, gap.throughPosition()));
   }
 
   private SpanSet getAssignedSpans() {

@@ -48,13 +48,19 @@ final class StatementCopy extends RangeCopy {
         new ReplicaMethods.ChunkLimit(shared.limits().versionChunkBytes(), priority);
     // A retraction that is collected here must not be missing from the chunk that has its add.
     long pin = applier.pinWatermark();
+    // Only with a gap from timestamp 0 may this node have collected versions that the gap changes.
+    long minimumSnapshot =
+        applier.getState().coverage().findGaps(remainder).stream()
+                .anyMatch(gap -> gap.afterTimestamp() == 0)
+            ? pin
+            : 0;
     List<CompletableFuture<Void>> imports = new ArrayList<>();
     callSource(
             ReplicaMethods.COPY_VERSIONS,
             new ReplicaMethods.VersionCopy(
                 part.withSpan(remainder), Math.max(lastMissingPosition, pin), limit),
             limit,
-            copied -> imports.add(importVersions(copied)))
+            copied -> imports.add(importVersions(copied, minimumSnapshot)))
         .thenCompose(_ -> Futures.collect(imports))
         .whenCompleteAsync((_, _) -> applier.unpinWatermark(pin), context.loop());
   }
@@ -85,7 +91,8 @@ final class StatementCopy extends RangeCopy {
   }
 
   /** If the span is dropped while an import runs, the store discards that import's versions. */
-  private CompletableFuture<Void> importVersions(ReplicaMethods.CopiedVersions copied) {
+  private CompletableFuture<Void> importVersions(
+      ReplicaMethods.CopiedVersions copied, long minimumSnapshot) {
     Span span = Span.of(part.span().keyspace(), nextKey, copied.chunk().end());
     addFetchedPart(
         copied.isFullCopy() ? new Gap(span, 0, lastMissingPosition) : part.withSpan(span));
@@ -96,7 +103,8 @@ final class StatementCopy extends RangeCopy {
     StatementStore store = context.storage().store;
     CompletableFuture<Void> imported =
         copied.isFullCopy()
-            ? store.reconcileVersions(order, span.getStart(), copied.chunk())
+            ? store.reconcileVersions(
+                order, span.getStart(), copied.chunk().raiseCollectedTimestamp(minimumSnapshot))
             : store.importVersions(order, copied.chunk());
     Futures.onCompletion(
         imported,

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
@@ -96,14 +98,22 @@ final class RangeMoveTest {
     recovery.checkRecovery();
   }
 
-  @Test
-  void aLearnerCollectsOldVersionsWhileItCopies() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLearnerCollectsOldVersionsWhileItCopies(boolean missesLoad) {
     ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
     Member learner = context.cluster().addMember();
     simulation.runFor(Duration.ofSeconds(1));
     Session session = context.cluster().listSessions().getFirst();
     simulation.await(
         session.getNode().decommission(status.metadata().nodes().getLast().getNodeId()));
+    if (missesLoad) {
+      // The load retracts statements that the learner has already copied.
+      simulation.runFor(Duration.ofSeconds(8));
+      learner.getMachine().crash();
+      simulation.await(workload.getLoaders().runLoad(session, 300, true));
+      context.cluster().startMember(learner);
+    }
     for (int count = 0; count < 100; count++) {
       var _ = workload.getWriters().runTransaction(session, 2);
       simulation.runFor(Duration.ofMillis(50));

@@ -22,6 +22,11 @@ public record TransferChunk(List<Part> parts, Key end, long collectedTimestamp) 
     return parts.stream().mapToInt(part -> part.segment().length).sum();
   }
 
+  /** Returns this chunk for use at the snapshots from {@code timestamp} on. */
+  public TransferChunk raiseCollectedTimestamp(long timestamp) {
+    return new TransferChunk(parts, end, Math.max(collectedTimestamp, timestamp));
+  }
+
   /** Verifies and writes the parts. The caller owns one reference to the file of each slice. */
   public List<Slice> writeSlices(SegmentDirectory directory) {
     parts.forEach(part -> Segment.verifyReceivedBytes(part.segment()));
