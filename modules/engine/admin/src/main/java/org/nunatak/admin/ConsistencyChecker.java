@@ -67,12 +67,13 @@ final class ConsistencyChecker {
       List<Runnable> tasks = new ArrayList<>();
       for (IndexOrder order : IndexOrder.values()) {
         for (Span span : reads.getRangeSpans(Keyspace.of(order))) {
-          tasks.add(() -> AdminReads.scanSpan(span, this::checkStatements));
+          tasks.add(
+              () -> AdminReads.scanSpan(span, part -> checkStatements(part, allowsTemplatedIris)));
         }
       }
       for (int shard = 0; shard < termCounts.length; shard++) {
         Span span = Span.ofShard(shard);
-        tasks.add(() -> checkShard(span, termCounts[span.getFirstShard()], allowsTemplatedIris));
+        tasks.add(() -> checkShard(span, termCounts[span.getFirstShard()]));
       }
       AdminReads.runInParallel(tasks, 2 * cluster.getNodes().size(), Runnable::run);
 
@@ -115,7 +116,7 @@ final class ConsistencyChecker {
       return termCounts;
     }
 
-    private Key checkStatements(Span span) {
+    private Key checkStatements(Span span, boolean allowsTemplatedIris) {
       checkNotCancelled();
       Map<String, StatementCheck.Result> results =
           poll.readReplicas(statementRead, span, isFirst -> isFirst);
@@ -127,20 +128,25 @@ final class ConsistencyChecker {
             "the replicas of %s differ between %s and %s: %s"
                 .formatted(span.keyspace(), span.getStart(), first.end(), results));
       }
-      for (long id : first.unresolvedIds()) {
+      for (long id : first.idSamples().unresolvedIds()) {
         addProblem("ID %d in %s has no term".formatted(id, span.keyspace()));
       }
       digests.merge(span.keyspace(), first.digest(), Digest::add);
+      if (!allowsTemplatedIris) {
+        for (long id : first.idSamples().untemplatedIds()) {
+          addProblem("the term of ID %d in %s maps to another ID".formatted(id, span.keyspace()));
+        }
+      }
       if (span.keyspace() == Keyspace.SPO) {
         namedDigest.accumulateAndGet(first.namedDigest(), Digest::add);
       }
       return first.end();
     }
 
-    private void checkShard(Span span, long termCount, boolean allowsTemplatedIris) {
+    private void checkShard(Span span, long termCount) {
       for (long index = 0; index < termCount; ) {
         checkNotCancelled();
-        TermCheck.Request request = new TermCheck.Request(index, termCount, allowsTemplatedIris);
+        TermCheck.Request request = new TermCheck.Request(index, termCount);
         Map<String, TermCheck.Result> results = poll.readReplicas(termRead, span, _ -> request);
         Digest digest = results.values().iterator().next().digest();
         if (results.values().stream().anyMatch(result -> !result.digest().equals(digest))) {

@@ -17,9 +17,8 @@ final class StatementCheck {
    * The statements from the start of the span to {@code end}.
    *
    * @param namedDigest covers the statements of named graphs only
-   * @param unresolvedIds IDs in the first key column that have no term; a sample, if requested
    */
-  record Result(Key end, Digest digest, Digest namedDigest, List<Long> unresolvedIds) {
+  record Result(Key end, Digest digest, Digest namedDigest, TermCheck.IdSamples idSamples) {
     @Override
     public String toString() {
       return digest.toString();
@@ -66,10 +65,7 @@ final class StatementCheck {
             ? span.getEnd()
             : new Key(keyColumns[0][0], keyColumns[1][0], keyColumns[2][0], keyColumns[3][0]);
     return new Result(
-        end,
-        digest,
-        namedDigest,
-        termCheck.findUnresolvedIds(ids.toLongArray(), read.getTimestamp()));
+        end, digest, namedDigest, termCheck.sampleIds(ids.toLongArray(), read.getTimestamp()));
   }
 
   private static Digest digestRows(long[][] quadColumns, int rowCount, boolean isNamedOnly) {

@@ -24,12 +24,17 @@ final class TermCheck {
   private static final int LOOKUP_BYTE_LIMIT = 256 << 10;
   private static final int READ_BYTE_LIMIT = 4 << 20;
 
+  /** Selects terms of a shard. */
+  record Request(long firstIndex, long endIndex) {}
+
   /**
-   * Selects terms of a shard.
+   * Samples of the IDs in statements.
    *
-   * @param allowsTemplatedIris whether template IDs have run out, so that such IRIs are minted
+   * @param unresolvedIds those that have no term
+   * @param untemplatedIds those of minted IRIs that have a template unless template IDs have run
+   *     out
    */
-  record Request(long firstIndex, long endIndex, boolean allowsTemplatedIris) {}
+  record IdSamples(List<Long> unresolvedIds, List<Long> untemplatedIds) {}
 
   /**
    * The terms from the requested index on.
@@ -43,17 +48,18 @@ final class TermCheck {
     }
   }
 
-  private final RangeReader.Operation<long[], long[]> resolveRead;
+  private final RangeReader.Operation<long[], IdSamples> resolveRead;
 
   TermCheck(AdminReads reads) {
     resolveRead =
         reads.registerLookup(
-            RpcMethod.ofBulk("admin.resolveIds", long[].class, long[].class),
-            (read, _, ids) -> selectUnknownIds(read.getLexicon(), ids));
+            RpcMethod.ofBulk("admin.resolveIds", long[].class, IdSamples.class),
+            (read, _, ids) -> sampleLocalIds(read.getLexicon(), ids));
   }
 
-  /** Returns a sample of the IDs that have no term. Blocks on lexicon reads. */
-  List<Long> findUnresolvedIds(long[] ids, long snapshot) {
+  /** Blocks on lexicon reads. */
+  IdSamples sampleIds(long[] ids, long snapshot) {
+    List<Long> untemplatedIds = new ArrayList<>();
     List<Long> unresolvedIds = new ArrayList<>();
     LongOpenHashSet mintedIds = new LongOpenHashSet();
     for (long id : ids) {
@@ -73,9 +79,12 @@ final class TermCheck {
                   List.of(Span.ofAll(Keyspace.LEXICON)),
                   spans -> selectIds(lookupIds, SpanSet.of(spans)),
                   AdminReads.READ_TIMEOUT))
-          .forEach(part -> Arrays.stream(part.response()).forEach(unresolvedIds::add));
+          .forEach(part -> {
+            unresolvedIds.addAll(part.response().unresolvedIds());
+            untemplatedIds.addAll(part.response().untemplatedIds());
+          });
     }
-    return unresolvedIds.stream().limit(SAMPLE_SIZE).toList();
+    return createSamples(unresolvedIds, untemplatedIds);
   }
 
   /** Digests a prefix of the requested terms of the shard in {@code spans}. */
@@ -94,10 +103,7 @@ final class TermCheck {
       long id = TermIds.createMintedId(data[start], request.firstIndex() + i, shard);
       hashSum += Digest.hashQuad(id, TermBytes.computeHash(data, start, end), 0, 0);
       boolean isAmbiguous =
-          foundIds[i] != id
-              || InlineLiterals.encode(data, start, end) != TermIds.UNBOUND
-              || (!request.allowsTemplatedIris()
-                  && IriTemplates.findNumberStart(data, start, end) >= 0);
+          foundIds[i] != id || InlineLiterals.encode(data, start, end) != TermIds.UNBOUND;
       if (isAmbiguous && ambiguousIds.size() < SAMPLE_SIZE) {
         ambiguousIds.add(id);
       }
@@ -109,17 +115,29 @@ final class TermCheck {
     return Arrays.stream(ids).filter(id -> spans.containsShard(TermIds.getShard(id))).toArray();
   }
 
-  private static long[] selectUnknownIds(Lexicon lexicon, long[] ids) {
-    LongArrayList unknownIds = new LongArrayList();
+  private static IdSamples sampleLocalIds(Lexicon lexicon, long[] ids) {
+    LongArrayList unresolvedIds = new LongArrayList();
+    LongArrayList untemplatedIds = new LongArrayList();
     lexicon.visitTerms(
         ids,
         ids.length,
         LOOKUP_BYTE_LIMIT,
         (id, terms, index) -> {
-          if (terms != null && terms.isUnbound(index) && unknownIds.size() < SAMPLE_SIZE) {
-            unknownIds.add(id);
+          if (terms != null && terms.isUnbound(index)) {
+            unresolvedIds.add(id);
+          } else if (terms != null
+              && IriTemplates.findNumberStart(
+                      terms.data(), terms.getStart(index), terms.getEnd(index))
+                  >= 0) {
+            untemplatedIds.add(id);
           }
         });
-    return unknownIds.toLongArray();
+    return createSamples(unresolvedIds, untemplatedIds);
+  }
+
+  private static IdSamples createSamples(List<Long> unresolvedIds, List<Long> untemplatedIds) {
+    return new IdSamples(
+        unresolvedIds.stream().limit(SAMPLE_SIZE).toList(),
+        untemplatedIds.stream().limit(SAMPLE_SIZE).toList());
   }
 }

@@ -91,6 +91,25 @@ class ConsistencyCheckerTest {
     }
   }
 
+  /** A backup can hold such an IRI without the templates that had made it necessary. */
+  @Test
+  void reportsAWholeIriWithANumberOnlyIfAStatementUsesIt() throws IOException {
+    try (AdminCluster cluster = new AdminCluster(directory, 1)) {
+      TermBatch iri =
+          TermBatch.fromNodes(List.of(NodeFactory.createURI("http://example.org/item/7")));
+      long id = Futures.await(cluster.getGateway().getTermResolver().internMintedTerms(iri))[0];
+      cluster.commitText(AdminCluster.generateQuads(0, 1), "");
+      assertThat(cluster.checkConsistency().problems()).isEmpty();
+
+      long[] quad = Arrays.copyOf(cluster.internQuads(AdminCluster.generateQuads(0, 1)), 4);
+      quad[2] = id;
+      cluster.commitQuads(quad, new long[0]);
+
+      assertThat(cluster.checkConsistency().problems())
+          .containsExactly("the term of ID " + id + " in OSP maps to another ID");
+    }
+  }
+
   private static void appendTerm(Path nodeDirectory) throws IOException {
     try (Stream<Path> paths = Files.walk(nodeDirectory)) {
       Disk disk =
