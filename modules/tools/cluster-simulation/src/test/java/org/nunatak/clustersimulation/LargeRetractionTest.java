@@ -50,6 +50,39 @@ final class LargeRetractionTest {
     others.forEach(simulation::await);
   }
 
+  @Test
+  void publishesLoadsBetweenOverlappingRetractions() {
+    List<Supplier<CompletableFuture<Void>>> publications = new ArrayList<>();
+    List<Supplier<CompletableFuture<Void>>> retractions = new ArrayList<>();
+    long base = simulation.await(writers.runPlainTransaction(client));
+    for (int index = 0; index < 30; index++) {
+      publications.add(stageLoad(createChange()));
+      retractions.add(
+          stageLoad(
+              new Change(
+                  base, List.of(createChange().getMarker()), List.of(createChange().getMarker()))));
+    }
+    for (Session session : context.cluster().listSessions()) {
+      session.getTransport().setSubmissionDelay(() -> context.delay(Duration.ofSeconds(1)));
+    }
+
+    List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+    List<CompletableFuture<Void>> retracted = new ArrayList<>();
+    for (int index = 0; index < retractions.size(); index++) {
+      retracted.add(retractions.get(index).get());
+      long startNanos = context.getNanoTime();
+      latencies.add(
+          publications
+              .get(index)
+              .get()
+              .thenApply(_ -> Duration.ofNanos(context.getNanoTime() - startNanos)));
+      simulation.runFor(Duration.ofMillis(400));
+    }
+    retracted.forEach(simulation::await);
+    assertThat(latencies.stream().map(simulation::await))
+        .allSatisfy(latency -> assertThat(latency).isLessThan(Duration.ofSeconds(10)));
+  }
+
   private Change createChange() {
     Change change = simulation.await(writers.createChange(client, 1, 0));
     return new Change(0, List.of(change.getMarker()), List.of());

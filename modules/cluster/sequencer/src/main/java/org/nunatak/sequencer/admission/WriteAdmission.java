@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,10 @@ public final class WriteAdmission {
   private static final int GRAPHS_PER_RECORD = 1 << 16;
 
   /** Holds back the commits and loads that would invalidate a large update again. */
-  private record Pause(ChangeScope scope, long startNanos, CompletableFuture<Void> end) {}
+  private record Pause(ChangeScope scope, long startNanos, List<Waiter> waiters) {}
+
+  /** A submission that is repeated when {@code pauseEnd} completes. */
+  private record Waiter(boolean canStartPause, CompletableFuture<Void> pauseEnd) {}
 
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
@@ -72,7 +77,9 @@ public final class WriteAdmission {
 
   public void close(StoreException failure) {
     terms.close(failure);
-    pausesById.values().forEach(pause -> pause.end().completeExceptionally(failure));
+    pausesById.values().stream()
+        .flatMap(pause -> pause.waiters().stream())
+        .forEach(waiter -> waiter.pauseEnd().completeExceptionally(failure));
     pausesById.clear();
   }
 
@@ -133,7 +140,10 @@ public final class WriteAdmission {
     guard.checkWritable(record);
     Pause pause = findBlockingPause(record);
     if (pause != null) {
-      return pause.end().thenCompose(_ -> submit(submission));
+      Waiter waiter =
+          new Waiter(submission.condition() instanceof Submission.Fence, new CompletableFuture<>());
+      pause.waiters().add(waiter);
+      return waiter.pauseEnd().thenCompose(_ -> submit(submission));
     }
     if (!isValidated(submission)) {
       if (submission.condition() instanceof Submission.Fence fence) {
@@ -271,8 +281,8 @@ public final class WriteAdmission {
     long nowNanos = context.loop().getNanoTime();
     Pause pause =
         previous == null
-            ? new Pause(fence.scope(), nowNanos, new CompletableFuture<>())
-            : new Pause(fence.scope(), previous.startNanos(), previous.end());
+            ? new Pause(fence.scope(), nowNanos, new ArrayList<>())
+            : new Pause(fence.scope(), previous.startNanos(), previous.waiters());
     pausesById.put(id, pause);
     Duration duration =
         Comparators.min(
@@ -283,7 +293,10 @@ public final class WriteAdmission {
 
   private void endPause(TransactionId id, @Nullable Pause pause) {
     if (pause != null && pausesById.remove(id, pause)) {
-      pause.end().complete(null);
+      // The next pause would hold back every waiter that follows the one which starts it.
+      pause.waiters().stream()
+          .sorted(Comparator.comparing(Waiter::canStartPause))
+          .forEachOrdered(waiter -> waiter.pauseEnd().complete(null));
     }
   }
 }
