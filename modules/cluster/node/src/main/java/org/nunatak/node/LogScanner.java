@@ -18,6 +18,7 @@ final class LogScanner {
   private final ReplicaSummary replica;
   private final long[] lastHashes;
   private final List<LogSummary.Event> events = new ArrayList<>();
+  private final RecentOutcomes.Builder outcomes = new RecentOutcomes.Builder();
   private ClusterState state = ClusterState.EMPTY;
   private long commitPosition;
   private boolean isReplicaConfirmed;
@@ -53,7 +54,8 @@ final class LogScanner {
         log.getLastTerm(),
         lastHashes,
         state.getMetadata(),
-        events);
+        events,
+        outcomes.buildOutcomes());
   }
 
   private void addEntry(LogEntry entry) {
@@ -64,6 +66,7 @@ final class LogScanner {
     }
     LogRecord record = LogRecord.decode(entry.payload());
     state = state.apply(record, position);
+    outcomes.addRecord(record, position);
     // An entry before the replica's position is committed, or else the replica refutes it.
     boolean mayBeUncommitted =
         position > commitPosition
@@ -75,6 +78,8 @@ final class LogScanner {
           events.add(new LogSummary.Publication(position, publish.loadId(), publish.spans()));
       case LogRecord.InternStaged intern ->
           events.add(new LogSummary.StagedInterning(position, intern.id(), intern.spans()));
+      case LogRecord.SkipStagedTerms skip ->
+          events.add(new LogSummary.SkippedTerms(position, skip.batchId(), skip.fingerprints()));
       case LogRecord.Intern intern when mayBeUncommitted ->
           events.add(new LogSummary.Interning(position, intern.predictedIds()));
       case LogRecord.Checkpoint _ when mayBeUncommitted ->

@@ -24,7 +24,8 @@ public record LogSummary(
     long lastTerm,
     long[] lastHashes,
     ClusterMetadata metadata,
-    List<Event> events) {
+    List<Event> events,
+    RecentOutcomes outcomes) {
 
   /** An entry whose effect depends on more than the earlier entries. */
   public sealed interface Event {
@@ -47,6 +48,10 @@ public record LogSummary(
 
   /** A {@link LogRecord.Checkpoint} that may be uncommitted. */
   public record MetadataCheckpoint(long position) implements Event {}
+
+  /** A {@link LogRecord.SkipStagedTerms}. */
+  public record SkippedTerms(long position, TransactionId batchId, long[] fingerprints)
+      implements Event {}
 
   OptionalLong findHash(long position) {
     long index = lastHashes.length - 1 - (lastPosition - position);

@@ -1,9 +1,16 @@
 package org.nunatak.node;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Gap;
@@ -12,6 +19,8 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.ReplicaSummary;
+import org.nunatak.sequencer.committed.OutcomeIndex;
+import org.nunatak.storage.read.GraphReplacement;
 
 /**
  * A history of which a recovery can keep a prefix: the log or the replica of one survivor.
@@ -89,6 +98,45 @@ record RecoveryHistory(
         .orElse(lastPosition);
   }
 
+  /**
+   * Returns records of the unexpired keys through {@code keptPosition} that the log lacks if it
+   * ends there. It may have released their outcomes, and repeated them later.
+   */
+  List<LogRecord.RetainKeys> createKeyRecords(long keptPosition) {
+    long expiredPosition =
+        listOutcomes().mapToLong(RecentOutcomes::expiredPosition).max().orElse(0);
+    LongSet keyHashes = new LongLinkedOpenHashSet();
+    listOutcomes()
+        .flatMapToLong(outcomes ->
+            log != null
+                ? outcomes.listRepeatedKeys(keptPosition, expiredPosition)
+                : LongStream.concat(
+                    outcomes.listRepeatedKeys(0, expiredPosition),
+                    outcomes.listOutcomeKeys(expiredPosition, keptPosition)))
+        .forEach(keyHashes::add);
+    return Lists.partition(new LongArrayList(keyHashes), OutcomeIndex.CLIENT_GENERATION_SIZE)
+        .stream()
+        .map(part -> new LogRecord.RetainKeys(Longs.toArray(part), keptPosition))
+        .toList();
+  }
+
+  /** Returns the replacements in (watermark, keptPosition], once for each log that has them. */
+  List<GraphReplacement> listReplacements(long watermark, long keptPosition) {
+    return listOutcomes()
+        .flatMap(outcomes -> outcomes.replacements().stream())
+        .filter(replacement ->
+            replacement.timestamp() > watermark && replacement.timestamp() <= keptPosition)
+        .toList();
+  }
+
+  /** The history of a replica takes the outcomes of all surviving logs. */
+  private Stream<RecentOutcomes> listOutcomes() {
+    return (log != null ? Stream.of(source) : survivors.stream())
+        .map(SurvivorReport::log)
+        .filter(Objects::nonNull)
+        .map(LogSummary::outcomes);
+  }
+
   /** A rewound replica has used up its staged data, and has the range map of a later position. */
   private boolean canApplyEvent(SurvivorReport report, Span span, LogSummary.Event event) {
     long nodeId = report.nodeId();
@@ -99,6 +147,7 @@ record RecoveryHistory(
               && selectOverlapping(change.ranges(), span).stream()
                   .allMatch(range -> range.isStoredOn(nodeId));
       case LogSummary.MetadataCheckpoint _ -> !isRewound;
+      case LogSummary.SkippedTerms _ -> true;
       case LogSummary.Interning interning ->
           !isRewound || !span.isLexicon() || interning.predictedIds().length > 0;
       case LogSummary.Publication publication ->

@@ -14,6 +14,7 @@ import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.storage.read.GraphReplacement;
 
 /**
  * How the survivors of a cluster that has lost its majority continue as a new one. A member stores
@@ -29,6 +30,8 @@ import org.nunatak.runtime.FileFormat;
  * @param metadata the old nodes, and the ranges with the members that can complete them as voters
  * @param termCountLimitsByShard see {@link ReplicaRewind}
  * @param replayedLoadIds the loads whose publication a member may have yet to apply
+ * @param retainedKeys the idempotency keys of which the kept log has no record
+ * @param retainedReplacements the replacements among the kept commits, after the watermark
  */
 public record RecoveryPlan(
     long clusterId,
@@ -40,7 +43,9 @@ public record RecoveryPlan(
     ClusterMetadata metadata,
     List<Survivor> survivors,
     Map<Integer, Long> termCountLimitsByShard,
-    Set<Long> replayedLoadIds) {
+    Set<Long> replayedLoadIds,
+    List<LogRecord.RetainKeys> retainedKeys,
+    List<GraphReplacement> retainedReplacements) {
   private static final String FILE_NAME = "recovery-plan";
   private static final FileFormat FORMAT = new FileFormat("recovery-plan", 1);
   private static final Codec<RecoveryPlan> CODEC = Codecs.of(RecoveryPlan.class);
@@ -77,6 +82,9 @@ public record RecoveryPlan(
     for (NodeInfo node : listRemovedNodes()) {
       records.add(new LogRecord.PutNode(node.withState(NodeInfo.State.DECOMMISSIONED)));
     }
+    records.addAll(retainedKeys);
+    retainedReplacements.forEach(
+        replacement -> records.add(new LogRecord.RetainReplacement(replacement)));
     return records;
   }
 

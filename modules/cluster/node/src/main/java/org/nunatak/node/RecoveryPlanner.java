@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,11 +16,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.term.TermIds;
 
@@ -225,7 +230,9 @@ final class RecoveryPlanner {
                     memberIds.contains(report.nodeId())))
             .toList(),
         findTermCountLimits(),
-        listReplayedLoadIds());
+        listReplayedLoadIds(),
+        history.createKeyRecords(lastPosition),
+        history.listReplacements(watermark, lastPosition));
   }
 
   private Map<Integer, Long> findTermCountLimits() {
@@ -239,14 +246,39 @@ final class RecoveryPlanner {
       }
     }
     // The entries that may be uncommitted must find each shard as their leader predicted it.
+    long[] stagedCountByShard = new long[TermIds.SHARD_COUNT];
     for (LogSummary.Event event : listEventsAfter(getCommitPosition())) {
-      if (event instanceof LogSummary.Interning interning) {
+      if (event instanceof LogSummary.StagedInterning interning) {
+        listMintedFingerprints(interning)
+            .forEach(
+                fingerprint -> stagedCountByShard[TermShards.getFingerprintShard(fingerprint)]++);
+      } else if (event instanceof LogSummary.Interning interning) {
         for (long id : interning.predictedIds()) {
-          limitsByShard.merge(TermIds.getShard(id), TermIds.getCounter(id), Math::min);
+          int shard = TermIds.getShard(id);
+          limitsByShard.merge(shard, TermIds.getCounter(id) - stagedCountByShard[shard], Math::min);
         }
       }
     }
     return limitsByShard;
+  }
+
+  /** Returns a fingerprint for each term that {@code interning} adds to the lexicon. */
+  private LongStream listMintedFingerprints(LogSummary.StagedInterning interning) {
+    LongSet skippedFingerprints = new LongOpenHashSet();
+    for (LogSummary.Event event : listEventsAfter(0)) {
+      if (event instanceof LogSummary.SkippedTerms skip && skip.batchId().equals(interning.id())) {
+        LongStream.of(skip.fingerprints()).forEach(skippedFingerprints::add);
+      }
+    }
+    SpanSet spans = SpanSet.of(interning.spans());
+    return members.stream()
+        .flatMap(report -> report.replica().stagedBatches().stream())
+        .filter(batch -> batch.id().equals(interning.id()))
+        .flatMapToLong(batch -> LongStream.of(batch.fingerprints()))
+        .filter(fingerprint ->
+            spans.containsShard(TermShards.getFingerprintShard(fingerprint))
+                && !skippedFingerprints.contains(fingerprint))
+        .distinct();
   }
 
   /** The new cluster reuses the IDs of later loads, so no segment of another load may remain. */

@@ -6,6 +6,7 @@ import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -30,7 +31,7 @@ public record ReplicaSummary(
     List<StagedBatch> stagedBatches) {
 
   /** The terms of {@code spans} that a load has staged under {@code id}. */
-  public record StagedBatch(TransactionId id, List<Span> spans) {}
+  public record StagedBatch(TransactionId id, List<Span> spans, long[] fingerprints) {}
 
   /**
    * Reads and verifies all files in {@code directory}, and changes none. Blocking.
@@ -57,7 +58,9 @@ public record ReplicaSummary(
               .mapToObj(shard -> storage.lexicon.computeDigest(shard, Long.MAX_VALUE))
               .toList(),
           storage.applier.getStagedBatches().listStagedTerms().stream()
-              .map(staged -> new StagedBatch(staged.id(), staged.spans()))
+              .map(staged ->
+                  new StagedBatch(
+                      staged.id(), staged.spans(), TermShards.computeFingerprints(staged.terms())))
               .toList());
     }
   }

@@ -8,20 +8,31 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
 import org.nunatak.node.ForcedRecovery;
+import org.nunatak.node.LogSummary;
 import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
+import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.PowerLossError;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.SimulatedNode;
@@ -151,7 +162,7 @@ final class SurvivorHistoryTest {
       simulation.await(requireNonNull(survivor.getSession()).getNode().prepareShutdown());
     }
     stopCluster(survivors);
-    appendTerms(survivors.getLast());
+    appendTerms(survivors.getLast(), 1);
 
     recoverCluster(survivors);
 
@@ -163,6 +174,91 @@ final class SurvivorHistoryTest {
                     Survivors.openDirectory(member).createReport().replica().shardDigests())
                 .distinct())
         .hasSize(1);
+  }
+
+  /** The log then starts before the missed load and is cut there, or starts after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsKeysAndReplacementsThatTheLogRepeatsAfterTheKeptPosition(boolean keepsLog) {
+    startCluster(3, 128 << 10);
+    Member leader = findLeader();
+    Member survivor = listOthers(leader).getFirst();
+    Change change = simulation.await(workload.getWriters().createChange(leader.getSession(), 1, 0));
+    Transaction transaction =
+        new Transaction(change.createKey(), 0, Quads.flatten(change.adds()), new long[0]);
+    long timestamp = simulation.await(commitTransaction(leader, transaction));
+    long[] replacedGraphIds = {change.getMarker().fourth()};
+    simulation.await(
+        publishLoad(
+            leader,
+            new BulkCommits.RetractionCheck(
+                timestamp, ChangeScope.createEmpty(), true, replacedGraphIds)));
+    commitChanges(leader, 100);
+    survivor.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    runLoad(leader);
+    cluster.startMember(survivor);
+    simulation.runUntil(() -> survivor.getSession() != null, Duration.ofSeconds(10));
+    survivor
+        .getSession()
+        .getTransport()
+        .setCallDelay(TappedTransport.COPY_PREFIX, CompletableFuture::new);
+    long loadTimestamp = commitChanges(leader, 1);
+    LeaderTracker tracker = leader.getSession().getNode().getGateway().getLeaderTracker();
+    while (tracker.getExpiredKeyPosition().orElseThrow() < (keepsLog ? timestamp : loadTimestamp)) {
+      commitChanges(leader, 1);
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    RecoveryPlan plan = recoverCluster(List.of(survivor));
+
+    assertThat(plan.keepsLog()).isEqualTo(keepsLog);
+    assertThat(plan.commitPosition()).isBetween(timestamp, loadTimestamp);
+    Transaction retraction =
+        new Transaction(null, timestamp, new long[0], change.getMarker().toArray());
+    assertThat(
+            Stream.of(retraction, transaction)
+                .map(rejected ->
+                    simulation.await(
+                        commitTransaction(survivor, rejected)
+                            .<Object>handle((result, failure) ->
+                                failure == null
+                                    ? result
+                                    : StoreException.from(failure).getCode()))))
+        .containsExactly(StoreException.Code.CONFLICT, StoreException.Code.TIMEOUT);
+  }
+
+  @Test
+  void removesLaterTermsBeforeAnUnconfirmedStagedBatch() {
+    startCluster(3);
+    Member survivor = findLeader();
+    Session session = survivor.getSession();
+    CompletableFuture<Void> partition = partitionAtNextSubmission(survivor);
+    var _ = workload.getTermGenerator().internLargeBatch(session);
+    simulation.await(partition);
+    simulation.runFor(Duration.ofMillis(20));
+    long[] quads = IntStream.range(0, 64).mapToLong(Placeholders::create).toArray();
+    var _ =
+        commitTransaction(
+            survivor,
+            new Transaction(
+                null,
+                "user",
+                Transaction.CURRENT_SNAPSHOT,
+                quads,
+                new long[0],
+                createTerms("predicted", quads.length)));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.await(session.getNode().prepareShutdown());
+    stopCluster(List.of(survivor));
+    assertThat(Survivors.openDirectory(survivor).createReport().log().events())
+        .hasAtLeastOneElementOfType(LogSummary.Interning.class);
+    appendTerms(survivor, 2000);
+
+    recoverCluster(List.of(survivor));
+
+    checkStatements(readStatements(survivor, status.committedPosition()));
   }
 
   @Test
@@ -239,14 +335,18 @@ final class SurvivorHistoryTest {
         .isInstanceOf(CorruptDataException.class);
   }
 
-  /** Starts a cluster without a model, whose history could not follow a recovery with losses. */
   private void startCluster(int nodeCount) {
+    startCluster(nodeCount, 1L << 30);
+  }
+
+  /** Starts a cluster without a model, whose history could not follow a recovery with losses. */
+  private void startCluster(int nodeCount, long logByteLimit) {
     ClusterSettings settings =
         new ClusterSettings(
             3,
             Duration.ofMinutes(10),
             Duration.ofSeconds(10),
-            1L << 30,
+            logByteLimit,
             Duration.ofMinutes(1),
             Duration.ofSeconds(10),
             4 << 10,
@@ -292,7 +392,7 @@ final class SurvivorHistoryTest {
   }
 
   /** Adds terms to the stopped node, as a copy from a peer that is ahead does. */
-  private void appendTerms(Member member) {
+  private void appendTerms(Member member, int termCount) {
     SimulatedNode machine = member.getMachine();
     machine.restart();
     try (Lexicon lexicon =
@@ -300,9 +400,46 @@ final class SurvivorHistoryTest {
             machine.getEnvironment(),
             machine.getDisk().openDirectory(member.getStorePath()).openDirectory("lexicon"),
             1 << 20)) {
-      lexicon.intern(TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("of lost data"))));
+      lexicon.intern(createTerms("of lost data", termCount));
       simulation.await(lexicon.checkpoint());
     }
+  }
+
+  private static TermBatch createTerms(String prefix, int termCount) {
+    return TermBatch.fromNodes(
+        IntStream.range(0, termCount)
+            .mapToObj(index -> NodeFactory.createLiteralString(prefix + index))
+            .toList());
+  }
+
+  private static CompletableFuture<Long> commitTransaction(Member member, Transaction transaction) {
+    return member
+        .getSession()
+        .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT));
+  }
+
+  /** Stages a load, and submits it from {@code member}. */
+  private CompletableFuture<Long> publishLoad(Member member, BulkCommits.RetractionCheck check) {
+    Session session = member.getSession();
+    Change change = simulation.await(workload.getWriters().createChange(session, 1, 0));
+    Loaders.Load load = simulation.await(workload.getLoaders().beginLoad(session, change));
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(workload.getLoaders().stageChange(session, load.loadId(), change));
+    return session.call("publish", _ -> load.commit().publishLoad(receipts, check, null, "loader"));
+  }
+
+  /** Leaves the next submission of {@code leader} unconfirmed. Completes when it is sent. */
+  private CompletableFuture<Void> partitionAtNextSubmission(Member leader) {
+    CompletableFuture<Void> partition = new CompletableFuture<>();
+    leader
+        .getSession()
+        .getTransport()
+        .setSubmissionDelay(() -> {
+          simulation.getNetwork().partition(List.of(leader.getMachine()));
+          partition.complete(null);
+          return partition;
+        });
+    return partition;
   }
 
   private void stopCluster(List<Member> survivors) {

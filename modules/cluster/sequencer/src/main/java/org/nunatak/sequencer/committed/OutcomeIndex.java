@@ -19,8 +19,8 @@ import org.nunatak.protocol.TransactionId;
  * records the log releases earlier, and admits no new key that would displace one.
  */
 public final class OutcomeIndex {
-  /** The most that a hash table of 2^17 slots holds. */
-  private static final int CLIENT_GENERATION_SIZE = 3 << 15;
+  /** The most that a hash table of 2^17 slots holds, and the most keys of one record. */
+  public static final int CLIENT_GENERATION_SIZE = 3 << 15;
 
   private static final int CLIENT_GENERATION_LIMIT = 32;
 

@@ -22,7 +22,8 @@ public final class ReplacementIndex {
   private final List<LogRecord.ReplaceGraphs> pendingRecords = new ArrayList<>();
   private long lastPosition;
 
-  void applyRecord(LogRecord record, long position) {
+  /** Takes the next entry of the log that has a record. */
+  public void applyRecord(LogRecord record, long position) {
     // A new leader begins with an empty entry.
     if (position != lastPosition + 1) {
       pendingRecords.clear();
