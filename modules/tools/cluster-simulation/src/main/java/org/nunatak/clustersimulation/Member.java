@@ -13,6 +13,7 @@ final class Member {
   private long nodeId;
   private boolean isRetired;
   private long corruptNodeId;
+  private boolean hasHadInjectedDamage;
   private boolean hasFailingDisk;
   private long diskLossNanos = Long.MIN_VALUE / 2;
 
@@ -70,6 +71,11 @@ final class Member {
 
   void markCorrupt() {
     corruptNodeId = nodeId;
+    hasHadInjectedDamage = true;
+  }
+
+  boolean hasHadInjectedDamage() {
+    return hasHadInjectedDamage;
   }
 
   void markRepaired() {

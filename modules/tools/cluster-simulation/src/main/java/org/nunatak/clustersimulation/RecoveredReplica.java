@@ -20,7 +20,12 @@ import org.nunatak.simulatedruntime.Simulation;
  * @param directory the copy of the node's store directory
  * @param read a read at the recovered position
  */
-record RecoveredReplica(Disk directory, ReplicaStorage storage, Replica replica, LocalRead read)
+record RecoveredReplica(
+    Disk directory,
+    ReplicaStorage storage,
+    Replica replica,
+    LocalRead read,
+    boolean hasHadInjectedDamage)
     implements AutoCloseable {
   private static final long MEMORY_BYTES = 64L << 20;
 
@@ -42,7 +47,8 @@ record RecoveredReplica(Disk directory, ReplicaStorage storage, Replica replica,
             () -> 0,
             MEMORY_BYTES,
             scenario.settings());
-    return new RecoveredReplica(directory, storage, replica, replica.openLatestRead());
+    return new RecoveredReplica(
+        directory, storage, replica, replica.openLatestRead(), member.hasHadInjectedDamage());
   }
 
   /** Returns whether the node's own log has all entries from {@code firstPosition} to a change. */

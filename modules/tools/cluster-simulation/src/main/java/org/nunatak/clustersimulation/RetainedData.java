@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
@@ -119,7 +120,16 @@ final class RetainedData implements TappedTransport.ResponseListener {
   /** A full copy keeps an older add of a key that is still present in place of a collected one. */
   private static boolean hasKey(RecoveredReplica disk, IndexOrder order, Key key, long timestamp) {
     StoreView view = disk.read().getView();
-    long lastChange = view.getLastChange(order, key, Long.MAX_VALUE);
+    long lastChange;
+    try {
+      lastChange = view.getLastChange(order, key, Long.MAX_VALUE);
+    } catch (DamagedReplicaException failure) {
+      // After a repair, the synced manifest names the damaged file until the next checkpoint.
+      if (disk.hasHadInjectedDamage()) {
+        return false;
+      }
+      throw failure;
+    }
     return lastChange >= timestamp || (lastChange > 0 && view.getCollectedTimestamp() >= timestamp);
   }
 
