@@ -81,7 +81,8 @@ final class CopySelector {
   CopyPlan updatePlan(Cell cell, long budgetBytes) {
     List<DemandTable.Chunk> chunks = demand.listChunks();
     boolean isMeasured =
-        chunks.stream().noneMatch(chunk -> chunk.byteCount() == DemandTable.UNMEASURED);
+        bytesByShard.length > 0
+            && chunks.stream().noneMatch(chunk -> chunk.byteCount() == DemandTable.UNMEASURED);
     if (!isMeasuring && (!isMeasured || context.loop().getNanoTime() - nextMeasurementNanos >= 0)) {
       measureChunks(chunks, budgetBytes);
     }
