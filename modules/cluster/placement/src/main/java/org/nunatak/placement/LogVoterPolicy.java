@@ -11,7 +11,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
 
-/** Chooses the log voters: five, or three in a smaller cluster, spread over the zones. */
+/** Chooses the log voters: five or three, spread over the zones. */
 final class LogVoterPolicy {
   private static final int LARGE_VOTER_COUNT = 5;
   private static final int SMALL_VOTER_COUNT = 3;
@@ -44,6 +44,12 @@ final class LogVoterPolicy {
       candidates.remove(chosen);
       countsByZone.merge(chosen.zone(), 1, Integer::sum);
       voters.add(chosen.getNodeId());
+    }
+    // A majority in one of three zones would not survive that zone. The first three are spread.
+    if (countsByZone.size() == SMALL_VOTER_COUNT
+        && 2 * Collections.max(countsByZone.values()) > LARGE_VOTER_COUNT
+        && observation.getState().getReplicationFactor() < LARGE_VOTER_COUNT) {
+      return voters.stream().limit(SMALL_VOTER_COUNT).sorted().toList();
     }
     // Without a replacement, a failed voter stays: it may return, and fewer voters are no safer.
     leavingVoters.stream().limit(voterCount - voters.size()).forEach(voters::add);

@@ -52,6 +52,20 @@ class BalancerTest {
   }
 
   @Test
+  void noZoneOfThreeHasAMajorityOfTheLogVoters() {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 4, 3);
+    cluster.addNode("zone0");
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getState().getLogVoters())
+        .map(nodeId -> cluster.getState().findNode(nodeId).zone())
+        .containsExactlyInAnyOrder("zone0", "zone1", "zone2");
+
+    cluster.addNode("zone1");
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getState().getLogVoters()).hasSize(5);
+  }
+
+  @Test
   void spreadsTheLexiconByShardCountAndLeavesItAloneWhileItGrows() {
     ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 48, 3);
     cluster.runFor(Duration.ofSeconds(10));
