@@ -237,7 +237,9 @@ final class MembershipClient {
   }
 
   private CompletableFuture<Void> maintainFiles(ClusterState state) {
-    NodeIdentity updated = identity.withKnownPeers(identity.selectPeers(state));
+    NodeIdentity updated =
+        (initialReplication.isComplete(state) ? identity.withoutInitialReplication() : identity)
+            .withKnownPeers(identity.selectPeers(state));
     boolean isChanged = !updated.equals(identity);
     // The files of an earlier identity are kept until its replicas have all been replaced.
     boolean deletesOldStores =

@@ -104,6 +104,11 @@ record NodeIdentity(
     return new NodeIdentity(clusterId, nodeId, false, peers, initialNodeCount, lastAddress);
   }
 
+  /** Records the end of the {@link InitialReplication}, which later states need not show. */
+  NodeIdentity withoutInitialReplication() {
+    return new NodeIdentity(clusterId, nodeId, isFounding, knownPeers, 1, lastAddress);
+  }
+
   NodeIdentity withLastAddress(Peer address) {
     return new NodeIdentity(clusterId, nodeId, isFounding, knownPeers, initialNodeCount, address);
   }

@@ -13,7 +13,7 @@ import org.nunatak.rpc.Peer;
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
  *     the retention period
- * @param suspectedNodeIds the nodes that have missed several heartbeats
+ * @param suspects the nodes that have missed several heartbeats
  * @param relayCount the number of relays, which is 0 in a small cluster
  * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
@@ -27,12 +27,19 @@ public record Heartbeat(
     long committedPosition,
     long snapshot,
     long expiredKeyPosition,
-    List<Long> suspectedNodeIds,
+    List<Suspect> suspects,
     int relayCount,
     boolean relaysCommits,
     @Nullable Peer relay,
     long relayBootId) {
   public static final long NOT_RELAYED = 0;
+
+  /** A node from which no leader has heard for {@code silenceMillis}. */
+  public record Suspect(long nodeId, long silenceMillis) {}
+
+  public List<Long> getSuspectedNodeIds() {
+    return suspects.stream().map(Suspect::nodeId).toList();
+  }
 
   public boolean isRelayed() {
     return relayBootId != NOT_RELAYED;
@@ -46,7 +53,7 @@ public record Heartbeat(
         committedPosition,
         snapshot,
         expiredKeyPosition,
-        suspectedNodeIds,
+        suspects,
         relayCount,
         relaysCommits,
         newRelay,

@@ -5,8 +5,6 @@ package org.nunatak.protocol;
  * its creation. Until then it accepts no write, which only the founder would hold. Thread-safe.
  */
 public final class InitialReplication {
-  /** The number of log voters in a cluster of three or four nodes. */
-  private static final int SMALL_LOG_VOTER_COUNT = 3;
 
   private final int initialNodeCount;
   private volatile boolean isComplete;
@@ -33,8 +31,10 @@ public final class InitialReplication {
 
   private boolean hasRequiredVoters(ClusterState state) {
     int replicaCount = Math.min(initialNodeCount, state.getReplicationFactor());
+    // The log has three voters in a cluster of four nodes.
+    int logVoterCount = replicaCount == 4 ? 3 : replicaCount;
     return replicaCount > 0
-        && state.getLogVoters().size() >= Math.min(replicaCount, SMALL_LOG_VOTER_COUNT)
+        && state.getLogVoters().size() >= logVoterCount
         && state.getRangeMap().getRanges().stream()
             .allMatch(range -> range.voters().size() >= replicaCount);
   }

@@ -163,7 +163,7 @@ public final class LeaderTracker {
       observeSnapshot(heartbeat.snapshot());
       lastHeartbeatNanos = loop.getNanoTime();
       lastHeartbeat = heartbeat;
-      peerHealth.setSuspectedNodes(heartbeat.suspectedNodeIds(), PARTITION_TIMEOUT);
+      peerHealth.setSuspectedNodes(heartbeat.getSuspectedNodeIds(), PARTITION_TIMEOUT);
       listeners.forEach(listener -> listener.accept(heartbeat));
     }
     return CompletableFuture.completedFuture(Empty.INSTANCE);

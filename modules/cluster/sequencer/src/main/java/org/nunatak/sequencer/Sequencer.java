@@ -79,6 +79,7 @@ public final class Sequencer implements AutoCloseable {
 
   private Runnable syncListener = () -> {};
   private boolean hasSeenServingLeader;
+  private List<Heartbeat.Suspect> lastSuspects = List.of();
 
   /**
    * Opens the log. Must be called on {@code loop}.
@@ -132,6 +133,7 @@ public final class Sequencer implements AutoCloseable {
       leadership.startHandover(isDiskStalled);
     }
 
+    lastSuspects = heartbeat.suspects();
     hasSeenServingLeader |= heartbeat.snapshot() > 0;
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
     committedLog.getOutcomes().expireThrough(history.getExpiredSnapshot());
@@ -291,7 +293,7 @@ public final class Sequencer implements AutoCloseable {
             new LogRecord.Checkpoint(
                 InitialMetadata.create(self, settings.replicationFactor()), 0));
       }
-      NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender);
+      NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender, lastSuspects);
       LeaderContext context =
           new LeaderContext(
               loop,

@@ -48,13 +48,18 @@ final class CommitPathTest {
     traffic.runCommits(300, Duration.ofSeconds(4));
 
     CommitTraffic.Result overload = traffic.runCommits(6000, Duration.ofSeconds(2));
+    CommitTraffic.Result recovering = traffic.runCommits(1000, Duration.ofMillis(500));
     CommitTraffic.Result recovered = traffic.runCommits(1000, Duration.ofMillis(500));
 
     assertThat(overload.getLatencyMillis(0.99)).isGreaterThan(500);
     assertThat(overload.failureCount()).isZero();
     assertThat(overload.messageCounts().get(LeaderMethods.SUBMIT.name()))
         .isLessThanOrEqualTo(2L * overload.latencyNanos().length);
+    // One delay of about 15 ms follows an overload, and reaches up to 5% of these commits.
+    assertThat(recovering.getLatencyMillis(0.95)).isLessThan(25);
+    assertThat(recovering.getLatencyMillis(1)).isLessThan(40);
     assertThat(recovered.getLatencyMillis(0.99)).isLessThan(25);
+    assertThat(recovering.failureCount() + recovered.failureCount()).isZero();
   }
 
   @Test

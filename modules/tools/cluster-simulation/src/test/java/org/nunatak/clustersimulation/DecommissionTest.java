@@ -63,16 +63,7 @@ final class DecommissionTest {
   }
 
   private void startCluster(int nodeCount, int replicationFactor) {
-    ClusterSettings settings =
-        new ClusterSettings(
-            replicationFactor,
-            DEFAULTS.retention(),
-            DEFAULTS.maximumQueryAge(),
-            DEFAULTS.logByteLimit(),
-            DEFAULTS.repairDelay(),
-            DEFAULTS.loadTimeout(),
-            DEFAULTS.rangeByteLimit(),
-            DEFAULTS.isBalancingEnabled());
+    ClusterSettings settings = SettledCluster.createSettings(replicationFactor);
     settled = SettledCluster.startCluster(Scenario.createLarge(1, nodeCount, settings));
     simulation = settled.context().simulation();
     members = settled.context().cluster().listMembers();

@@ -109,7 +109,8 @@ final class FailoverLatencyTest {
   void aShortPauseOfTheLeaderMakesNoNodeSuspected() {
     Member leader = setup.findLeader();
     List<Long> suspectedIds = new ArrayList<>();
-    getTracker(leader).addListener(heartbeat -> suspectedIds.addAll(heartbeat.suspectedNodeIds()));
+    getTracker(leader)
+        .addListener(heartbeat -> suspectedIds.addAll(heartbeat.getSuspectedNodeIds()));
     leader.getMachine().pause(Duration.ofMillis(380));
     context.simulation().runFor(Duration.ofSeconds(1));
     assertThat(suspectedIds).isEmpty();

@@ -9,12 +9,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
 /** No commit is acknowledged by a new cluster that is not replicated, or by a second one. */
 final class FoundingTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final ClusterSettings FIVE_REPLICAS = SettledCluster.createSettings(5);
 
   private final List<Throwable> haltCauses = new ArrayList<>();
   private Simulation simulation;
@@ -26,13 +30,7 @@ final class FoundingTest {
   @Test
   void theFirstCommitSurvivesTheFounder() {
     startNodes(3);
-    simulation.runUntil(() -> founder.getSession() != null, TIMEOUT);
-    CompletableFuture<?> commit;
-    do {
-      commit = workload.getWriters().runPlainTransaction(founder.getSession());
-      simulation.runUntil(commit::isDone, TIMEOUT);
-      assertThat(Duration.ofNanos(simulation.getNanoTime())).isLessThan(TIMEOUT);
-    } while (commit.isCompletedExceptionally());
+    waitForFirstCommit();
 
     wipeAndStart(founder);
 
@@ -105,8 +103,48 @@ final class FoundingTest {
     assertThat(haltCauses).singleElement().asString().contains("Start it with a 'join' list");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {32, 35, 51, 52})
+  void withFiveReplicasTheFirstCommitHasFiveLogVoters(long seed) {
+    startNodes(Scenario.createLarge(seed, 5, FIVE_REPLICAS));
+    waitForFirstCommit();
+    assertThat(listLogVoters()).hasSize(5);
+  }
+
+  @Test
+  void aClusterThatWasReplicatedOnceRestartsWithFewerLogVoters() {
+    startNodes(Scenario.createLarge(1, 5, FIVE_REPLICAS));
+    recovery.awaitSettled();
+    cluster.listMembers().getLast().getMachine().crash();
+    simulation.runUntil(() -> listLogVoters().size() == 3, TIMEOUT.multipliedBy(2));
+
+    cluster.listMembers().subList(0, 4).forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(founder.getSession().getNode().isReady()).isTrue();
+    simulation.await(workload.getWriters().runPlainTransaction(founder.getSession()));
+  }
+
+  private List<Long> listLogVoters() {
+    return founder.getSession().getNode().getGateway().getClusterState().getLogVoters();
+  }
+
+  private void waitForFirstCommit() {
+    simulation.runUntil(() -> founder.getSession() != null, TIMEOUT);
+    CompletableFuture<?> commit;
+    do {
+      commit = workload.getWriters().runPlainTransaction(founder.getSession());
+      simulation.runUntil(commit::isDone, TIMEOUT);
+      assertThat(Duration.ofNanos(simulation.getNanoTime())).isLessThan(TIMEOUT);
+    } while (commit.isCompletedExceptionally());
+  }
+
   private void startNodes(int nodeCount) {
-    RunContext context = RunContext.create(Scenario.createLarge(1, nodeCount), _ -> {});
+    startNodes(Scenario.createLarge(1, nodeCount));
+  }
+
+  private void startNodes(Scenario scenario) {
+    RunContext context = RunContext.create(scenario, _ -> {});
     Checkers checkers = Checkers.start(context);
     simulation = context.simulation();
     cluster = context.cluster();

@@ -154,6 +154,27 @@ final class MembershipTest {
     assertThat(recovery.awaitSettled().nodes()).hasSize(3);
   }
 
+  @Test
+  void aDeadNodeIsReplacedAlthoughNoLeaderLastsForTheRepairDelay() {
+    startCluster(6);
+    Member dead = members.getFirst();
+    assertThat(getStatus().metadata().ranges())
+        .anyMatch(range -> range.voters().contains(dead.getNodeId()));
+    dead.getMachine().crash();
+    for (int count = 0; count < 12; count++) {
+      simulation.runFor(Duration.ofSeconds(3));
+      cluster.startMember(cluster.findMember(getStatus().leaderId()));
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(getStatus().metadata().ranges())
+        .noneMatch(range -> range.voters().contains(dead.getNodeId()));
+  }
+
+  private ClusterStatus getStatus() {
+    return simulation.await(cluster.requestStatus()).orElseThrow();
+  }
+
   private void startCluster(int nodeCount) {
     SettledCluster settled = SettledCluster.startCluster(Scenario.createLarge(1, nodeCount));
     RunContext context = settled.context();

@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 
 /** A simulated cluster under all checkers, and its {@code status} when it first settled. */
@@ -16,5 +17,19 @@ record SettledCluster(
     Recovery recovery = new Recovery(context, checkers, workload);
     context.cluster().start();
     return new SettledCluster(context, checkers, workload, recovery, recovery.awaitSettled());
+  }
+
+  /** Returns the default settings with {@code replicationFactor}. */
+  static ClusterSettings createSettings(int replicationFactor) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    return new ClusterSettings(
+        replicationFactor,
+        defaults.retention(),
+        defaults.maximumQueryAge(),
+        defaults.logByteLimit(),
+        defaults.repairDelay(),
+        defaults.loadTimeout(),
+        defaults.rangeByteLimit(),
+        defaults.isBalancingEnabled());
   }
 }

@@ -92,7 +92,11 @@ public final class HeartbeatSender {
             position,
             snapshot,
             context.committedLog().getOutcomes().getExpiredPosition(),
-            suspectedIds,
+            suspectedIds.stream()
+                .map(nodeId ->
+                    new Heartbeat.Suspect(
+                        nodeId, context.nodes().getSilenceDuration(nodeId).toMillis()))
+                .toList(),
             groups.size(),
             relaysCommits,
             null,

@@ -102,7 +102,7 @@ public final class RetentionCoordinator {
   private long findOldestPin() {
     long oldestPin = Long.MAX_VALUE;
     for (NodeInfo node : context.getState().getNodes()) {
-      if (context.nodes().getSilenceDuration(node.getNodeId()).compareTo(PIN_TIMEOUT) < 0) {
+      if (context.nodes().getSilenceInLeadership(node.getNodeId()).compareTo(PIN_TIMEOUT) < 0) {
         ProgressReport progress = context.nodes().getProgress(node.getNodeId());
         oldestPin = Math.min(oldestPin, progress == null ? 0 : progress.oldestPinnedSnapshot());
       }

@@ -12,6 +12,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.placement.ClusterObservation;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.ProgressReport;
@@ -31,6 +32,7 @@ public final class NodeTracker implements ClusterObservation {
   private final long startNanos;
   private final Map<Long, ProgressReport> progressByNode = new HashMap<>();
   private final Map<Long, Long> reportNanosByNode = new HashMap<>();
+  private final Map<Long, Long> earlierSilenceMillisByNode = new HashMap<>();
   private final Map<Long, NodeStatistics> statisticsByNode = new HashMap<>();
 
   /** The members that were silent at the last {@link #refresh}; checked for each commit. */
@@ -38,11 +40,18 @@ public final class NodeTracker implements ClusterObservation {
 
   private boolean isMajorityReachable = true;
 
-  public NodeTracker(EventLoop loop, long leaderId, LogAppender appender) {
+  /** {@code earlierSuspects} are those of the last heartbeat of an earlier leadership. */
+  public NodeTracker(
+      EventLoop loop,
+      long leaderId,
+      LogAppender appender,
+      List<Heartbeat.Suspect> earlierSuspects) {
     this.loop = loop;
     this.leaderId = leaderId;
     this.appender = appender;
     startNanos = loop.getNanoTime();
+    earlierSuspects.forEach(
+        suspect -> earlierSilenceMillisByNode.put(suspect.nodeId(), suspect.silenceMillis()));
   }
 
   public void addProgress(ProgressReport report) {
@@ -153,8 +162,17 @@ public final class NodeTracker implements ClusterObservation {
     return loop.getNanoTime();
   }
 
+  /** Includes earlier leaderships, so that changes of the leader do not postpone a repair. */
   @Override
   public Duration getSilenceDuration(long nodeId) {
+    Duration silence = getSilenceInLeadership(nodeId);
+    // The node may have returned since the last heartbeat, so it first gets time to report.
+    return reportNanosByNode.containsKey(nodeId) || silence.compareTo(SUSPICION_TIMEOUT) <= 0
+        ? silence
+        : silence.plusMillis(earlierSilenceMillisByNode.getOrDefault(nodeId, 0L));
+  }
+
+  public Duration getSilenceInLeadership(long nodeId) {
     return Duration.ofNanos(getNanoTime() - reportNanosByNode.getOrDefault(nodeId, startNanos));
   }
 
@@ -176,7 +194,7 @@ public final class NodeTracker implements ClusterObservation {
   private List<Long> findSilentNodes(Duration timeout) {
     return getState().getNodes().stream()
         .map(NodeInfo::getNodeId)
-        .filter(nodeId -> getSilenceDuration(nodeId).compareTo(timeout) > 0)
+        .filter(nodeId -> getSilenceInLeadership(nodeId).compareTo(timeout) > 0)
         .toList();
   }
 }

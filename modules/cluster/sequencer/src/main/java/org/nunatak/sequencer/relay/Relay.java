@@ -73,7 +73,7 @@ public final class Relay {
     reports.setMembers(
         group.members().stream()
             .map(Peer::nodeId)
-            .filter(nodeId -> !group.heartbeat().suspectedNodeIds().contains(nodeId))
+            .filter(nodeId -> !group.heartbeat().getSuspectedNodeIds().contains(nodeId))
             .collect(Collectors.toSet()));
     Heartbeat heartbeat = group.heartbeat().withRelay(group.heartbeat().relay(), bootId);
     for (Peer member : group.members()) {
