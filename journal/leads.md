@@ -24,19 +24,21 @@ What was reproduced has a [bug file](bugs/README.md).
 | Differences from other stores | Not reproduced; the three queries were not compared with another store again |
 | A failed `renew` leaves a mismatched key | Reproduced. A node now refuses to start with it; `renew` is still not atomic |
 | `MembershipClient` swallows a failed write | Reproduced; fixed |
+| A new cluster with five replicas writes on three log voters | Reproduced in the simulation; fixed |
+| A decommission leaves two log voters, and a restart then refuses writes | Not reproduced in 90 simulated runs; the same fix rules out the refusal |
+| Three of five log voters are in one zone | Reproduced in the placement model; fixed |
+| Each new leader restarts the repair delay | Reproduced in the simulation; fixed |
+| `CopySelector` throws before its first measurement | Seen once, and not reproduced. It now waits for that measurement; no test shows it |
+| `WriteAdmission.startPause` is renewed past 10 s | Refuted by the code: a renewal keeps the start, and the waiting commits are admitted before a new pause can begin |
+| Seed 1864 ends with an exception of the checker | The synced manifest still named a damaged file that the node no longer used. The checker now counts such a key as missing from that disk, and the seed passes |
 
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, all from reading the code:
 
-- A decommission can leave two log voters while another node is down. `InitialReplication` would then refuse writes after a restart.
-- With a replication factor of 5, a new cluster accepts writes with three log voters.
 - Large retractions that overlap in time may starve a load (bug 73).
 - Records of keys and replacements may not survive `recover`. Its plan trusts a publication's list of nodes.
 - Damage that is found at the start, or that blocks the log, drops its keys without asking the peers.
-- `LogVoterPolicy` can take three of five voters from one zone if the others have one live node each.
-- `CopySelector.listLexiconGroups` once threw an `ArrayIndexOutOfBoundsException`, probably before its first measurement, which discarded the read copies.
 - A backup that is taken just as the templates pass 2^18 may restore an unused IRI that `check` reports.
 - A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
-- Seed 1864 of the simulation ends with an exception of the checker `RetainedData`, which reads a damaged history file of a node. It shows no violation, but that run is unchecked.
