@@ -44,7 +44,15 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
   }
 
   private void addNodes(@Nullable JsonValue nodes, @Nullable Node graph) {
-    listItems(nodes).forEach(node -> addObject(node.asJsonObject(), graph));
+    for (JsonValue node : listItems(nodes)) {
+      JsonObject object = node.asJsonObject();
+      // A graph container makes a graph of any value.
+      JsonValue value = object.getOrDefault("@value", object.get("@list"));
+      if (value != null) {
+        throw sink.createError(JsonLdDropCheck.describeDroppedValue(value));
+      }
+      addObject(object, graph);
+    }
   }
 
   /** Adds the statements within a value, list or node object, and returns its term. */

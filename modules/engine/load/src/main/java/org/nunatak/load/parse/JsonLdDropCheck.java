@@ -1,185 +1,248 @@
 package org.nunatak.load.parse;
 
-import com.apicatalog.jsonld.json.JsonProvider;
+import static org.nunatak.load.parse.JsonLdConverter.listItems;
+
+import com.apicatalog.jsonld.JsonLdError;
+import com.apicatalog.jsonld.context.ActiveContext;
+import com.apicatalog.jsonld.context.ActiveContextBuilder;
+import com.apicatalog.jsonld.context.TermDefinition;
 import com.apicatalog.jsonld.lang.Keywords;
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonObject;
-import jakarta.json.JsonObjectBuilder;
 import jakarta.json.JsonString;
 import jakarta.json.JsonValue;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses what JSON-LD expansion drops without a trace: a value or list that belongs to no
- * property, and a type that has the form of a keyword.
+ * Finds what JSON-LD expansion drops without a trace. It refuses a value or list that belongs to no
+ * property and a type that expands to null, and it records the first undefined key.
  *
- * <p>The search does not follow the scopes of contexts. It knows an alias of a keyword only if all
- * definitions of that term agree, and may take a property for an alias. It therefore replaces each
- * suspect with a marker, and refuses the document only if expansion drops one of those.
+ * <p>Each key is expanded in the active context that Titanium uses for it. The steps are those of
+ * the "Expansion Algorithm" of JSON-LD 1.1, which must have accepted the document.
  */
 final class JsonLdDropCheck {
   private static final int MAX_QUOTED_LENGTH = 100;
-  private static final String PROPERTY = "";
-
-  /** Unpredictable, so that no document contains it. It has only letters, as a keyword does. */
-  private static final String MARKER_PREFIX = encodeAsLetters(UUID.randomUUID().toString());
-
-  private static final Pattern MARKER = Pattern.compile(MARKER_PREFIX + "[A-J]+");
+  private static final Set<String> MAP_CONTAINERS =
+      Set.of(Keywords.ID, Keywords.INDEX, Keywords.LANGUAGE, Keywords.TYPE);
 
   private final StatementSink sink;
-
-  /** The error for each suspect of the current document, by its marker. */
-  private final Map<String, Supplier<String>> errorsByMarker = new LinkedHashMap<>();
-
-  private final Map<String, String> keywordsByTerm = new HashMap<>();
-
-  /** The terms whose values are JSON literals in some context. */
-  private final Set<String> jsonTerms = new HashSet<>();
+  private @Nullable String ignoredKey;
 
   JsonLdDropCheck(StatementSink sink) {
     this.sink = sink;
   }
 
-  /** Takes the term definitions of all contexts within {@code value}. */
-  void addContexts(JsonValue value) {
-    if (value instanceof JsonArray array) {
-      array.forEach(this::addContexts);
-    } else if (value instanceof JsonObject object) {
-      for (JsonValue context : JsonLdConverter.listItems(object.get(Keywords.CONTEXT))) {
-        if (context instanceof JsonObject definitions) {
-          definitions.forEach(this::addDefinition);
+  static String describeDroppedValue(JsonValue value) {
+    return "the value %s belongs to no property, so it would be dropped"
+        .formatted(
+            Ascii.truncate(JsonLdEscapes.restoreValue(value).toString(), MAX_QUOTED_LENGTH, "..."));
+  }
+
+  /** Returns the first key of all documents that expansion has ignored, or null. */
+  @Nullable String getIgnoredKey() {
+    return ignoredKey;
+  }
+
+  void checkDocument(ActiveContext context, JsonValue document) throws JsonLdError {
+    checkElement(context, document, null, /* isMapValue= */ false);
+  }
+
+  /**
+   * {@code property} is the key that {@code element} is a value of, or null directly in a graph.
+   */
+  private void checkElement(
+      ActiveContext context, JsonValue element, @Nullable String property, boolean isMapValue)
+      throws JsonLdError {
+    if (element instanceof JsonArray array) {
+      for (JsonValue item : array) {
+        checkElement(context, item, property, isMapValue);
+      }
+    } else if (element instanceof JsonObject object) {
+      // Steps 7 to 11.
+      ActiveContext typeContext = isMapValue ? context : revertContext(context, object);
+      typeContext = applyPropertyContext(typeContext, context, property);
+      if (object.containsKey(Keywords.CONTEXT)) {
+        typeContext =
+            typeContext.newContext().create(object.get(Keywords.CONTEXT), context.getBaseUrl());
+      }
+      checkEntries(applyTypeContexts(typeContext, object), typeContext, object, property);
+    } else {
+      checkHasProperty(element, property);
+    }
+    context.runtime().tick();
+  }
+
+  /** Steps 13 and 14. {@code typeContext} is {@code context} without the type-scoped contexts. */
+  private void checkEntries(
+      ActiveContext context,
+      ActiveContext typeContext,
+      JsonObject object,
+      @Nullable String property)
+      throws JsonLdError {
+    for (Map.Entry<String, JsonValue> entry : object.entrySet()) {
+      String key = entry.getKey();
+      JsonValue value = entry.getValue();
+      String expandedKey = expandKey(context, key);
+      switch (expandedKey) {
+        case Keywords.VALUE -> checkHasProperty(value, property);
+        case Keywords.LIST -> {
+          checkHasProperty(value, property);
+          checkElement(context, value, property, /* isMapValue= */ false);
+        }
+        case Keywords.SET -> checkElement(context, value, property, /* isMapValue= */ false);
+        case Keywords.REVERSE -> checkElement(context, value, expandedKey, /* isMapValue= */ false);
+        case Keywords.GRAPH -> checkDocument(typeContext, value);
+        case Keywords.INCLUDED -> checkDocument(context, value);
+        case Keywords.TYPE -> checkTypes(typeContext, value);
+        case Keywords.ANNOTATION -> throw sink.createError("@annotation is not supported");
+        case Keywords.NEST -> {
+          for (JsonValue nested : listItems(value)) {
+            checkEntries(
+                applyPropertyContext(context, context, key),
+                typeContext,
+                nested.asJsonObject(),
+                property);
+          }
+        }
+        default -> {
+          if (expandedKey.contains(":")) {
+            checkPropertyValue(context, key, value);
+          } else if (ignoredKey == null && !Keywords.contains(expandedKey)) {
+            ignoredKey = JsonLdEscapes.restoreText(key);
+          }
         }
       }
-      object.values().forEach(this::addContexts);
     }
   }
 
-  private void addDefinition(String term, JsonValue definition) {
-    JsonValue target = definition;
-    if (definition instanceof JsonObject object) {
-      target = object.get(Keywords.ID);
-      if (object.getString(Keywords.TYPE, "").equals(Keywords.JSON)) {
-        jsonTerms.add(term);
-      }
-    }
-    String keyword =
-        target instanceof JsonString string && Keywords.contains(string.getString())
-            ? string.getString()
-            : PROPERTY;
-    keywordsByTerm.merge(term, keyword, (first, second) -> first.equals(second) ? first : PROPERTY);
-  }
-
-  /** {@code expander} is called only if {@code document} has a suspect. */
-  void checkDocument(JsonValue document, UnaryOperator<JsonValue> expander) {
-    addContexts(document);
-    JsonValue marked = markSuspects(document, /* hasProperty= */ false);
-    if (errorsByMarker.isEmpty()) {
+  /** Steps 13.5 to 13.9. */
+  private void checkPropertyValue(ActiveContext context, String key, JsonValue value)
+      throws JsonLdError {
+    Optional<TermDefinition> term = context.getTerm(key);
+    Collection<String> containers = term.map(TermDefinition::getContainerMapping).orElse(List.of());
+    if (term.map(TermDefinition::getTypeMapping).filter(Keywords.JSON::equals).isPresent()) {
       return;
     }
-    removeKeptMarkers(expander.apply(marked));
-    if (!errorsByMarker.isEmpty()) {
-      throw sink.createError(errorsByMarker.values().iterator().next().get());
+    if (!(value instanceof JsonObject map)
+        || MAP_CONTAINERS.stream().noneMatch(containers::contains)) {
+      checkElement(context, value, key, /* isMapValue= */ false);
+      return;
+    }
+    boolean isTypeMap = containers.contains(Keywords.TYPE);
+    // Unlike the standard, Titanium keeps the context in an ID map that is also a set.
+    ActiveContext mapContext =
+        isTypeMap || (containers.contains(Keywords.ID) && !containers.contains(Keywords.SET))
+            ? Objects.requireNonNullElse(context.getPreviousContext(), context)
+            : context;
+    for (Map.Entry<String, JsonValue> entry : map.entrySet()) {
+      ActiveContext valueContext =
+          isTypeMap
+              ? applyScopedContext(mapContext, mapContext, entry.getKey(), builder -> builder)
+              : mapContext;
+      checkElement(valueContext, entry.getValue(), key, /* isMapValue= */ true);
     }
   }
 
-  private void removeKeptMarkers(JsonValue expanded) {
-    if (expanded instanceof JsonArray array) {
-      array.forEach(this::removeKeptMarkers);
-    } else if (expanded instanceof JsonObject object) {
-      object.values().forEach(this::removeKeptMarkers);
-    } else if (expanded instanceof JsonString string) {
-      MARKER
-          .matcher(string.getString())
-          .results()
-          .forEach(match -> errorsByMarker.remove(match.group()));
-    }
-  }
-
-  /** Returns {@code value}, or a copy with markers if it has suspects. */
-  private JsonValue markSuspects(JsonValue value, boolean hasProperty) {
-    if (value instanceof JsonArray array) {
-      return markItems(array, item -> markSuspects(item, hasProperty));
-    }
-    if (!(value instanceof JsonObject object)) {
-      return hasProperty ? value : markUnlessNull(value);
-    }
-    JsonObjectBuilder copy = null;
-    for (Map.Entry<String, JsonValue> entry : object.entrySet()) {
-      int markerCount = errorsByMarker.size();
-      JsonValue marked = markEntry(entry.getKey(), entry.getValue(), hasProperty);
-      if (errorsByMarker.size() > markerCount) {
-        copy = copy != null ? copy : JsonProvider.instance().createObjectBuilder(object);
-        copy.add(entry.getKey(), marked);
+  private void checkTypes(ActiveContext context, JsonValue types) throws JsonLdError {
+    for (JsonValue type : listItems(types)) {
+      if (type instanceof JsonString string
+          && context.uriExpansion().vocab(true).expand(string.getString()) == null) {
+        throw sink.createError(
+            "the @type %s %s"
+                .formatted(
+                    JsonLdEscapes.restoreValue(type),
+                    Keywords.matchForm(string.getString())
+                        ? "has the form of a keyword"
+                        : "is mapped to null"));
       }
     }
-    return copy != null ? copy.build() : object;
   }
 
-  private JsonValue markItems(JsonArray array, UnaryOperator<JsonValue> marker) {
-    int markerCount = errorsByMarker.size();
-    List<JsonValue> items = array.stream().map(marker).toList();
-    return errorsByMarker.size() > markerCount
-        ? JsonProvider.instance().createArrayBuilder(items).build()
-        : array;
-  }
-
-  private JsonValue markEntry(String key, JsonValue value, boolean hasProperty) {
-    return switch (Keywords.contains(key) ? key : keywordsByTerm.getOrDefault(key, PROPERTY)) {
-      case Keywords.CONTEXT -> value;
-      case Keywords.VALUE -> hasProperty ? value : markUnlessNull(value);
-      case Keywords.LIST -> hasProperty ? markSuspects(value, true) : markUnlessNull(value);
-      case Keywords.GRAPH, Keywords.INCLUDED -> markSuspects(value, /* hasProperty= */ false);
-      case Keywords.SET -> markSuspects(value, hasProperty);
-      case Keywords.TYPE ->
-          value instanceof JsonArray types ? markItems(types, this::markType) : markType(value);
-      default -> jsonTerms.contains(key) ? value : markSuspects(value, /* hasProperty= */ true);
-    };
-  }
-
-  private JsonValue markType(JsonValue type) {
-    return type instanceof JsonString string
-            && Keywords.matchForm(string.getString())
-            && !Keywords.contains(string.getString())
-        ? createMarker("@", () -> "the @type %s has the form of a keyword".formatted(type))
-        : type;
-  }
-
-  private JsonValue markUnlessNull(JsonValue value) {
-    return value.getValueType() == JsonValue.ValueType.NULL
-        ? value
-        : createMarker(
-            "",
-            () ->
-                "the value %s belongs to no property, so it would be dropped"
-                    .formatted(
-                        Ascii.truncate(
-                            JsonLdEscapes.restoreValue(value).toString(),
-                            MAX_QUOTED_LENGTH,
-                            "...")));
-  }
-
-  private JsonValue createMarker(String prefix, Supplier<String> error) {
-    String marker = MARKER_PREFIX + encodeAsLetters(Integer.toString(errorsByMarker.size()));
-    errorsByMarker.put(marker, error);
-    return JsonProvider.instance().createValue(prefix + marker);
-  }
-
-  /** Replaces the digits of {@code text} with A to J, and removes its hyphens. */
-  private static String encodeAsLetters(String text) {
-    StringBuilder letters = new StringBuilder();
-    for (char character : text.replace("-", "").toCharArray()) {
-      letters.append(Character.isDigit(character) ? (char) (character - '0' + 'A') : character);
+  private void checkHasProperty(JsonValue value, @Nullable String property) {
+    if (property == null && value.getValueType() != JsonValue.ValueType.NULL) {
+      throw sink.createError(describeDroppedValue(value));
     }
-    return letters.toString();
+  }
+
+  /** A context that does not propagate still applies to a value object and a node reference. */
+  private static ActiveContext revertContext(ActiveContext context, JsonObject object)
+      throws JsonLdError {
+    if (context.getPreviousContext() == null) {
+      return context;
+    }
+    for (String key : object.keySet()) {
+      String expandedKey = expandKey(context, key);
+      if (expandedKey.equals(Keywords.VALUE)
+          || (expandedKey.equals(Keywords.ID) && object.size() == 1)) {
+        return context;
+      }
+    }
+    return context.getPreviousContext();
+  }
+
+  private static ActiveContext applyTypeContexts(ActiveContext typeContext, JsonObject object)
+      throws JsonLdError {
+    ActiveContext context = typeContext;
+    for (String key : new TreeSet<>(object.keySet())) {
+      if (expandKey(context, key).equals(Keywords.TYPE)) {
+        List<String> types =
+            listItems(object.get(key)).stream()
+                .filter(JsonString.class::isInstance)
+                .map(type -> ((JsonString) type).getString())
+                .sorted()
+                .toList();
+        for (String type : types) {
+          context =
+              applyScopedContext(context, typeContext, type, builder -> builder.propagate(false));
+        }
+      }
+    }
+    return context;
+  }
+
+  private static ActiveContext applyPropertyContext(
+      ActiveContext context, ActiveContext definingContext, @Nullable String property)
+      throws JsonLdError {
+    return property == null
+        ? context
+        : applyScopedContext(
+            context, definingContext, property, builder -> builder.overrideProtected(true));
+  }
+
+  /**
+   * Adds to {@code context} the scoped context that {@code term} has in {@code definingContext}.
+   */
+  private static ActiveContext applyScopedContext(
+      ActiveContext context,
+      ActiveContext definingContext,
+      String term,
+      UnaryOperator<ActiveContextBuilder> flagSetter)
+      throws JsonLdError {
+    Optional<JsonValue> scopedContext =
+        definingContext.getTerm(term).map(TermDefinition::getLocalContext);
+    if (scopedContext.isEmpty()) {
+      return context;
+    }
+    context.runtime().tick();
+    return flagSetter
+        .apply(context.newContext())
+        .create(
+            scopedContext.get(),
+            context.getTerm(term).map(TermDefinition::getBaseUrl).orElse(null));
+  }
+
+  /** Returns the empty string for a key that expands to null. */
+  private static String expandKey(ActiveContext context, String key) throws JsonLdError {
+    return Strings.nullToEmpty(context.uriExpansion().vocab(true).expand(key));
   }
 }

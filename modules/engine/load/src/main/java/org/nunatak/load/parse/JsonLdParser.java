@@ -1,7 +1,6 @@
 package org.nunatak.load.parse;
 
 import com.apicatalog.jsonld.JsonLdError;
-import com.apicatalog.jsonld.JsonLdErrorCode;
 import com.apicatalog.jsonld.JsonLdOptions;
 import com.apicatalog.jsonld.context.ActiveContext;
 import com.apicatalog.jsonld.document.Document;
@@ -31,16 +30,13 @@ final class JsonLdParser {
 
   private boolean mayChangeBase;
 
-  /** The first key that expansion has ignored, as the standard requires. */
-  private @Nullable String ignoredKey;
-
   JsonLdParser(RdfSource source, StatementSink sink) {
     this.source = source;
     this.sink = sink;
     dropCheck = new JsonLdDropCheck(sink);
     // By default, statements with a sloppy or relative IRI are dropped without an error.
     options.setUriValidation(UriValidationPolicy.None);
-    options.setUndefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail);
+    options.setUndefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Ignore);
   }
 
   /** Returns a warning if keys were ignored, or null. */
@@ -53,7 +49,6 @@ final class JsonLdParser {
       // Expansion discards positions, so errors can name only the start of a later document.
       sink.setPosition(documentCount == 0 ? 0 : reader.getDocumentLineNumber(), 0);
       JsonValue expanded = expandDocument(document);
-      dropCheck.checkDocument(document, this::expandDocument);
       mayChangeBase |= reader.hasBaseKey();
       new JsonLdConverter(sink, documentCount++, mayChangeBase ? null : source.baseIri())
           .addDocument(expanded);
@@ -61,6 +56,7 @@ final class JsonLdParser {
     if (documentCount == 0) {
       throw sink.createError("invalid JSON: the document is empty");
     }
+    String ignoredKey = dropCheck.getIgnoredKey();
     if (ignoredKey == null) {
       return null;
     }
@@ -76,19 +72,13 @@ final class JsonLdParser {
     URI base =
         source.baseIri() == null ? null : URI.create(JsonLdEscapes.escapeBase(source.baseIri()));
     try {
-      return Expansion.with(
-              new ActiveContext(base, base, new PollingRuntime()), document, null, base)
-          .compute();
+      ActiveContext context = new ActiveContext(base, base, new PollingRuntime());
+      JsonValue expanded = Expansion.with(context, document, null, base).compute();
+      dropCheck.checkDocument(context, document);
+      return expanded;
     } catch (JsonLdError error) {
-      String message =
-          JsonLdEscapes.restoreText(String.valueOf(Throwables.getRootCause(error).getMessage()));
-      if (error.getCode() != JsonLdErrorCode.UNDEFINED_TERM) {
-        throw sink.createError(message);
-      }
-      // Titanium reveals an ignored key only by failing on it.
-      ignoredKey = message.substring(message.indexOf('[') + 1, message.lastIndexOf(']'));
-      options.setUndefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Ignore);
-      return expandDocument(document);
+      throw sink.createError(
+          JsonLdEscapes.restoreText(String.valueOf(Throwables.getRootCause(error).getMessage())));
     }
   }
 
@@ -103,7 +93,6 @@ final class JsonLdParser {
     try {
       JsonReader reader = new JsonReader(new ByteArrayInputStream(context.document()), source);
       JsonStructure contents = reader.readContextDocument();
-      dropCheck.addContexts(contents);
       Document document = JsonDocument.of(contents);
       document.setDocumentUrl(escapedUrl);
       mayChangeBase |= reader.hasBaseKey();
@@ -119,6 +108,20 @@ final class JsonLdParser {
 
     PollingRuntime() {
       super(JsonLdParser.this.options);
+    }
+
+    /** Titanium does not tick while it defines terms, but asks this for each scoped context. */
+    @Override
+    public boolean isV10() {
+      tick();
+      return super.isV10();
+    }
+
+    /** Titanium asks this for each IRI expansion, also for each value of a language map. */
+    @Override
+    public UriValidationPolicy getUriValidation() {
+      tick();
+      return super.getUriValidation();
     }
 
     @Override

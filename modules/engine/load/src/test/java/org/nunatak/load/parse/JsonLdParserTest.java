@@ -2,11 +2,15 @@ package org.nunatak.load.parse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -98,6 +102,16 @@ class JsonLdParserTest {
           [{'u:p': 1}, {'@set': ['x y']}] → "x y" belongs to no property
           {'u:p': 1, '@included': [{'@value': 2}]} → 2 belongs to no property
           {'@context': {'g': '@graph', 'u:p': {'@container': '@index'}}, 'u:p': {'g': 1}, 'g': [2]} → value 2 belongs to no property
+          {'@context': {'g': '@graph'}, 'g': [{'@context': {'g': 'u:p'}, 'g': 1}, {'@value': 2}]} → value 2 belongs to no property
+          {'@context': {'g': '@graph', 'h': 'g'}, 'h': [{'u:p': 1}, 2]} → value 2 belongs to no property
+          {'@context': {'g': 'u:p', 'u:q': {'@context': {'g': '@graph'}}}, 'g': 1, 'u:q': {'g': 2}} → value 2 belongs to no property
+          {'@context': {'g': 'u:p', 'u:C': {'@context': {'g': '@graph'}}}, '@type': 'u:C', 'u:q': {'g': 1}, 'g': 2} → value 2 belongs to no property
+          [{'@context': {'v': 'u:p'}, 'v': 1}, {'@context': {'v': '@value'}, 'v': 2}] → value 2 belongs to no property
+          [{'@context': {'u:j': {'@type': '@json'}}, 'u:j': {'@graph': 1}}, {'u:j': {'@graph': 2}}] → value 2 belongs to no property
+          {'@context': {'u:p': {'@container': '@graph'}}, 'u:p': 2} → value 2 belongs to no property
+          {'@context': {'u:p': {'@container': ['@graph', '@id']}}, 'u:p': {'u:g': {'@list': [2]}}} → belongs to no property
+          {'@context': {'C': null}, '@type': 'C', 'u:p': 1} → the @type "C" is mapped to null
+          {'u:p': {'@value': 1, '@annotation': {'u:q': 2}}} → @annotation is not supported
           {'@type': ['@name', 'u:C']} → the @type "@name" has the form of a keyword
           {'u:p': '\\uD800'} → surrogate
           """)
@@ -199,6 +213,27 @@ class JsonLdParserTest {
         IntStream.range(0, 300_000).mapToObj(String::valueOf).collect(Collectors.joining(","));
     assertThat(ParsedQuads.parse(RdfFormat.JSON_LD, toJson(template.formatted(values))).size())
         .isGreaterThanOrEqualTo(300_000);
+  }
+
+  /** Each number occurs once in a document, so its expansion shows whether one is dropped. */
+  @Test
+  void refusesExactlyTheDocumentsThatLoseAValue() {
+    Multiset<Boolean> outcomes = HashMultiset.create();
+    for (int seed = 0; seed < 100000; seed++) {
+      ScopedJsonLdGenerator generator = new ScopedJsonLdGenerator(seed);
+      String document = toJson(generator.generateObject(3));
+      Optional<Boolean> dropsValue = generator.findDroppedValue(document);
+      if (dropsValue.isPresent()) {
+        String error =
+            String.valueOf(
+                catchThrowable(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, document)));
+        assertThat(error.contains("belongs to no property"))
+            .as("%s: %s", document, error)
+            .isEqualTo(dropsValue.get());
+        outcomes.add(dropsValue.get());
+      }
+    }
+    assertThat(Math.min(outcomes.count(true), outcomes.count(false))).isGreaterThan(200);
   }
 
   @Test
