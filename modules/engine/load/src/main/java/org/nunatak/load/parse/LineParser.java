@@ -2,11 +2,11 @@ package org.nunatak.load.parse;
 
 import static java.util.Objects.requireNonNull;
 import static org.nunatak.load.parse.LineTermScanner.createMismatch;
-import static org.nunatak.load.parse.LineTermScanner.skipSpaces;
 import static org.nunatak.load.parse.TextScanner.isLineEnd;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -40,7 +40,12 @@ final class LineParser {
     for (DocumentPart part = splitter.readPart(null);
         part != null;
         part = splitter.readPart(part.data())) {
-      parseChunk(part.data(), part.length());
+      InputStream continuation = part.continuation();
+      if (continuation == null) {
+        parseChunk(part.data(), part.length());
+      } else {
+        parseLongLine(part.data(), part.length(), continuation);
+      }
       batcher.flushIfFull();
     }
   }
@@ -49,11 +54,7 @@ final class LineParser {
     data[length] = '\n';
     for (int start = 0; start < length; lineNumber++) {
       int termCount = terms.getCount();
-      // Concatenated files have a byte order mark at the start of any line.
-      int textStart =
-          data[start] < 0 && Arrays.equals(data, start, start + 3, BYTE_ORDER_MARK, 0, 3)
-              ? start + 3
-              : start;
+      int textStart = skipByteOrderMark(data, start);
       int end;
       try {
         end = parseLine(data, textStart);
@@ -66,11 +67,37 @@ final class LineParser {
     }
   }
 
+  /**
+   * Parses one line without its line end, of which {@code data} holds the start. Its text is not
+   * kept, so an error has no column and the line cannot be skipped.
+   */
+  void parseLongLine(byte[] data, int length, InputStream continuation) throws IOException {
+    LineWindow window = new LineWindow(data, length, continuation);
+    scanner.setWindow(window);
+    try {
+      window.checkBuffered(parseLine(data, skipByteOrderMark(data, 0)));
+    } catch (LineSyntaxException error) {
+      throw new StoreException(
+          error.getCode(), source.describeError(lineNumber, 0, requireNonNull(error.getMessage())));
+    } catch (UncheckedIOException failure) {
+      throw requireNonNull(failure.getCause());
+    } finally {
+      scanner.setWindow(null);
+    }
+  }
+
+  /** Concatenated files have a byte order mark at the start of any line. */
+  private static int skipByteOrderMark(byte[] data, int start) {
+    return data[start] < 0 && Arrays.equals(data, start, start + 3, BYTE_ORDER_MARK, 0, 3)
+        ? start + 3
+        : start;
+  }
+
   /** Returns the index of the line end. */
   private int parseLine(byte[] data, int start) throws LineSyntaxException {
-    int index = skipSpaces(data, start);
+    int index = scanner.findToken(data, start);
     if (!isLineEnd(data[index]) && data[index] != '#') {
-      index = skipSpaces(data, parseStatement(data, index));
+      index = scanner.findToken(data, parseStatement(data, index));
     }
     if (data[index] == '#') {
       return findLineEnd(data, index);
@@ -83,18 +110,18 @@ final class LineParser {
 
   private int parseStatement(byte[] data, int start) throws LineSyntaxException {
     int index =
-        skipSpaces(data, readResource(data, start, "an IRI or a blank node as the subject"));
+        scanner.findToken(data, readResource(data, start, "an IRI or a blank node as the subject"));
     if (data[index] != '<') {
       throw createMismatch(data, index, "an IRI as the predicate");
     }
-    index = skipSpaces(data, scanner.readIri(data, index));
+    index = scanner.findToken(data, scanner.readIri(data, index));
     index =
         data[index] == '"'
             ? scanner.readLiteral(data, index)
             : readResource(data, index, "an IRI, a blank node or a literal as the object");
-    index = skipSpaces(data, index);
+    index = scanner.findToken(data, index);
     if (data[index] != '.' && source.format() == RdfFormat.NQUADS) {
-      index = skipSpaces(data, readResource(data, index, "'.' or a graph name"));
+      index = scanner.findToken(data, readResource(data, index, "'.' or a graph name"));
     } else {
       terms.addTerm(defaultGraph, 0, defaultGraph.length);
     }

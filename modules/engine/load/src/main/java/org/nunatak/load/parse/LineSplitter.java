@@ -5,9 +5,12 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.StoreException;
 
-/** Cuts N-Triples and N-Quads between lines. Only the last line may lack a line end. */
+/**
+ * Cuts N-Triples and N-Quads between lines. A line above {@link ParseLimits#MAX_STATEMENT_BYTES} is
+ * a part of its own with a continuation, and its line end starts the next part. Otherwise only the
+ * last line may lack a line end.
+ */
 final class LineSplitter implements DocumentSplitter {
   /** The bytes after a part that a parser may read or overwrite. */
   static final int PADDING = 16;
@@ -57,13 +60,7 @@ final class LineSplitter implements DocumentSplitter {
           return createPart(data, end);
         }
         if (length > ParseLimits.MAX_STATEMENT_BYTES) {
-          throw new StoreException(
-              StoreException.Code.LIMIT_EXCEEDED,
-              source.describeError(
-                  lineNumber,
-                  0,
-                  "the line exceeds the limit of %d bytes"
-                      .formatted(ParseLimits.MAX_STATEMENT_BYTES)));
+          return createLongLinePart(data, length);
         }
         limit =
             Math.min(
@@ -80,6 +77,43 @@ final class LineSplitter implements DocumentSplitter {
         new DocumentPart(source.forPart(partCount++, lineNumber), data, length, null);
     lineNumber += TextScanner.countLines(data, length);
     return part;
+  }
+
+  private DocumentPart createLongLinePart(byte[] data, int length) {
+    boolean isComplete = data[length - 1] == '\r';
+    remainder = isComplete ? new byte[] {'\r'} : new byte[0];
+    return new DocumentPart(
+        source.forPart(partCount++, lineNumber),
+        data,
+        length - remainder.length,
+        isComplete ? InputStream.nullInputStream() : new LineContinuation());
+  }
+
+  /** Reads up to the next line end, and leaves that and any further bytes in {@link #remainder}. */
+  private final class LineContinuation extends InputStream {
+    private boolean isFinished;
+
+    @Override
+    public int read() throws IOException {
+      byte[] buffer = new byte[1];
+      return readNBytes(buffer, 0, 1) == 0 ? -1 : buffer[0] & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      if (isFinished) {
+        return -1;
+      }
+      int readCount = input.read(buffer, offset, Math.min(length, INITIAL_BYTE_COUNT));
+      for (int index = offset; index < offset + readCount; index++) {
+        if (TextScanner.isLineEnd(buffer[index])) {
+          isFinished = true;
+          remainder = Arrays.copyOfRange(buffer, index, offset + readCount);
+          return index == offset ? -1 : index - offset;
+        }
+      }
+      return readCount;
+    }
   }
 
   /** Returns the end of the last complete line. A final CR may be the first half of a CRLF. */

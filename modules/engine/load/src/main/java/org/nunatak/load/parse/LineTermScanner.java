@@ -9,6 +9,7 @@ import static org.nunatak.load.parse.TextScanner.matchEqual;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.apache.jena.riot.system.RiotChars;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermBatchBuilder;
@@ -27,10 +28,42 @@ final class LineTermScanner {
   private final TermBatchBuilder terms;
   private final TermBatchBuilder datatype = new TermBatchBuilder();
   private final byte[] blankNodePrefix;
+  private @Nullable LineWindow window;
 
   LineTermScanner(TermBatchBuilder terms, String blankNodeScope) {
     this.terms = terms;
     blankNodePrefix = blankNodeScope.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** While {@code newWindow} is not null, each method may move the line within its buffer. */
+  void setWindow(@Nullable LineWindow newWindow) {
+    window = newWindow;
+  }
+
+  /** Returns the index of the first token from {@code start} on. */
+  int findToken(byte[] data, int start) throws LineSyntaxException {
+    return window == null ? skipSpaces(data, start) : window.advanceToToken(start);
+  }
+
+  /**
+   * If the window ends near {@code index}, appends {@code data[copyStart, index)} to the current
+   * term of {@code target}, moves {@code index} to 0 and returns true.
+   */
+  private boolean tryAdvanceWindow(byte[] data, int copyStart, int index, TermBatchBuilder target)
+      throws LineSyntaxException {
+    if (window == null || !window.isExhaustedAt(index)) {
+      return false;
+    }
+    if (target.getSizeInBytes() - target.getStart(target.getCount()) + index - copyStart
+        > ParseLimits.MAX_TERM_BYTES) {
+      throw new LineSyntaxException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          index,
+          "a term exceeds the limit of %d bytes".formatted(ParseLimits.MAX_TERM_BYTES));
+    }
+    target.appendBytes(data, copyStart, index);
+    window.advanceTo(index);
+    return true;
   }
 
   static int skipSpaces(byte[] data, int start) {
@@ -56,13 +89,15 @@ final class LineTermScanner {
     return readIri(data, start, terms);
   }
 
-  private static int readIri(byte[] data, int start, TermBatchBuilder target)
-      throws LineSyntaxException {
+  private int readIri(byte[] data, int start, TermBatchBuilder target) throws LineSyntaxException {
     target.appendByte(TermBytes.IRI);
     int copyStart = start + 1;
     int index = findIriStop(data, copyStart);
     while (data[index] != '>') {
-      if (data[index] < 0) {
+      if (tryAdvanceWindow(data, copyStart, index, target)) {
+        copyStart = 0;
+        index = 0;
+      } else if (data[index] < 0) {
         index = skipSequence(data, index);
       } else if (data[index] == '\\') {
         target.appendBytes(data, copyStart, index);
@@ -108,7 +143,10 @@ final class LineTermScanner {
     int copyStart = start + 1;
     int index = findStringStop(data, copyStart);
     while (data[index] != '"') {
-      if (data[index] < 0) {
+      if (tryAdvanceWindow(data, copyStart, index, terms)) {
+        copyStart = 0;
+        index = 0;
+      } else if (data[index] < 0) {
         index = skipSequence(data, index);
       } else if (data[index] == '\\') {
         terms.appendBytes(data, copyStart, index);
@@ -122,7 +160,7 @@ final class LineTermScanner {
       index = findStringStop(data, index);
     }
     terms.appendBytes(data, copyStart, index);
-    int end = readLiteralSuffix(data, skipSpaces(data, index + 1));
+    int end = readLiteralSuffix(data, findToken(data, index + 1));
     checkSize(terms, terms.getCount() - 1, start);
     return end;
   }
@@ -155,7 +193,7 @@ final class LineTermScanner {
     if (data[start + 1] != '^') {
       throw createMismatch(data, start + 1, "'^^' before the datatype");
     }
-    int iriStart = skipSpaces(data, start + 2);
+    int iriStart = findToken(data, start + 2);
     if (data[iriStart] != '<') {
       throw createMismatch(data, iriStart, "a datatype IRI in angle brackets");
     }

@@ -79,6 +79,13 @@ public final class RdfParser {
           part = splitter.readPart(null)) {
         if (part.continuation() == null) {
           consumer.accept(new UnparsedText(part));
+        } else if (source.format().isLineBased()) {
+          // This thread holds the permit already. The batcher is not reused, so its batch stays
+          // valid.
+          QuadBatcher batcher = new QuadBatcher(batch -> consumer.accept(new ParsedQuads(batch)));
+          new LineParser(part.source(), batcher, null)
+              .parseLongLine(part.data(), part.length(), part.continuation());
+          batcher.flush();
         } else {
           parseDocument(
               part.openStream(), part.source(), batch -> consumer.accept(copyQuads(batch)));

@@ -7,14 +7,18 @@ import static org.nunatak.load.ParsedQuads.parse;
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.apache.commons.io.input.InfiniteCircularInputStream;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.riot.lang.LabelToNode;
@@ -115,6 +119,72 @@ class LineParserTest {
           DocumentSplitter.create(new ByteArrayInputStream(document), SOURCE, 1024)
               .readPart(new byte[length]);
       assertThat(part.openStream()).hasBinaryContent(document);
+    }
+  }
+
+  @Test
+  void limitsTheDecodedTermsOfALine() throws IOException {
+    int characterCount = ParseLimits.MAX_STATEMENT_BYTES / 6 + 100_000;
+    String line = "<u:s> <u:p> \"%s\"@en .\r\n".formatted("\\u0001".repeat(characterCount));
+    byte[] document =
+        ("<u:s> <u:p> \"a\" .\n" + line + "<u:s> <u:p> \"bc\" .").getBytes(StandardCharsets.UTF_8);
+    for (var quads :
+        List.of(parse(SOURCE, document), ParsedQuads.parseParts(SOURCE, document, 1 << 20))) {
+      assertThat(quads)
+          .extracting(quad -> quad.getObject().getLiteralLexicalForm().length())
+          .containsExactly(1, characterCount, 2);
+    }
+    List<Integer> termCounts = new ArrayList<>();
+    RdfParser.splitDocument(
+        new ByteArrayInputStream(document),
+        SOURCE,
+        piece -> piece.parsePiece(batch -> termCounts.add(batch.getCount())));
+    assertThat(termCounts).containsExactly(4, 4, 4);
+
+    byte[] invalid = Bytes.concat(document, new byte[] {'?'});
+    assertThatThrownBy(() -> parse(SOURCE, invalid)).hasMessageStartingWith("input, line 3,");
+    assertThatThrownBy(() -> ParsedQuads.parseParts(SOURCE, invalid, 1 << 20))
+        .hasMessageStartingWith("input, line 3,");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'<u:', x",
+    "'_:', x",
+    "'<u:s> <u:p> \"', x",
+    "'<u:s> <u:p> \"\"@', x",
+    "'#', x",
+    "'<u:s>', ' '"
+  })
+  void refusesAnInfiniteLine(String prefix, char character) {
+    InputStream input =
+        new SequenceInputStream(
+            new ByteArrayInputStream(prefix.getBytes(StandardCharsets.UTF_8)),
+            new InfiniteCircularInputStream(new byte[] {(byte) character}));
+    assertThatThrownBy(() -> RdfParser.parseDocument(input, SOURCE, _ -> {}))
+        .hasMessageContainingAll("line 1", "exceeds the limit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'<u:%1$s> <u:%1$s>  \"%1$s\\n\\\"\t%1$s\" ^^ <u:%1$s> <u:%1$s> . # text'",
+    "'_:a.b<u:%1$s>\"%1$s\"@en-GB _:g.'"
+  })
+  void parsesALongLineInAWindowOfAnyLength(String template) throws IOException {
+    byte[] line =
+        template
+            .formatted("ab\\u007Cé\\U0000D834\\U0000DD1E𝄞\\uD834\\udd1e0123456789".repeat(3))
+            .getBytes(StandardCharsets.UTF_8);
+    for (int length = 32; length <= line.length; length++) {
+      List<Quad> quads = new ArrayList<>();
+      QuadBatcher batcher = new QuadBatcher(batch -> quads.addAll(ParsedQuads.toQuads(batch)));
+      new LineParser(SOURCE, batcher, null)
+          .parseLongLine(
+              Arrays.copyOf(line, length + LineSplitter.PADDING),
+              length,
+              new ByteArrayInputStream(line, length, line.length));
+      batcher.flush();
+      assertThat(quads).as("length %d", length).hasSize(1).isEqualTo(parse(SOURCE, line));
     }
   }
 
