@@ -31,6 +31,12 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The number of the backup (default: the last).")
   private @Nullable Integer backupNumber;
 
+  @Option(
+      names = "--ignore-rollback",
+      description =
+          "Restores a chain that was extended after a return to older data directories, although it may hold wrong terms.")
+  private boolean ignoresRollback;
+
   @Override
   public Integer call() throws IOException {
     BackupDirectory directory = BackupCommand.openExistingDirectory(directoryPath);
@@ -41,6 +47,9 @@ final class RestoreCommand implements Callable<Integer> {
     NodeClient client = endpoint.createClient();
     // A refusal during the upload would surface only as a broken connection.
     graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();
+    if (!ignoresRollback) {
+      directory.checkNoRollback(number);
+    }
     RestoreReport report;
     try (ProgressLine progress = new ProgressLine()) {
       LongConsumer showProgress =

@@ -23,6 +23,7 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.StoreException;
 
 /**
  * A chain of backups in a local directory. Backup N, from 1, is the stream {@code N.data}, the
@@ -106,28 +107,40 @@ public final class BackupDirectory {
       }
       int number = getBackupCount() + 1;
       BackupVerifier verifier = new BackupVerifier();
-      OpenedBackup opened = source.openBackup(verifyChain(number - 1, verifier).encodeRequest());
+      BackupRollbackCheck rollbackCheck = new BackupRollbackCheck();
+      OpenedBackup opened =
+          source.openBackup(verifyChain(number - 1, verifier, rollbackCheck).encodeRequest());
       try (InputStream input = opened.content()) {
         BackupManifest manifest =
-            copyStream(input, getDataPath(number), verifier, byteCountListener);
+            copyStream(input, getDataPath(number), verifier, rollbackCheck, byteCountListener);
         disk.syncDirectory();
         ATTRIBUTION_FORMAT.writeFile(
             disk, number + ATTRIBUTION_SUFFIX, ATTRIBUTION_CODEC.encode(opened.attribution()));
         MANIFEST_FORMAT.writeFile(disk, number + MANIFEST_SUFFIX, MANIFEST_CODEC.encode(manifest));
       }
       return readBackup(number);
+    } catch (BackupRollbackCheck.RollbackException failure) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, failure.getMessage() + "; use another directory");
     }
   }
 
   /** Reads backups 1 to {@code lastNumber} completely, as a restore of any later one would. */
-  private BackupContents verifyChain(int lastNumber, BackupVerifier verifier) throws IOException {
+  private BackupContents verifyChain(
+      int lastNumber, BackupVerifier verifier, BackupRollbackCheck rollbackCheck)
+      throws IOException {
     BackupManifest manifest = BackupManifest.EMPTY;
     try {
       for (int number = 1; number <= lastNumber; number++) {
         manifest = readManifest(number);
         String name = getDataPath(number).toString();
         BackupManifest streamManifest =
-            readDataFile(number, encoded -> verifier.verifyFrame(encoded.frame(), name));
+            readDataFile(
+                number,
+                encoded -> {
+                  verifier.verifyFrame(encoded.frame(), name);
+                  rollbackCheck.checkFrame(encoded.frame());
+                });
         if (!Arrays.equals(
             MANIFEST_CODEC.encode(streamManifest), MANIFEST_CODEC.encode(manifest))) {
           throw new CorruptDataException(
@@ -141,6 +154,27 @@ public final class BackupDirectory {
           failure);
     }
     return new BackupContents(manifest, verifier.getTermDigests());
+  }
+
+  /**
+   * Fails if backups 1 to {@code lastNumber} prove a rollback of the cluster between two of them.
+   */
+  public void checkNoRollback(int lastNumber) throws IOException {
+    if (lastNumber == 1) {
+      return;
+    }
+    BackupRollbackCheck rollbackCheck = new BackupRollbackCheck();
+    for (int number = 1; number <= lastNumber; number++) {
+      try {
+        readDataFile(number, encoded -> rollbackCheck.checkFrame(encoded.frame()));
+      } catch (BackupRollbackCheck.RollbackException failure) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            ("%s, so later statements may have wrong terms; restore --backup %d, or accept such"
+                    + " statements with --ignore-rollback")
+                .formatted(failure.getMessage(), number - 1));
+      }
+    }
   }
 
   /** Writes one stream with exactly the contents of backup {@code number}. */
@@ -181,7 +215,11 @@ public final class BackupDirectory {
   }
 
   private static BackupManifest copyStream(
-      InputStream input, Path target, BackupVerifier verifier, LongConsumer byteCountListener)
+      InputStream input,
+      Path target,
+      BackupVerifier verifier,
+      BackupRollbackCheck rollbackCheck,
+      LongConsumer byteCountListener)
       throws IOException {
     String name = "the backup stream";
     try (FileChannel file =
@@ -198,6 +236,7 @@ public final class BackupDirectory {
               name,
               encoded -> {
                 verifier.verifyFrame(encoded.frame(), name);
+                rollbackCheck.checkFrame(encoded.frame());
                 output.write(encoded.bytes());
                 byteCountListener.accept(file.position());
               });

@@ -20,6 +20,9 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.term.IriTemplates;
@@ -162,6 +165,45 @@ class BackupTest {
     assertThat(backups.getBackupCount()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1, '', follows snapshot", "0, '', different statements", "1, @en, another kind"})
+  void findsTheRollbackInAChainOfAnEarlierRelease(
+      int snapshotDistance, String literalSuffix, String expectedReason) throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    BackupManifest base;
+    try (AdminCluster discarded = new AdminCluster(directory.resolve("discarded"), 1)) {
+      discarded.commitText(generateLiterals("discarded", "", 2000), "");
+      discarded.addBackup(backups);
+      base = discarded.addBackup(backups).manifest();
+    }
+    try (AdminCluster current = new AdminCluster(directory.resolve("current"), 1)) {
+      current.commitText(generateLiterals("current", literalSuffix, 100), "");
+      Files.write(
+          directory.resolve("backups/3.data"),
+          writeUncheckedBackup(current, base, base.snapshot() + snapshotDistance));
+    }
+
+    backups.checkNoRollback(2);
+    assertThatThrownBy(() -> backups.checkNoRollback(3))
+        .hasMessageContainingAll(expectedReason, "--backup 2");
+  }
+
+  @Test
+  void refusesToAddABackupThatARestoreWouldRefuse() throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText(AdminCluster.generateQuads(0, 10), "");
+      BackupManifest base = source.addBackup(backups).manifest();
+      BackupDirectory.OpenedBackup older =
+          new BackupDirectory.OpenedBackup(
+              new ByteArrayInputStream(writeUncheckedBackup(source, base, base.snapshot() - 1)),
+              new Attribution(0, "admin"));
+      assertThatThrownBy(() -> backups.addBackup(_ -> older, _ -> {}))
+          .hasMessageContainingAll("follows snapshot", "use another directory");
+    }
+    assertThat(backups.getBackupCount()).isOne();
+  }
+
   @Test
   void refusesToExtendADamagedChain() throws IOException {
     BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
@@ -204,6 +246,40 @@ class BackupTest {
       assertThatThrownBy(() -> service.readBase(openEndFrame(base)))
           .hasMessageContaining("release 0.3.0");
     }
+  }
+
+  private static String generateLiterals(String text, String suffix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> "<urn:s> <urn:p> \"%s value %d\"%s .\n".formatted(text, index, suffix))
+        .collect(Collectors.joining());
+  }
+
+  /**
+   * Extends {@code base} without comparing its terms, as 0.2.0 does, and names {@code timestamp}.
+   */
+  private static byte[] writeUncheckedBackup(
+      AdminCluster cluster, BackupManifest base, long timestamp) throws IOException {
+    ByteArrayOutputStream original = new ByteArrayOutputStream();
+    try (var snapshot = cluster.openSnapshot()) {
+      cluster.getService().writeBackup(snapshot, base, original);
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    BackupStream.writeHeader(output);
+    BackupStream.readFrames(
+        new ByteArrayInputStream(original.toByteArray()),
+        "the stream",
+        encoded ->
+            output.write(
+                encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)
+                    ? BackupStream.encodeFrame(
+                        new BackupFrame.End(
+                            new BackupManifest(
+                                base.clusterId(),
+                                timestamp,
+                                manifest.termCounts(),
+                                manifest.segmentHashes())))
+                    : encoded.bytes()));
+    return output.toByteArray();
   }
 
   private static InputStream openEndFrame(BackupManifest manifest) {
