@@ -46,6 +46,15 @@ public interface Disk {
     }
   }
 
+  /**
+   * Compares the bytes {@code [startOffset, endOffset)} of the file {@code name} on the device with
+   * the page cache, and writes those that differ again. The caller must have verified them through
+   * the cache, and nothing may change them or replace the file meanwhile.
+   *
+   * @throws CorruptDataException if the device still differs
+   */
+  default void scrubDevice(String name, long startOffset, long endOffset) {}
+
   /** Returns the names of the files and subdirectories, sorted. */
   List<String> listNames();
 

@@ -117,6 +117,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void scrubDevice(String name, long startOffset, long endOffset) {
+    DeviceScrub.scrubRange(resolveName(name), startOffset, endOffset, syncMonitor);
+  }
+
+  @Override
   public List<String> listNames() {
     return IoOperation.run(() -> MoreFiles.listFiles(directory)).stream()
         .map(path -> path.getFileName().toString())

@@ -167,6 +167,30 @@ public final class RecordFile implements AutoCloseable {
     return payload;
   }
 
+  /**
+   * Verifies the synced records as the next start would find them in {@code disk}. Must not run
+   * concurrently with {@link #truncate}.
+   *
+   * @throws CorruptDataException if one is missing or damaged
+   */
+  public void scrubRecords(Disk disk, FileFormat format) {
+    long expectedSize = syncedSize;
+    if (!disk.exists(fileName)) {
+      throw CorruptDataException.forFileSize(fileName, -1, expectedSize);
+    }
+    try (DiskFile reopened = disk.openFileForReading(fileName)) {
+      RecordFileScanner scanner = new RecordFileScanner(reopened, fileName);
+      scanner.checkHeader(format);
+      long validSize = scanner.visitRecords(FileFormat.HEADER_BYTES, (_, _) -> {});
+      if (validSize < expectedSize) {
+        throw new CorruptDataException(
+            "%s has valid records in %d of its %d synced bytes"
+                .formatted(fileName, validSize, expectedSize));
+      }
+    }
+    disk.scrubDevice(fileName, 0, expectedSize);
+  }
+
   /** Durably removes the records from {@code offset} on. Must not run concurrently with appends. */
   public void truncate(long offset) {
     synchronized (syncLock) {

@@ -24,12 +24,16 @@ final class RecordFileScanner {
 
   /** Passes each intact record to {@code visitor} and returns the offset after the last one. */
   long scanRecords(FileFormat format, RecordFile.Visitor visitor) {
-    version =
-        format.checkHeader(
-            readBytes(0, (int) Math.min(fileSize, FileFormat.HEADER_BYTES)), fileName);
+    checkHeader(format);
     long validSize = visitRecords(FileFormat.HEADER_BYTES, visitor);
     checkTailWasUnsynced(validSize);
     return validSize;
+  }
+
+  void checkHeader(FileFormat format) {
+    version =
+        format.checkHeader(
+            readBytes(0, (int) Math.min(fileSize, FileFormat.HEADER_BYTES)), fileName);
   }
 
   /** Returns the version of the file that {@link #scanRecords} has read. */

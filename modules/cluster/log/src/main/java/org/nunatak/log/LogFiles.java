@@ -3,11 +3,14 @@ package org.nunatak.log;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,11 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.RecordFile;
+import org.nunatak.runtime.ScrubbedFile;
+import org.nunatak.runtime.UnsupportedFormatException;
+import org.nunatak.runtime.VerifiableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of a log. One thread at a time may write; any thread may read.
@@ -26,10 +34,11 @@ import org.nunatak.runtime.RecordFile;
  * supersedes all earlier entries at or after its first position. {@link IntegrityFiles} records how
  * much of both has been synced.
  */
-final class LogFiles implements AutoCloseable {
+final class LogFiles implements AutoCloseable, VerifiableFiles {
   /** Segments before {@code firstSegmentNumber} are garbage, so that a release is atomic. */
   record StateFile(DurableState state, long firstSegmentNumber) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
   static final String STATE_FILE_NAME = "state";
   private static final String SEGMENT_PREFIX = "segment-";
   private static final FileFormat STATE_FORMAT = new FileFormat("log state", 1);
@@ -45,6 +54,8 @@ final class LogFiles implements AutoCloseable {
   private final LogOptions options;
   private final RecordIndex index = new RecordIndex();
   private final NavigableMap<Long, RecordFile> segments = new ConcurrentSkipListMap<>();
+  private final Set<Long> damagedSegmentNumbers = new ConcurrentSkipListSet<>();
+  private final ScrubbedFile storedState;
   private final IntegrityFiles integrity;
   private long nextSegmentNumber;
   private long voteRank;
@@ -55,6 +66,7 @@ final class LogFiles implements AutoCloseable {
     this.directory = directory;
     this.deletionExecutor = deletionExecutor;
     this.options = options;
+    storedState = new ScrubbedFile(directory, STATE_FILE_NAME, STATE_FORMAT);
     integrity = new IntegrityFiles(directory);
   }
 
@@ -62,7 +74,7 @@ final class LogFiles implements AutoCloseable {
   @Nullable StateFile readStateFile() {
     // A killed process may have left a rename that is visible but not durable.
     directory.syncDirectory();
-    byte[] bytes = STATE_FORMAT.readFile(directory, STATE_FILE_NAME);
+    byte[] bytes = storedState.recoverPayload();
     if (bytes == null && !listSegmentNumbers().isEmpty()) {
       throw new CorruptDataException("the log has segments but no file " + STATE_FILE_NAME);
     }
@@ -150,6 +162,7 @@ final class LogFiles implements AutoCloseable {
     int segmentBytes = options.segmentBytes() / (hasStateChanged ? EARLY_ROLL_DIVISOR : 1);
     hasStateChanged = false;
     if (segments.isEmpty()
+        || damagedSegmentNumbers.contains(segments.lastKey())
         || segments.lastEntry().getValue().getSize() >= segmentBytes
         || segments.lastEntry().getValue().getVersion() < SEGMENT_FORMAT.version()) {
       long number = nextSegmentNumber++;
@@ -178,8 +191,7 @@ final class LogFiles implements AutoCloseable {
     RecordIndex.Location first =
         dropsEntries ? null : index.findRecord(state.base().lastId().position() + 1);
     long firstSegmentNumber = first == null ? nextSegmentNumber : first.segmentNumber();
-    STATE_FORMAT.writeFile(
-        directory, STATE_FILE_NAME, STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
+    storedState.writePayload(STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
     hasStateChanged = true;
     voteRank = state.getVoteRank();
     index.removeSegmentsBefore(firstSegmentNumber);
@@ -213,7 +225,41 @@ final class LogFiles implements AutoCloseable {
   }
 
   @Override
+  public List<Task> listVerificationTasks() {
+    List<Task> tasks = new ArrayList<>(storedState.listVerificationTasks());
+    segments.forEach(
+        (number, segment) -> tasks.add(new Task(segment.getSize(), () -> scrubSegment(number))));
+    return tasks;
+  }
+
+  /** Returns whether the scrub has found damage in a segment that is not released yet. */
+  boolean hasDamagedSegment() {
+    return damagedSegmentNumbers.stream().anyMatch(segments::containsKey);
+  }
+
+  /**
+   * A damaged segment gets no further entries, so that a release deletes it. A halt would replace
+   * the whole log, whose intact entries the other voters may lack.
+   */
+  private void scrubSegment(long number) {
+    RecordFile segment = segments.get(number);
+    try {
+      if (segment != null) {
+        segment.scrubRecords(directory, SEGMENT_FORMAT);
+      }
+    } catch (CorruptDataException | UnsupportedFormatException failure) {
+      if (segments.containsKey(number) && damagedSegmentNumbers.add(number)) {
+        LOGGER.error("the log in {} is damaged: {}", directory, failure.getMessage());
+      }
+    } catch (UncheckedIOException failure) {
+      LOGGER.warn(
+          "cannot verify the log's file {}: {}", getSegmentName(number), failure.getMessage());
+    }
+  }
+
+  @Override
   public void close() {
+    storedState.stopRepairs();
     integrity.close();
     for (var segment = segments.pollFirstEntry();
         segment != null;

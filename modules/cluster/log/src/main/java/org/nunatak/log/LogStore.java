@@ -10,7 +10,9 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.VerifiableFiles;
 
 /**
  * A member's entries and durable state. Changes are visible at once and become durable in order.
@@ -276,6 +278,21 @@ final class LogStore {
       throw new StoreException(
           StoreException.Code.WRONG_NODE, "this voter's log is damaged: " + failure.getMessage());
     }
+  }
+
+  /** Thread-safe. */
+  List<VerifiableFiles.Task> listVerificationTasks() {
+    List<VerifiableFiles.Task> tasks = new ArrayList<>(files.listVerificationTasks());
+    // Each group of writes, also an empty one, overwrites the sync mark and so repairs it.
+    tasks.add(
+        new VerifiableFiles.Task(
+            FileFormat.HEADER_BYTES, () -> loop.execute(() -> runAfterSync(() -> {}))));
+    return tasks;
+  }
+
+  /** Thread-safe. */
+  boolean hasDamagedSegment() {
+    return files.hasDamagedSegment();
   }
 
   void close() {

@@ -116,6 +116,16 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public List<Task> listVerificationTasks() {
+    return store.listVerificationTasks();
+  }
+
+  @Override
+  public boolean hasDamagedSegment() {
+    return store.hasDamagedSegment();
+  }
+
+  @Override
   public long getSyncedPosition() {
     return Math.min(store.getDeliveredPosition(), store.getSettledPosition());
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.VerifiableFiles;
 
 /**
  * This node's part in the replicated log of opaque payloads. Every node has one; it is passive
@@ -13,7 +14,7 @@ import org.nunatak.rpc.Peer;
  * <p>The log adds entries of its own, at the start of a leadership and for each change of voters.
  * They take a position and have an empty payload.
  */
-public interface ReplicatedLog extends AutoCloseable {
+public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
   /** Receives events on the log's event loop, never from inside a call to the log. */
   interface Listener {
     /**
@@ -52,6 +53,9 @@ public interface ReplicatedLog extends AutoCloseable {
    * its own log, or 0 if it holds none. Thread-safe.
    */
   long getSyncedPosition();
+
+  /** Returns whether the scrub has found damaged entries that are still retained. Thread-safe. */
+  boolean hasDamagedSegment();
 
   /**
    * Returns a term that is at least every term in which this node has voted, which is {@code

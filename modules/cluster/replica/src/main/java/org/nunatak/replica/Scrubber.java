@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -32,7 +33,7 @@ final class Scrubber {
   Scrubber(Environment environment, EventLoop loop, List<VerifiableFiles> fileSets) {
     this.environment = environment;
     this.loop = loop;
-    this.fileSets = fileSets;
+    this.fileSets = new CopyOnWriteArrayList<>(fileSets);
     setInterval(Replica.DEFAULT_SCRUB_INTERVAL);
     loop.schedule(SIZE_CHECK_INTERVAL, this::checkFileSizes);
   }
@@ -40,6 +41,12 @@ final class Scrubber {
   /** Starts a new pass, and lets each pass take {@code interval}. */
   void setInterval(Duration interval) {
     loop.execute(() -> startPass(interval));
+  }
+
+  /** Starts a new pass, which like all later ones includes {@code files}. */
+  void addFiles(VerifiableFiles files) {
+    fileSets.add(files);
+    loop.execute(() -> startPass(currentPass.interval()));
   }
 
   long getVerifiedByteCount() {

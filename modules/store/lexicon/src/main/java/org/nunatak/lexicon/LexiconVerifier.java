@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
-import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.runtime.VerifiableFiles;
 import org.slf4j.Logger;
@@ -41,8 +40,7 @@ final class LexiconVerifier implements VerifiableFiles {
 
   @Override
   public List<Task> listVerificationTasks() {
-    List<Task> tasks = new ArrayList<>();
-    tasks.add(new Task(FileFormat.HEADER_BYTES, segments::repairManifest));
+    List<Task> tasks = new ArrayList<>(segments.getManifestFile().listVerificationTasks());
     for (LexiconSegment segment : segments.listSegments()) {
       int runCount = segment.getRuns().size();
       for (int index = 0; index < runCount; ) {
@@ -64,12 +62,20 @@ final class LexiconVerifier implements VerifiableFiles {
           || reopened.getRuns().size() != segment.getRuns().size()) {
         throw new CorruptDataException(segment.getName() + " was replaced by another segment");
       }
+      boolean isIntact = true;
       for (int index = firstIndex; index < endIndex; index++) {
         try {
           reopened.getRuns().get(index).verifyChecksums();
         } catch (CorruptDataException failure) {
           segment.reportDamage(segment.getRuns().get(index), failure);
+          isIntact = false;
         }
+      }
+      if (isIntact) {
+        directory.scrubDevice(
+            segment.getName(),
+            getRunBoundary(segment, firstIndex),
+            getRunBoundary(segment, endIndex));
       }
     } catch (CorruptDataException | UnsupportedFormatException | InternalError failure) {
       reportDamage(segment, failure);
@@ -77,6 +83,16 @@ final class LexiconVerifier implements VerifiableFiles {
       // A merge has just deleted the file, or the process has no descriptor left.
       LOGGER.warn("cannot verify lexicon segment {}: {}", segment.getName(), failure.getMessage());
     }
+  }
+
+  /**
+   * Returns the offset of a run. The header counts to the first one, and the trailer to the last.
+   */
+  private static long getRunBoundary(LexiconSegment segment, int runIndex) {
+    if (runIndex == segment.getRuns().size()) {
+      return segment.getByteCount();
+    }
+    return runIndex == 0 ? 0 : segment.getRuns().get(runIndex).getFileOffset();
   }
 
   private void reportDamage(LexiconSegment segment, Throwable failure) {

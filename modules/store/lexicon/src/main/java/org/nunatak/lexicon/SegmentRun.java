@@ -197,6 +197,10 @@ final class SegmentRun implements TermRun {
     slots.verifyLines();
   }
 
+  long getFileOffset() {
+    return termsOffset;
+  }
+
   private int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted) {
     try {
       return slots.findOffset(hash, buffers.slotWords, isAccepted);

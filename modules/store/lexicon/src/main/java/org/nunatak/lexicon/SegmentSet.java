@@ -2,7 +2,6 @@ package org.nunatak.lexicon;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -22,6 +21,7 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.ScrubbedFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +42,7 @@ final class SegmentSet {
   record ManifestEntry(long number, Set<Integer> liveShards) {}
 
   private final Disk directory;
+  private final ScrubbedFile manifestFile;
   private final Executor executor;
   private final ShardTable shards;
   private final long filterByteLimit;
@@ -73,7 +74,8 @@ final class SegmentSet {
     this.shards = shards;
     // After a process crash, the manifest that is read here may not be durable yet.
     directory.syncDirectory();
-    byte[] bytes = MANIFEST_FORMAT.readFile(directory, MANIFEST_NAME);
+    manifestFile = new ScrubbedFile(directory, MANIFEST_NAME, MANIFEST_FORMAT);
+    byte[] bytes = manifestFile.recoverPayload();
     savedManifest = bytes == null ? new Manifest(List.of()) : MANIFEST_CODEC.decode(bytes);
     try {
       savedManifest.entries().forEach(this::recoverSegment);
@@ -293,32 +295,19 @@ final class SegmentSet {
     }
     Manifest manifest = new Manifest(entries);
     if (!manifest.equals(savedManifest)) {
-      MANIFEST_FORMAT.writeFile(directory, MANIFEST_NAME, MANIFEST_CODEC.encode(manifest));
+      manifestFile.writePayload(MANIFEST_CODEC.encode(manifest));
       savedManifest = manifest;
     }
   }
 
-  /** Writes the manifest again if its file is damaged, outdated or missing. Blocking. */
-  synchronized void repairManifest() {
-    if (isClosed || savedManifest.entries().isEmpty()) {
-      return;
-    }
-    try {
-      byte[] bytes = MANIFEST_FORMAT.readFile(directory, MANIFEST_NAME);
-      if (bytes == null || !MANIFEST_CODEC.decode(bytes).equals(savedManifest)) {
-        throw new CorruptDataException("it is missing or outdated");
-      }
-    } catch (CorruptDataException failure) {
-      LOGGER.error("writing the manifest in {} again: {}", directory, failure.getMessage());
-      MANIFEST_FORMAT.writeFile(directory, MANIFEST_NAME, MANIFEST_CODEC.encode(savedManifest));
-    } catch (UncheckedIOException failure) {
-      LOGGER.warn("cannot verify the manifest in {}: {}", directory, failure.getMessage());
-    }
+  ScrubbedFile getManifestFile() {
+    return manifestFile;
   }
 
   /** Makes a running flush or merge return early, without a result. */
   void cancelWrites() {
     isClosed = true;
+    manifestFile.stopRepairs();
   }
 
   boolean isClosed() {

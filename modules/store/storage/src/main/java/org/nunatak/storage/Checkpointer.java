@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.storage.compaction.VersionRewriter;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.staging.LoadStager;
@@ -27,6 +28,7 @@ final class Checkpointer {
   private final StateManager states;
   private final LoadStager loads;
   private final SegmentDirectory directory;
+  private final ScrubbedFile manifestFile;
   private final EventLoop eventLoop;
   private final int segmentRowCount;
 
@@ -39,11 +41,13 @@ final class Checkpointer {
       StateManager states,
       LoadStager loads,
       SegmentDirectory directory,
+      ScrubbedFile manifestFile,
       EventLoop eventLoop,
       int segmentRowCount) {
     this.states = states;
     this.loads = loads;
     this.directory = directory;
+    this.manifestFile = manifestFile;
     this.eventLoop = eventLoop;
     this.segmentRowCount = segmentRowCount;
     durableIndexes = states.retainState().indexSet();
@@ -79,7 +83,7 @@ final class Checkpointer {
         .thenCompose(_ ->
             directory.runTask(() -> {
               Manifest.describeIndexes(requireNonNull(flushedIndexes.get()), metadata)
-                  .writeFile(directory.getDisk());
+                  .writeFile(directory.getDisk(), manifestFile);
               replaceDurableIndexes(flushedIndexes.getAndSet(null));
               loads.retireLoads(loadIds);
             }))

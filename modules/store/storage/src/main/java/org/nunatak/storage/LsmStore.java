@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.storage.compaction.Compactor;
 import org.nunatak.storage.compaction.RunWriter;
 import org.nunatak.storage.compaction.VersionReconciler;
@@ -70,6 +71,7 @@ public final class LsmStore implements StatementStore {
   private final long flushByteCount;
   private final int segmentRowCount;
   private final SegmentDirectory directory;
+  private final ScrubbedFile manifestFile;
   private final StateManager states;
   private final LoadStager loads;
   private final MemtableSpiller spiller;
@@ -104,13 +106,14 @@ public final class LsmStore implements StatementStore {
     this.segmentRowCount = segmentRowCount;
     flushByteCount = Math.clamp(memtableByteLimit / 6, 1, MAX_FLUSH_BYTES);
     directory = new SegmentDirectory(environment, disk);
+    manifestFile = Manifest.locateFile(disk);
     spiller = new MemtableSpiller(directory, memtableByteLimit / 4);
     loads = new LoadStager(directory, segmentRowCount);
     RecoveredFiles files = new RecoveredFiles(directory);
     try {
       // After a process crash, the manifest that is read here may not be durable yet.
       disk.syncDirectory();
-      Manifest manifest = Manifest.readFile(disk);
+      Manifest manifest = Manifest.readFile(manifestFile);
       recoveredMetadata = manifest == null ? null : manifest.metadata();
       states =
           new StateManager(
@@ -134,7 +137,8 @@ public final class LsmStore implements StatementStore {
     compactor =
         new Compactor(
             states, directory, eventLoop, environment.getOverloadController(), segmentRowCount);
-    checkpointer = new Checkpointer(states, loads, directory, eventLoop, segmentRowCount);
+    checkpointer =
+        new Checkpointer(states, loads, directory, manifestFile, eventLoop, segmentRowCount);
     compactor.requestCompactionAfter(WATERMARK_DELAY);
   }
 
@@ -178,9 +182,9 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void replaceRecoveredMetadata(byte[] metadata) {
-    Manifest manifest = requireNonNull(Manifest.readFile(directory.getDisk()));
+    Manifest manifest = requireNonNull(Manifest.readFile(manifestFile));
     new Manifest(metadata, manifest.collectedTimestamp(), manifest.orders())
-        .writeFile(directory.getDisk());
+        .writeFile(directory.getDisk(), manifestFile);
   }
 
   @Override
@@ -230,7 +234,9 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public List<Task> listVerificationTasks() {
-    return directory.getVerifier().listVerificationTasks();
+    List<Task> tasks = new ArrayList<>(directory.getVerifier().listVerificationTasks());
+    tasks.addAll(manifestFile.listVerificationTasks());
+    return tasks;
   }
 
   @Override
@@ -387,6 +393,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void close() {
+    manifestFile.stopRepairs();
     directory.close();
     states.close();
     checkpointer.close();

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentFile;
@@ -54,15 +55,19 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
         indexes.getIndexes().stream().map(Manifest::describeIndex).toList());
   }
 
-  static @Nullable Manifest readFile(Disk disk) {
-    byte[] payload = FORMAT.readFile(disk, FILE_NAME);
+  static ScrubbedFile locateFile(Disk disk) {
+    return new ScrubbedFile(disk, FILE_NAME, FORMAT);
+  }
+
+  static @Nullable Manifest readFile(ScrubbedFile file) {
+    byte[] payload = file.recoverPayload();
     return payload == null ? null : Codecs.of(Manifest.class).decode(payload);
   }
 
   /** Replaces the manifest durably, after making the names of its segment files durable. */
-  void writeFile(Disk disk) {
+  void writeFile(Disk disk, ScrubbedFile file) {
     disk.syncDirectory();
-    FORMAT.writeFile(disk, FILE_NAME, Codecs.of(Manifest.class).encode(this));
+    file.writePayload(Codecs.of(Manifest.class).encode(this));
   }
 
   /** Omits the slices of lost files, and adds their keys to {@code files}. */

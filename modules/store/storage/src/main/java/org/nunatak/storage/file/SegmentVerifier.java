@@ -80,6 +80,7 @@ public final class SegmentVerifier implements VerifiableFiles {
       SegmentNames.checkFingerprint(name, segment);
       segment.verifyBlocks();
       segment.verifyFilter();
+      disk.scrubDevice(name, 0, expectedSize);
     } catch (CorruptDataException | UnsupportedFormatException | InternalError failure) {
       reportDamage(name, failure);
     } catch (UncheckedIOException failure) {

@@ -1,0 +1,118 @@
+package org.nunatak.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Implements {@link Disk#scrubDevice} with direct reads, which leave the page cache as it is. */
+final class DeviceScrub {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeviceScrub.class);
+
+  /** The size and alignment of a direct read, which must be a multiple of the block size. */
+  static final int CHUNK_BYTES = 1 << 20;
+
+  private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
+
+  private DeviceScrub() {}
+
+  static void scrubRange(Path path, long startOffset, long endOffset, SyncMonitor syncMonitor) {
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer = arena.allocate(CHUNK_BYTES, CHUNK_BYTES).asByteBuffer();
+      scrubRange(
+          path, startOffset, endOffset, syncMonitor, offset -> readChunk(path, offset, buffer));
+    }
+  }
+
+  /** {@code deviceReader} is like {@link #readChunk}. */
+  static void scrubRange(
+      Path path,
+      long startOffset,
+      long endOffset,
+      SyncMonitor syncMonitor,
+      LongFunction<Optional<ByteBuffer>> deviceReader) {
+    ByteBuffer cached = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, endOffset - startOffset));
+    try (DiskFile file = new ChannelFile(path, Set.of(StandardOpenOption.READ), syncMonitor)) {
+      for (long offset = startOffset; offset < endOffset; offset += cached.limit()) {
+        file.read(
+            offset,
+            cached
+                .clear()
+                .limit((int) Math.min(CHUNK_BYTES - offset % CHUNK_BYTES, endOffset - offset)));
+        if (isDamaged(deviceReader, offset, cached.rewind())) {
+          LOGGER.error(
+              "{} is damaged on the device within {} bytes from offset {}; writing them again from the page cache",
+              path,
+              cached.limit(),
+              offset);
+          rewriteBytes(path, offset, cached.duplicate(), syncMonitor);
+          if (isDamaged(deviceReader, offset, cached)) {
+            throw new CorruptDataException(
+                "the device does not keep the bytes of %s from offset %d".formatted(path, offset));
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isDamaged(
+      LongFunction<Optional<ByteBuffer>> deviceReader, long offset, ByteBuffer expected) {
+    int index = (int) (offset % CHUNK_BYTES);
+    return deviceReader
+        .apply(offset - index)
+        .filter(chunk ->
+            chunk.limit() < index + expected.limit()
+                || !chunk.slice(index, expected.limit()).equals(expected))
+        .isPresent();
+  }
+
+  /** Returns the readable bytes of the chunk at {@code offset}, or empty without direct I/O. */
+  private static Optional<ByteBuffer> readChunk(Path path, long offset, ByteBuffer buffer) {
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.READ, findDirectOption())) {
+      channel.read(buffer.clear(), offset);
+      return Optional.of(buffer.flip());
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException failure) {
+      // Only the message tells EIO from EINVAL, by which a file system refuses direct I/O.
+      if ("Input/output error".equals(failure.getMessage())) {
+        return Optional.of(buffer.limit(0));
+      }
+      if (!(failure instanceof NoSuchFileException) && !HAS_WARNED.getAndSet(true)) {
+        LOGGER.warn("the scrub cannot read {} past the page cache: {}", path, failure.toString());
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Naming the constant in the source causes a compiler warning that cannot be suppressed. */
+  private static OpenOption findDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        requireNonNull(
+            Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null));
+  }
+
+  private static void rewriteBytes(
+      Path path, long offset, ByteBuffer bytes, SyncMonitor syncMonitor) {
+    try (DiskFile file = new ChannelFile(path, Set.of(StandardOpenOption.WRITE), syncMonitor)) {
+      file.write(offset, bytes);
+      file.sync();
+    } catch (UncheckedIOException failure) {
+      throw new CorruptDataException(
+          "cannot repair %s from offset %d: %s".formatted(path, offset, failure.getMessage()),
+          failure);
+    }
+  }
+}
