@@ -16,7 +16,9 @@ import jakarta.json.JsonValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
@@ -53,6 +55,12 @@ final class JsonReader {
   /** The length of the longest other string in a context. */
   private int shortContextBytes;
 
+  /** The distinct keys within contexts, which bound the terms of an active context. */
+  private Set<String> contextKeys = new HashSet<>();
+
+  private int totalContextCount;
+  private int maxObjectDepth;
+
   JsonReader(InputStream input, RdfSource source) throws IOException {
     parser = FACTORY.createParser(input);
     this.source = source;
@@ -72,6 +80,9 @@ final class JsonReader {
       valueCount = 0;
       longContextBytes = 0;
       shortContextBytes = 0;
+      contextKeys = new HashSet<>();
+      totalContextCount = 0;
+      maxObjectDepth = 0;
       return (JsonStructure) readValue(0);
     } catch (StreamConstraintsException error) {
       throw createLimitError(
@@ -152,6 +163,20 @@ final class JsonReader {
     }
   }
 
+  /** With scoped or nested contexts, expansion may hold a copy of all terms at each level. */
+  private void countTermCopies(String key, int depth) {
+    if (contextDepth > 0) {
+      contextKeys.add(key);
+    }
+    maxObjectDepth = Math.max(maxObjectDepth, depth);
+    if (totalContextCount > 1
+        && (long) contextKeys.size() * maxObjectDepth > ParseLimits.MAX_JSON_LD_VALUES) {
+      throw createLimitError(
+          "%d context keys times %d levels exceed the limit of %d"
+              .formatted(contextKeys.size(), maxObjectDepth, ParseLimits.MAX_JSON_LD_VALUES));
+    }
+  }
+
   private JsonValue readBase() throws IOException {
     countValue();
     return JsonProvider.instance().createValue(JsonLdEscapes.escapeBase(parser.getText()));
@@ -171,6 +196,8 @@ final class JsonReader {
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       countValue();
       int contextCount = key.equals("@context") ? 1 : 0;
+      totalContextCount += contextCount;
+      countTermCopies(key, depth);
       contextDepth += contextCount;
       JsonValue value =
           parser.nextToken() == JsonToken.VALUE_STRING && key.equals("@base")

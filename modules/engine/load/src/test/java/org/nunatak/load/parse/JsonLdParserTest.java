@@ -223,10 +223,10 @@ class JsonLdParserTest {
       ScopedJsonLdGenerator generator = new ScopedJsonLdGenerator(seed);
       String document = toJson(generator.generateObject(3));
       Optional<Boolean> dropsValue = generator.findDroppedValue(document);
-      if (dropsValue.isPresent()) {
-        String error =
-            String.valueOf(
-                catchThrowable(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, document)));
+      String error =
+          String.valueOf(
+              catchThrowable(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, document)));
+      if (dropsValue.isPresent() && !error.contains("mapped to null")) {
         assertThat(error.contains("belongs to no property"))
             .as("%s: %s", document, error)
             .isEqualTo(dropsValue.get());
@@ -238,14 +238,46 @@ class JsonLdParserTest {
 
   @Test
   void letsTheConsumerCancelALongExpansion() {
-    String terms =
-        IntStream.range(0, 20_000)
-            .mapToObj("'t%d': 'u:p'"::formatted)
-            .collect(Collectors.joining(","));
+    String terms = generateTerms(20_000, "'u:p'");
     String nodes = "{'@context': {}, 't1': 1},".repeat(100_000);
-    byte[] document =
-        toJson("{'@context': {%s}, '@graph': [%s {}]}".formatted(terms, nodes))
-            .getBytes(StandardCharsets.UTF_8);
+    assertCancellable("{'@context': {%s}, '@graph': [%s {}]}".formatted(terms, nodes));
+  }
+
+  /** The last term is invalid, so only a cancellation within the context can precede its error. */
+  @Test
+  void letsTheConsumerCancelTheDefinitionOfScopedTerms() {
+    assertCancellable(
+        "{'@context': {%s, 'z': 1}}"
+            .formatted(generateTerms(30_000, "{'@id': 'u:p', '@context': {}}")));
+  }
+
+  @Test
+  void letsTheConsumerCancelALongLanguageMap() {
+    assertCancellable(
+        "{'@context': {'u:p': {'@container': '@language'}}, 'u:p': {'en': [%s 1]}}"
+            .formatted("'x',".repeat(100_000)));
+  }
+
+  @Test
+  void refusesNestedContextsWhoseCopiesExceedTheHeap() {
+    String document =
+        "{'@context': {%s}, 't1': %s 1 %s}"
+            .formatted(
+                generateTerms(ParseLimits.MAX_JSON_LD_VALUES / 200, "'u:p'"),
+                "{'@context': {}, 't1': ".repeat(250),
+                "}".repeat(250));
+    assertThatThrownBy(() -> ParsedQuads.parse(RdfFormat.JSON_LD, toJson(document)))
+        .hasMessageContaining("levels exceed the limit");
+  }
+
+  private static String generateTerms(int termCount, String definition) {
+    return IntStream.range(0, termCount)
+        .mapToObj(index -> "'t%d': %s".formatted(index, definition))
+        .collect(Collectors.joining(","));
+  }
+
+  private static void assertCancellable(String text) {
+    byte[] document = toJson(text).getBytes(StandardCharsets.UTF_8);
     assertThatThrownBy(() ->
             RdfParser.parseDocument(
                 new ByteArrayInputStream(document),

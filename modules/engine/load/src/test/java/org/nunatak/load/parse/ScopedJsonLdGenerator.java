@@ -71,7 +71,10 @@ final class ScopedJsonLdGenerator {
     try {
       JsonValue expanded =
           JsonLd.expand(JsonDocument.of(new StringReader(document))).options(options).get();
-      return Optional.of(countNumbers(expanded, true) < numberCount);
+      // Titanium accepts a set that has a type, which is invalid.
+      return expanded.toString().contains("\"@set\":")
+          ? Optional.empty()
+          : Optional.of(countNumbers(expanded, true) < numberCount);
     } catch (JsonLdError | RuntimeException _) {
       return Optional.empty();
     }
