@@ -40,7 +40,8 @@ class LogScrubTest {
     assertThat(voter.log.hasDamagedSegment()).isTrue();
 
     cluster.commitEntries(2, cluster.nodes);
-    voter.log.truncateBefore(voter.log.getSyncedPosition());
+    cluster.truncationPositions.add(voter.log.getSyncedPosition());
+    cluster.commitEntries(1, cluster.nodes);
     scrubLog();
     assertThat(voter.log.hasDamagedSegment()).isFalse();
 
