@@ -105,15 +105,8 @@ final class JsonLdDropCheck {
         case Keywords.INCLUDED -> checkDocument(context, value);
         case Keywords.TYPE -> checkTypes(typeContext, value);
         case Keywords.ANNOTATION -> throw sink.createError("@annotation is not supported");
-        case Keywords.NEST -> {
-          for (JsonValue nested : listItems(value)) {
-            checkEntries(
-                applyPropertyContext(context, context, key),
-                typeContext,
-                nested.asJsonObject(),
-                property);
-          }
-        }
+        case Keywords.NEST ->
+            checkNests(applyPropertyContext(context, context, key), typeContext, value, property);
         default -> {
           if (expandedKey.contains(":")) {
             checkPropertyValue(context, key, value);
@@ -122,6 +115,19 @@ final class JsonLdDropCheck {
           }
         }
       }
+    }
+  }
+
+  private void checkNests(
+      ActiveContext context, ActiveContext typeContext, JsonValue nests, @Nullable String property)
+      throws JsonLdError {
+    for (JsonValue nest : listItems(nests)) {
+      for (String key : nest.asJsonObject().keySet()) {
+        if (Keywords.anyMatch(expandKey(context, key), Keywords.LIST, Keywords.SET)) {
+          throw sink.createError("the value of @nest is a list or set, expected properties");
+        }
+      }
+      checkEntries(context, typeContext, nest.asJsonObject(), property);
     }
   }
 

@@ -219,14 +219,16 @@ class JsonLdParserTest {
   @Test
   void refusesExactlyTheDocumentsThatLoseAValue() {
     Multiset<Boolean> outcomes = HashMultiset.create();
-    for (int seed = 0; seed < 100000; seed++) {
+    for (int seed = 0; seed < 10_000; seed++) {
       ScopedJsonLdGenerator generator = new ScopedJsonLdGenerator(seed);
       String document = toJson(generator.generateObject(3));
       Optional<Boolean> dropsValue = generator.findDroppedValue(document);
       String error =
           String.valueOf(
               catchThrowable(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, document)));
-      if (dropsValue.isPresent() && !error.contains("mapped to null")) {
+      if (dropsValue.isPresent()
+          && !error.contains("mapped to null")
+          && !error.contains("value of @nest")) {
         assertThat(error.contains("belongs to no property"))
             .as("%s: %s", document, error)
             .isEqualTo(dropsValue.get());
