@@ -5,23 +5,24 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import javax.net.ssl.KeyManagerFactory;
 
 /** The TLS contexts for accepted and for opened connections. */
 public record MutualTls(SslContext serverContext, SslContext clientContext) {
   /**
-   * Reads PEM files. Each end then requires a certificate that {@code authorityFile} signed. Such a
-   * certificate grants membership and host names are not checked, so the authority must sign
-   * certificates for this cluster only.
+   * Each end requires a certificate that the authority in the PEM file {@code authorityFile}
+   * signed. Such a certificate grants membership and host names are not checked, so the authority
+   * must sign certificates for this cluster only.
    */
-  public static MutualTls load(Path certificateFile, Path keyFile, Path authorityFile)
+  public static MutualTls load(KeyManagerFactory keyManagers, Path authorityFile)
       throws IOException {
     return new MutualTls(
-        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+        SslContextBuilder.forServer(keyManagers)
             .trustManager(authorityFile.toFile())
             .clientAuth(ClientAuth.REQUIRE)
             .build(),
         SslContextBuilder.forClient()
-            .keyManager(certificateFile.toFile(), keyFile.toFile())
+            .keyManager(keyManagers)
             .trustManager(authorityFile.toFile())
             .endpointIdentificationAlgorithm(null)
             .build());

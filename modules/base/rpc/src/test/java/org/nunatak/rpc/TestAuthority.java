@@ -16,9 +16,7 @@ final class TestAuthority {
   MutualTls issueCertificate(TestAuthority trustedAuthority) throws Exception {
     X509Bundle node = createBuilder("node").buildIssuedBy(root);
     return MutualTls.load(
-        node.toTempCertChainPem().toPath(),
-        node.toTempPrivateKeyPem().toPath(),
-        trustedAuthority.root.toTempRootCertPem().toPath());
+        node.toKeyManagerFactory(), trustedAuthority.root.toTempRootCertPem().toPath());
   }
 
   private static CertificateBuilder createBuilder(String name) {

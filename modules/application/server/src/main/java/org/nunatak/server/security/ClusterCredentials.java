@@ -43,7 +43,7 @@ public record ClusterCredentials(Path directory) {
       PemFiles.writePrivateKey(getCaKeyFile(), authority.privateKey());
       PemFiles.writeCertificate(getCaFile(), authority.certificate());
       PemFiles.writeCertificate(getNodeCredentials().getCaFile(), authority.certificate());
-      writeNodeCertificate(authority, hosts);
+      writeNodeCertificate(authority, hosts, TextFiles::writePrivateText);
       for (Role role : List.of(Role.ADMIN, Role.WRITE, Role.READ)) {
         writeUser(new Principal(role.toString(), role));
       }
@@ -55,13 +55,18 @@ public record ClusterCredentials(Path directory) {
    */
   public void issueNodeCertificate(List<String> hosts)
       throws IOException, GeneralSecurityException {
+    issueNodeCertificate(hosts, TextFiles::writePrivateText);
+  }
+
+  void issueNodeCertificate(List<String> hosts, PemFiles.TextWriter writer)
+      throws IOException, GeneralSecurityException {
     checkHosts(hosts);
     CertificateAuthority authority =
         new CertificateAuthority(
             TrustedCertificates.readCertificates(getCaFile())[0],
-            PemFiles.readPrivateKey(getCaKeyFile()));
+            PemFiles.readPrivateKeys(getCaKeyFile()).getFirst());
     try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
-      writeNodeCertificate(authority, hosts);
+      writeNodeCertificate(authority, hosts, writer);
     }
   }
 
@@ -82,15 +87,19 @@ public record ClusterCredentials(Path directory) {
     }
   }
 
-  private void writeNodeCertificate(CertificateAuthority authority, List<String> hosts)
+  private void writeNodeCertificate(
+      CertificateAuthority authority, List<String> hosts, PemFiles.TextWriter writer)
       throws IOException, GeneralSecurityException {
     Set<String> allHosts = new LinkedHashSet<>(hosts);
     allHosts.addAll(LOOPBACK_HOSTS);
     KeyPair keyPair = CertificateAuthority.generateKeyPair();
     NodeCredentials node = getNodeCredentials();
-    PemFiles.writeCertificate(
-        node.getCertificateFile(), authority.issueNodeCertificate(keyPair.getPublic(), allHosts));
-    PemFiles.writePrivateKey(node.getKeyFile(), keyPair.getPrivate());
+    PemFiles.replaceKeyPair(
+        node.getCertificateFile(),
+        node.getKeyFile(),
+        authority.issueNodeCertificate(keyPair.getPublic(), allHosts),
+        keyPair.getPrivate(),
+        writer);
   }
 
   private void writeUser(Principal user) throws IOException {

@@ -23,8 +23,7 @@ public record NodeCredentials(Path directory) {
   }
 
   public MutualTls readMutualTls() throws IOException {
-    PemFiles.checkKeyPair(getCertificateFile(), getKeyFile());
-    return MutualTls.load(getCertificateFile(), getKeyFile(), getCaFile());
+    return MutualTls.load(readKeyManagers(), getCaFile());
   }
 
   public Path getCaFile() {

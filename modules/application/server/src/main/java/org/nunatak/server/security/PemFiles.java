@@ -11,6 +11,8 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
@@ -19,25 +21,29 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.util.encoders.DecoderException;
 import org.nunatak.server.files.TextFiles;
 
 /** Keys and certificates in PEM files. */
 public final class PemFiles {
+  /** Replaces one file atomically and durably. */
+  @FunctionalInterface
+  interface TextWriter {
+    void writeText(Path file, String text) throws IOException;
+  }
+
   private PemFiles() {}
 
   /** Returns key managers that present the chain in {@code certificateFile}. */
   public static KeyManagerFactory readKeyManagers(Path certificateFile, Path keyFile)
       throws IOException {
-    checkKeyPair(certificateFile, keyFile);
+    PrivateKey key = readMatchingKey(certificateFile, keyFile);
     try {
       char[] password = {};
       KeyStore keyStore = KeyStore.getInstance("JKS");
       keyStore.load(null, null);
       keyStore.setKeyEntry(
-          "node",
-          readPrivateKey(keyFile),
-          password,
-          TrustedCertificates.readCertificates(certificateFile));
+          "node", key, password, TrustedCertificates.readCertificates(certificateFile));
       KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
       keyManagers.init(keyStore, password);
       return keyManagers;
@@ -46,17 +52,17 @@ public final class PemFiles {
     }
   }
 
-  /** Throws unless the key belongs to the certificate. Otherwise every handshake would fail. */
-  static void checkKeyPair(Path certificateFile, Path keyFile) throws IOException {
+  /** Returns the key of the certificate. With another one, every handshake would fail. */
+  private static PrivateKey readMatchingKey(Path certificateFile, Path keyFile) throws IOException {
     try {
-      if (!isKeyPair(
-          TrustedCertificates.readCertificates(certificateFile)[0].getPublicKey(),
-          readPrivateKey(keyFile))) {
-        throw new IOException(
-            ("%s is not the key of %s; copy both files again, or repeat the `credentials renew`"
-                    + " that failed")
-                .formatted(keyFile, certificateFile));
+      PublicKey publicKey = TrustedCertificates.readCertificates(certificateFile)[0].getPublicKey();
+      for (PrivateKey key : readPrivateKeys(keyFile)) {
+        if (isKeyPair(publicKey, key)) {
+          return key;
+        }
       }
+      throw new IOException(
+          "%s is not the key of %s; copy both files again".formatted(keyFile, certificateFile));
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "cannot use %s as the key of %s: %s".formatted(keyFile, certificateFile, e.getMessage()),
@@ -85,39 +91,66 @@ public final class PemFiles {
     return signature.verify(signedBytes);
   }
 
-  static PrivateKey readPrivateKey(Path file) throws IOException {
+  /** Returns at least one key. */
+  static List<PrivateKey> readPrivateKeys(Path file) throws IOException {
+    List<PrivateKey> keys = new ArrayList<>();
     try (PEMParser parser = new PEMParser(new StringReader(TextFiles.readText(file)))) {
       JcaPEMKeyConverter converter =
           new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
       for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
         if (entry instanceof PrivateKeyInfo key) {
-          return converter.getPrivateKey(key);
+          keys.add(converter.getPrivateKey(key));
         }
         if (entry instanceof PEMKeyPair keyPair) {
-          return converter.getPrivateKey(keyPair.getPrivateKeyInfo());
+          keys.add(converter.getPrivateKey(keyPair.getPrivateKeyInfo()));
         }
       }
+    }
+    if (keys.isEmpty()) {
       throw new IOException(file + " contains no unencrypted private key");
     }
+    return keys;
   }
 
   static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
-    writeEntry(file, certificate);
+    TextFiles.writePrivateText(file, formatEntry(certificate));
   }
 
   static void writePrivateKey(Path file, PrivateKey key) throws IOException {
-    writeEntry(file, new JcaPKCS8Generator(key, null));
+    TextFiles.writePrivateText(file, formatEntry(key));
   }
 
-  private static void writeEntry(Path file, Object entry) throws IOException {
+  /**
+   * Replaces a certificate and its key, so that the files hold a matching pair after each write.
+   * While the certificate changes, {@code keyFile} has both keys.
+   */
+  static void replaceKeyPair(
+      Path certificateFile,
+      Path keyFile,
+      X509Certificate certificate,
+      PrivateKey key,
+      TextWriter writer)
+      throws IOException {
+    String previousKey;
+    try {
+      previousKey = formatEntry(readMatchingKey(certificateFile, keyFile));
+    } catch (IOException | DecoderException _) {
+      previousKey = ""; // There is no usable pair to preserve.
+    }
+    writer.writeText(keyFile, previousKey + formatEntry(key));
+    writer.writeText(certificateFile, formatEntry(certificate));
+    writer.writeText(keyFile, formatEntry(key));
+  }
+
+  private static String formatEntry(Object entry) throws IOException {
     StringWriter text = new StringWriter();
     try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-      if (entry instanceof JcaPKCS8Generator generator) {
-        writer.writeObject(generator);
+      if (entry instanceof PrivateKey key) {
+        writer.writeObject(new JcaPKCS8Generator(key, null));
       } else {
         writer.writeObject(entry);
       }
     }
-    TextFiles.writePrivateText(file, text.toString());
+    return text.toString();
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
 
@@ -150,6 +152,27 @@ class ClusterCredentialsTest {
 
     credentials.issueNodeCertificate(List.of());
     assertThat(node.readMutualTls()).isNotNull();
+  }
+
+  /** A crash can follow any write, and then also any write of the repeated renewal. */
+  @Test
+  void anInterruptedRenewalLeavesAUsablePair() throws Exception {
+    NodeCredentials node = credentials.getNodeCredentials();
+    var initialKeys = PemFiles.readPrivateKeys(node.getKeyFile());
+    for (int writeCount : List.of(1, 1, 2, 2, 1, 3)) {
+      AtomicInteger remainingCount = new AtomicInteger(writeCount);
+      PemFiles.TextWriter writer =
+          (file, text) -> {
+            TextFiles.writePrivateText(file, text);
+            if (remainingCount.decrementAndGet() == 0) {
+              throw new IOException("crash");
+            }
+          };
+      assertThatThrownBy(() -> credentials.issueNodeCertificate(List.of(), writer))
+          .hasMessage("crash");
+      assertThat(node.readMutualTls()).isNotNull();
+    }
+    assertThat(PemFiles.readPrivateKeys(node.getKeyFile())).hasSize(1).isNotEqualTo(initialKeys);
   }
 
   private void reloadUsers() {
