@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -256,7 +257,17 @@ final class ReplicaRepairTest {
     member.markCorrupt();
     SimulatedDisk disk = member.getMachine().getDisk();
     SimulatedDisk intactDisk = disk.copy();
-    disk.deletePath(findLargestFile(member, ".segment"));
+    // A start does not need the output of a compaction that no checkpoint has recorded.
+    String manifest =
+        new String(
+            disk.readFile(findLargestFile(member, "statements/manifest")),
+            StandardCharsets.ISO_8859_1);
+    disk.deletePath(
+        disk.getFileSizes().entrySet().stream()
+            .filter(file -> manifest.contains(file.getKey().replaceFirst(".*/statements/", "")))
+            .max(Map.Entry.comparingByValue())
+            .orElseThrow()
+            .getKey());
 
     context.cluster().startMember(member);
     simulation.runFor(Duration.ofSeconds(2));
