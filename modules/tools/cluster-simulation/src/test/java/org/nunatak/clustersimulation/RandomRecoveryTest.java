@@ -219,7 +219,11 @@ final class RandomRecoveryTest {
     }
     Survivors.openRecovery(survivors).applyPlan(_ -> {});
     survivors.forEach(member -> member.getMachine().getDisk().crash());
-    assertThat(Survivors.openRecovery(survivors).getPlan()).isEqualTo(plan);
+    assertThat(Survivors.openRecovery(survivors).getPlan())
+        .usingRecursiveComparison()
+        .withEqualsForFields(
+            Object::equals, "metadata", "termCountLimitsByShard", "replayedLoadIds")
+        .isEqualTo(plan);
     return plan;
   }
 
