@@ -16,3 +16,9 @@ has further leaders that write only a checkpoint. It failed without the fix. A f
 all commits then had the same leader; single and double handovers now alternate.
 
 **Scenario.** `power-checkpoint-time` failed on 0.2.0. It passes, with its control, as does the second tester's `tester-core-time-before-history`.
+
+**A third error.** An independent tester of the operator's tools (a model) set the clock an hour back during one commit. That commit, and the checkpoints after it, then
+vouched for a released commit with a later time, so a time before the retained history named the current snapshot. Now only checkpoints vouch, and each
+has at least the latest time of *all* commits before it. A maximum over the retained commits alone was rejected: it fails once the clock is behind for longer than `retention`.
+The cost: after a commit under a clock that was ahead, times get 410 until that commit's time has come. Nothing tells that case from a clock that is behind now.
+`CommitHistoryTest` checks the new bound and failed without the fix, as did the tester's scenario.

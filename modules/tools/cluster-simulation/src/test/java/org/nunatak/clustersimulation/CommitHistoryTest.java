@@ -58,9 +58,10 @@ final class CommitHistoryTest {
     long lastCommitMillis = Long.MIN_VALUE;
     for (HistoryEntry entry : entries) {
       if (commits.contains(entry)) {
-        lastCommitMillis = getTime(entry);
+        lastCommitMillis = Math.max(lastCommitMillis, getTime(entry));
+      } else {
+        assertThat(getTime(entry)).as("time of %s", entry).isGreaterThanOrEqualTo(lastCommitMillis);
       }
-      assertThat(getTime(entry)).as("time of %s", entry).isGreaterThanOrEqualTo(lastCommitMillis);
     }
 
     for (HistoryEntry entry : entries) {
@@ -75,8 +76,7 @@ final class CommitHistoryTest {
       if (epochMillis > getTime(entries.getLast())) {
         expected = StoreException.Code.INVALID_INPUT;
       } else if (entries.stream()
-          .noneMatch(
-              other -> other.position() <= expectedSnapshot && getTime(other) <= epochMillis)) {
+          .noneMatch(other -> !commits.contains(other) && getTime(other) <= epochMillis)) {
         expected = StoreException.Code.SNAPSHOT_COLLECTED;
       } else {
         expected = expectedSnapshot;

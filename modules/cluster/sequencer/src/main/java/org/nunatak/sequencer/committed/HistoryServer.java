@@ -54,8 +54,7 @@ public final class HistoryServer {
     }
     TimeIndex times = committedLog.getTimes();
     OptionalLong blockStart = times.findBlockAfter(query.epochMillis());
-    boolean hasEarlierTime =
-        times.hasTimeUpTo(query.epochMillis(), blockStart.orElse(Long.MAX_VALUE));
+    boolean hasEarlierTime = times.hasCheckpointUpTo(query.epochMillis());
     if (blockStart.isEmpty() && hasEarlierTime) {
       return CompletableFuture.completedFuture(query.currentSnapshot());
     }
@@ -63,9 +62,7 @@ public final class HistoryServer {
     return CompletableFuture.supplyAsync(
         () -> {
           long commitPosition =
-              blockStart.isEmpty()
-                  ? 0
-                  : findCommitAfter(query.epochMillis(), blockStart.getAsLong(), hasEarlierTime);
+              hasEarlierTime ? findCommitAfter(query.epochMillis(), blockStart.getAsLong()) : 0;
           if (commitPosition == 0) {
             throw createCollectedFailure(query.epochMillis(), firstPosition);
           }
@@ -75,14 +72,10 @@ public final class HistoryServer {
   }
 
   /**
-   * Returns the position of the block's first commit after {@code epochMillis}. Returns 0 if a
-   * released commit may be later too: if the block has been released, or if no retained record
-   * before that commit has a time up to {@code epochMillis}.
-   *
-   * @param hasEarlierTime whether an earlier block has such a record
+   * Returns the position of the block's first commit after {@code epochMillis}, or 0 if the block
+   * has been released.
    */
-  private long findCommitAfter(long epochMillis, long blockStart, boolean hasEarlierTime) {
-    boolean isCovered = hasEarlierTime;
+  private long findCommitAfter(long epochMillis, long blockStart) {
     long headPosition = committedLog.getHead().position();
     for (long position = blockStart - 1; position < headPosition; ) {
       RecordPage page = readRecords(position, headPosition);
@@ -91,10 +84,9 @@ public final class HistoryServer {
       }
       for (Map.Entry<Long, LogPayload.AttributedRecord> entry :
           page.recordsByPosition().entrySet()) {
-        if (entry.getValue().attribution().epochMillis() <= epochMillis) {
-          isCovered = true;
-        } else if (TimeIndex.isCommit(entry.getValue())) {
-          return isCovered ? entry.getKey() : 0;
+        if (TimeIndex.isCommit(entry.getValue())
+            && entry.getValue().attribution().epochMillis() > epochMillis) {
+          return entry.getKey();
         }
       }
       position = page.lastPosition();

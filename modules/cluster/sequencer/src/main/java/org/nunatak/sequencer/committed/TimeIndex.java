@@ -17,7 +17,7 @@ public final class TimeIndex {
   private static final class Block {
     final long firstPosition;
     final long byteOffset;
-    long minimumEpochMillis = Long.MAX_VALUE;
+    long checkpointEpochMillis = Long.MAX_VALUE;
     long maximumCommitEpochMillis = Long.MIN_VALUE;
 
     Block(long firstPosition, long byteOffset) {
@@ -27,7 +27,7 @@ public final class TimeIndex {
   }
 
   private final Deque<Block> blocks = new ArrayDeque<>();
-  private long lastCommitEpochMillis = Long.MIN_VALUE;
+  private long latestCommitEpochMillis = Long.MIN_VALUE;
 
   void addRecord(LogPayload.AttributedRecord attributed, long position, long byteOffset) {
     Block block = blocks.peekLast();
@@ -39,12 +39,13 @@ public final class TimeIndex {
       blocks.add(block);
     }
     long epochMillis = attributed.attribution().epochMillis();
-    block.minimumEpochMillis = Math.min(block.minimumEpochMillis, epochMillis);
     if (isCommit(attributed)) {
       block.maximumCommitEpochMillis = Math.max(block.maximumCommitEpochMillis, epochMillis);
+    } else {
+      block.checkpointEpochMillis = epochMillis;
     }
-    if (isCommit(attributed) || lastCommitEpochMillis == Long.MIN_VALUE) {
-      lastCommitEpochMillis = epochMillis;
+    if (isCommit(attributed) || latestCommitEpochMillis == Long.MIN_VALUE) {
+      latestCommitEpochMillis = Math.max(latestCommitEpochMillis, epochMillis);
     }
   }
 
@@ -54,11 +55,11 @@ public final class TimeIndex {
   }
 
   /**
-   * Returns the time of the last commit or publication. If the log had released it before this node
-   * started, returns that of the first checkpoint, which is no earlier.
+   * Returns the latest time of any commit or publication. The first checkpoint stands for those
+   * that the log had released before this node started.
    */
-  public long getLastCommitEpochMillis() {
-    return lastCommitEpochMillis;
+  public long getLatestCommitEpochMillis() {
+    return latestCommitEpochMillis;
   }
 
   void releaseBefore(long position) {
@@ -80,10 +81,8 @@ public final class TimeIndex {
         .findFirst();
   }
 
-  /** Returns whether a block before {@code position} has a time up to {@code epochMillis}. */
-  boolean hasTimeUpTo(long epochMillis, long position) {
-    return blocks.stream()
-        .anyMatch(
-            block -> block.firstPosition < position && block.minimumEpochMillis <= epochMillis);
+  /** Returns whether a checkpoint shows that no released commit is after {@code epochMillis}. */
+  boolean hasCheckpointUpTo(long epochMillis) {
+    return blocks.stream().anyMatch(block -> block.checkpointEpochMillis <= epochMillis);
   }
 }

@@ -33,12 +33,12 @@ public final class LogAppender {
   private ClusterState state;
   private long lastPosition;
   private long uncommittedBytes;
-  private long lastCommitEpochMillis;
+  private long latestCommitEpochMillis;
 
   public LogAppender(ReplicatedLog log, CommittedLog committedLog, LongSupplier wallClock) {
     this.log = log;
     this.wallClock = wallClock;
-    lastCommitEpochMillis = committedLog.getTimes().getLastCommitEpochMillis();
+    latestCommitEpochMillis = committedLog.getTimes().getLatestCommitEpochMillis();
     CommittedLog.Head head = committedLog.getHead();
     state = head.state();
     lastPosition = head.position();
@@ -86,10 +86,11 @@ public final class LogAppender {
   /** A checkpoint's time stands for the commits before it, once the log has released them. */
   private long assignTime(LogRecord record) {
     if (record instanceof LogRecord.Checkpoint) {
-      return Math.max(wallClock.getAsLong(), lastCommitEpochMillis);
+      return Math.max(wallClock.getAsLong(), latestCommitEpochMillis);
     }
-    lastCommitEpochMillis = wallClock.getAsLong();
-    return lastCommitEpochMillis;
+    long epochMillis = wallClock.getAsLong();
+    latestCommitEpochMillis = Math.max(latestCommitEpochMillis, epochMillis);
+    return epochMillis;
   }
 
   /** Completes with {@code position} once it is committed, or fails with the leadership. */
