@@ -15,6 +15,8 @@ those of a first start, which must serve, so no rule at that moment can be right
 | A node without a join list admits nobody | Complete, but `cluster start` could not grow from one node, and every local script that joins a first node would break |
 | Record the peers outside the data directory | Keeps those working, but is lost with the machine |
 | The record in the user's state directory | Not built. It outlives a deleted test directory, so the next run would wait for peers that are gone |
+| A command that founds the cluster, which no start repeats | Complete, and not built: no released start command, service unit or container would create a cluster any more |
+| The record on nodes with a join list too | Not built. It helps only if several data disks are lost without the directories above them, and a cluster that is rebuilt from a backup would wait for its lost machines |
 | The record beside the data directory for peers on the same machine, and a refusal for all others | Chosen. Whatever loses the machine then loses the peers too |
 
 **Fix.** `JoinList`. Before the leader admits a node, and before a member starts, a node without other seeds writes
