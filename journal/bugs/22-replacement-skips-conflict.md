@@ -27,11 +27,14 @@ changed if it is in a replaced graph, is present, and has no version after the s
 (`StoreView.createChangeTest`, which both kinds of validation use).
 
 A first draft compared with that snapshot alone. Compaction may raise old timestamps to the watermark, which would have hidden the conflict, so the
-comparison uses the later of the two. One imprecision remains, on the safe side: a statement that another commit added during the replacement
-counts as kept once compaction has collected its timestamp, which needs a base snapshot nearly as old as `retention`.
+comparison uses the later of the two. That left a false conflict: a statement that another commit added during the replacement
+counted as kept once compaction had collected its timestamp. A real node with `retention = 30s` and a `PUT` of 26 s answered 409 that way.
+
+The leader now holds the watermark at the base snapshot of each replacement that follows a snapshot within `retention` or in use, which delays collection by the
+duration of one replacement. Keeping the watermark out of every replacement was rejected: overlapping ones would stop it for good. So a base snapshot that has expired, but is still readable, can get 409 instead of 410.
 
 Cost: 8 bytes of log and of each voter's heap per replaced graph, for the retention period.
 
 ## Tests
 
-`ReplacementConflictTest` and `ReplacementIndexTest`. Scenarios `clients-large-put-skips-conflict` and `leads-replacement-skips-conflict`.
+`ReplacementConflictTest`, `ReplacementIndexTest`, and `LargeRetractionTest` for the false conflict. Scenarios `clients-large-put-skips-conflict` and `leads-replacement-skips-conflict`.

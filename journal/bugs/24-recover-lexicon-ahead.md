@@ -15,8 +15,10 @@ Statement versions after the kept position, which a full copy also brings, are [
 
 `check` now takes the greatest length of all replicas, and each replica must reach it within `--replica-timeout`.
 
-**Not covered.** If the unconfirmed entries were in fact replaced, mint a load's staged terms and then predict IDs in the same shard, a
-copy that is ahead is cut too late. That node halts at the prediction rather than answer wrongly. This case is from reading the code.
+**A later fix.** If the unconfirmed entries mint a load's staged terms and then predict IDs in the same shard, a copy that was ahead was cut
+too late, and the node halted at the prediction. Reports now have a fingerprint of each staged term, and the plan subtracts those from the predicted index.
+Ending the kept entries before the prediction was rejected, since they may have been acknowledged.
+`SurvivorHistoryTest.removesLaterTermsBeforeAnUnconfirmedStagedBatch` showed the halt; it was not tried on real processes.
 
 **Cost.** A survivor that lags in a lexicon range copies it again.
 

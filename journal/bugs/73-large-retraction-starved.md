@@ -15,6 +15,12 @@ Sending the graphs and predicates of each load's adds to the leader would spare 
 
 Cost: a load or an update of more than 50,000 statements can wait up to 10 s for each large retraction that is being validated.
 
+## A regression
+
+A tester of this fix (a model) suspected that overlapping retractions starve a load. In the simulation, loads waited up to 37 s, until the retractions had ceased:
+the waiters of a pause were admitted newest first, and the first retraction among them started the next pause. Now the writes that cannot start a pause go first, and then the retractions in the order of their arrival.
+`LargeRetractionTest.publishesLoadsBetweenOverlappingRetractions` shows it.
+
 ## Tests
 
 `LargeRetractionTest`. Scenario `core-large-retraction-starved`.

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -81,6 +83,50 @@ final class LargeRetractionTest {
     retracted.forEach(simulation::await);
     assertThat(latencies.stream().map(simulation::await))
         .allSatisfy(latency -> assertThat(latency).isLessThan(Duration.ofSeconds(10)));
+  }
+
+  @Test
+  void aReplacementDoesNotKeepWhatWasAddedWhileItRanAfterThatCommitHasExpired() {
+    Duration retention = ClusterSettings.DEFAULTS.retention();
+    long replacedSnapshot = simulation.await(writers.runPlainTransaction(client));
+    Change added = createChange();
+    simulation.await(writers.commitChange(client, added, Readers.TIMEOUT));
+    simulation.runFor(retention.dividedBy(2));
+    long base = simulation.await(writers.runPlainTransaction(client));
+    Change replacement = createChange();
+    Loaders.Load load = simulation.await(loaders.beginLoad(client, replacement));
+    context.history().registerLoad(load.loadId(), replacement);
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(loaders.stageChange(client, load.loadId(), replacement));
+    BulkCommits.RetractionCheck check =
+        new BulkCommits.RetractionCheck(
+            replacedSnapshot,
+            ChangeScope.createEmpty(),
+            true,
+            new long[] {added.getMarker().fourth()});
+    long timestamp =
+        simulation.await(
+            client.call(
+                "publish", _ -> load.commit().publishLoad(receipts, check, null, "loader")));
+    simulation.runFor(retention.multipliedBy(3).dividedBy(4));
+    // The flush of this commit collects up to the watermark.
+    simulation.await(writers.commitChange(client, createChange(), Readers.TIMEOUT));
+    simulation.runFor(retention.dividedBy(8));
+
+    Change retraction =
+        new Change(base, List.of(createChange().getMarker()), List.of(added.getMarker()));
+    context.history().registerCommit(retraction);
+    Transaction transaction =
+        new Transaction(
+            null, base, Quads.flatten(retraction.adds()), Quads.flatten(retraction.retractions()));
+    long retractionTimestamp =
+        simulation.await(
+            client.call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
+    assertThat(retractionTimestamp).isGreaterThan(timestamp);
+
+    simulation.runFor(retention.dividedBy(2));
+    assertThat(client.getNode().getGateway().getClusterState().getWatermark())
+        .isGreaterThanOrEqualTo(timestamp);
   }
 
   private Change createChange() {

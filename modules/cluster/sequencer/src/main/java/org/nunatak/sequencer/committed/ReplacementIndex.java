@@ -55,6 +55,16 @@ public final class ReplacementIndex {
   }
 
   /**
+   * Returns the highest watermark through {@code timestamp} at which replicas can still tell what
+   * the later replacements have kept from what others added while those ran.
+   */
+  public long limitWatermark(long timestamp) {
+    return listAfter(timestamp).stream()
+        .mapToLong(GraphReplacement::baseSnapshot)
+        .reduce(timestamp, Math::min);
+  }
+
+  /**
    * Returns the records that must be in the log before it releases its entries through {@code
    * lastReleasedPosition}.
    */

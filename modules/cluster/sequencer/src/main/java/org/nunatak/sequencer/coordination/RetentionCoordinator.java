@@ -52,7 +52,11 @@ public final class RetentionCoordinator {
       return;
     }
     lastStepNanos = nowNanos;
-    long watermark = Math.min(history.getExpiredSnapshot(), findOldestPin());
+    long watermark =
+        context
+            .committedLog()
+            .getReplacements()
+            .limitWatermark(Math.min(history.getExpiredSnapshot(), findOldestPin()));
     if (watermark > context.getState().getWatermark()) {
       context.appender().append(new LogRecord.SetWatermark(watermark));
     }
