@@ -18,11 +18,12 @@ What was reproduced has a [bug file](bugs/README.md).
 | Four faults of parsers and writers | All reproduced; fixed |
 | An insert ignores `snapshot=` | Reproduced; fixed |
 | A disk drops confirmed log writes | Reproduced; a known issue |
-| The scrub reads the page cache | Reproduced; a known issue |
+| The scrub reads the page cache | Reproduced; fixed |
+| JSON-LD with 30,000 scoped contexts hangs or crashes a node | [Reproduced as a hang](bugs/new-jsonld-scoped-contexts.md) past the timeout, which is fixed. No crash. The time is still quadratic |
 | Races between compaction and copies, and in snapshot delegation | Not reproduced in 228,000 recorded requests |
 | Defects of Saxon | Reproduced as wrong values; those that were found are corrected |
 | Differences from other stores | Not reproduced; the three queries were not compared with another store again |
-| A failed `renew` leaves a mismatched key | Reproduced. A node now refuses to start with it; `renew` is still not atomic |
+| A failed `renew` leaves a mismatched key | Reproduced. A node now refuses to start with it, and `renew` leaves none |
 | `MembershipClient` swallows a failed write | Reproduced; fixed |
 | A new cluster with five replicas writes on three log voters | Reproduced in the simulation; fixed |
 | A decommission leaves two log voters, and a restart then refuses writes | Not reproduced in 90 simulated runs; the same fix rules out the refusal |

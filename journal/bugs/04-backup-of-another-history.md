@@ -17,8 +17,32 @@ Lexicon segments have version 3 and store a hash sum per 1,024 terms, so a diges
 hashed once per process.
 
 The `backup` command of an earlier release sends no digests, so it can start a chain but no longer extend one. A node of an earlier release
-ignores them. `restore` cannot tell that a chain was spoiled before the upgrade.
+ignores them.
 
 **Test.** `BackupTest.refusesToExtendTheBackupOfADiscardedHistory` failed without the fix. `ShardDigestTest` covers the digests.
 
 **Scenario.** `operator-backup-after-directory-restore` and `reports-backup-after-rollback` failed on 0.2.0. They pass, with their controls.
+
+## Chains that were spoiled before the upgrade
+
+Five chains were made with 0.2.0, each with a rollback between backups 1 and 2. `BackupRollbackCheck` reads a chain before `restore` sends it.
+
+| After the rollback, the cluster | Proof in the files | `restore` |
+|---|---|---|
+| Has not reached the snapshot of backup 1 | Snapshot 7 follows 27 | Refuses |
+| Is at that snapshot, as in the scenario | Two sets of statements at snapshot 7 | Refuses |
+| Is past it, and reused an index for a term of another kind | The tag of an ID differs from its stored term | Refuses |
+| Is past it, and minted a discarded term again at a later index | A shard has a term twice | Already failed, when that term got its first ID |
+| Is past it, and reused indexes for terms of the same kind | None | **Restores wrong terms** |
+
+**Why the last case cannot be fixed.** Backup 2 holds a cluster ID, a snapshot, a time, a user, term counts, the terms past the counts of backup 1, and statements as IDs.
+The term that took a reused index is in no file. A cluster that was never rolled back, and whose users wrote those statements with the *old* terms, gives the same files,
+and must be restored. Templated IRIs and inline literals tell nothing either. The expected failure `test_backup_after_rollback` holds such a chain.
+
+**Rejected.** Comparing segment hashes at equal snapshots: segments end with their range, so the check sums hashes of statements. A new stream version for
+"the node compared the digests": `backup` instead runs the same check, so it never adds a backup that `restore` would refuse.
+
+**Cost.** A restore of an incremental backup reads the chain twice, and `backup` decodes its segments; both keep the kinds of the last 2^18 terms per shard, up to 64 MiB.
+A rollback that discarded no term is harmless, but looks the same and is refused too. Such a chain may be the only copy, hence `--ignore-rollback`.
+
+**Test.** `BackupTest.findsTheRollbackInAChainOfAnEarlierRelease` and `refusesToAddABackupThatARestoreWouldRefuse`.

@@ -17,3 +17,15 @@ Not covered: such a literal that is already stored, and one whose escapes more t
 `UpdateTest.refusesToAddATermThatALoadWouldRefuse`, `RemoteAccessTest.serviceFailsForATermThatALoadRefuses` and `ResultWritersTest.exportRepairsTermsThatALoadRefuses`.
 
 **Scenario.** `reports-export-not-loadable`, `clients-service-unchecked-terms` failed on 0.2.0. They pass, with their controls.
+
+## Lines with long escapes
+
+An escape takes up to six bytes and a line has four terms, so an export could have lines of 24 times the term limit; the loader buffered two.
+`LineSplitter` now streams the rest of such a line, and `LineTermScanner` decodes it through a `LineWindow`, so only decoded terms are limited.
+Rejected: a larger buffer (three quarters of the heap), and exporting control characters unescaped (quotes and `|` in IRIs still expand).
+
+With `--memory 800m`, one statement with four terms at the limit was exported as a line of 270 MB, and both `load` and an upload restored it.
+A line that is not buffered has no column in its error and cannot be skipped. Each token costs a null check.
+A term above the limit, from an earlier release or a larger heap, is still refused, because that limit protects the heap.
+
+`LineParserTest.limitsTheDecodedTermsOfALine` failed without the fix.

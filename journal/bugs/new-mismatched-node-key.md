@@ -6,11 +6,13 @@
 
 **Cause.** Nothing compared the key with the certificate. A partial copy of `node/` has the same effect.
 
-**Fix.** `PemFiles.checkKeyPair` runs at the start, also for `https-key`, and the error says to copy both files or to repeat `renew`.
+**Fix.** `PemFiles.readMatchingKey` runs at the start, also for `https-key`, and the error says to copy both files.
 Reusing the old key would make `renew` a single rename, but a cluster could then never replace its key.
+So `renew` makes three atomic writes: both keys to `key.pem`, the new certificate, and the new key alone. A node takes the key of its certificate.
+One file for both, or a link to a directory, would have changed the layout that operators copy.
 
-**Cost.** None. A failed `renew` must still be repeated.
+**Cost.** An earlier release reads only the first key, so it cannot use the files of a `renew` that stopped before its last write.
 
-**Test.** `ClusterCredentialsTest.aNodeRefusesTheKeyOfAnotherCertificate` failed before the fix.
+**Test.** `ClusterCredentialsTest.aNodeRefusesTheKeyOfAnotherCertificate` failed before the fix. `anInterruptedRenewalLeavesAUsablePair` stops after each write.
 
 **Scenario.** `tester-operator-renew-mismatched-key` failed on 0.2.0, and passes with its control.

@@ -4,14 +4,12 @@ Each is in the README's known issues. No fix was attempted beyond what the linke
 
 | Bug | Found by (a model) | Cause | Test in `tests/known-issues` |
 |---|---|---|---|
-| A JSON-LD value is dropped under an ambiguous alias | The author of [the fix](new-parsers-drop-input.md) | `JsonLdDropCheck` does not follow scopes | `test_jsonld_dropped_value` |
 | A random function beside `SERVICE ?endpoint` | The author of the fix of [bug 26](26-pattern-evaluated-again.md) | The pattern must receive the outer rows | `test_service_endpoint_variable`; none for `EXISTS` and per-graph subqueries |
 | A remote blank node has a label per call | An independent tester of clients | Labels are scoped to a response | `test_service_blank_node` |
 | The scrub skips `identity` and the log | An independent tester of the core | [Only segments and the lexicon's manifest are verified](new-scrub-skips-manifest.md) | `test_scrub_skips_identity`; none for the log |
 | A relay's member without a link to the leader | The same | [Bug 67](67-leader-accepts-no-connections.md) | `test_relayed_member_partition` |
 | All listed nodes are emptied | The author of the fix of [bug 09](09-second-cluster.md) | Their state is that of a first start | `test_second_cluster` |
-| An export with long escapes | The author of the fix of [bug 38](38-export-not-loadable.md) | The writers accept more than the parsers | `test_export_long_escapes` |
 
 These remainders have no test. They are known from the code or from a fix's measurements, and nobody has built a scenario for them:
-[04](04-backup-of-another-history.md), [22](22-replacement-skips-conflict.md), [23](23-diverged-node-rejoins.md), [24](24-recover-lexicon-ahead.md),
+[22](22-replacement-skips-conflict.md), [23](23-diverged-node-rejoins.md), [24](24-recover-lexicon-ahead.md),
 [84](84-sealed-replica-gives-no-segments.md), [86](86-gap-stops-collection.md) and [87](87-read-copies-exceed-limit.md).

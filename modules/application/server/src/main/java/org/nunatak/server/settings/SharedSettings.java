@@ -190,7 +190,7 @@ public final class SharedSettings {
       defaultValue = "64m",
       converter = Units.SizeConverter.class,
       description =
-          "Largest body of a query or update. Loads and the Graph Store Protocol have no limit.")
+          "Largest body of a query, an update or a multipart upload. It does not apply to loads and other Graph Store requests.")
   public long maximumRequestBytes;
 
   @Option(
@@ -369,8 +369,7 @@ public final class SharedSettings {
       paramLabel = "DURATION",
       defaultValue = "24h",
       converter = Units.DurationConverter.class,
-      description =
-          "Time in which a node verifies all its statement and lexicon files once, at an even pace.")
+      description = "Time in which a node verifies its files once, at an even pace.")
   public Duration scrubInterval = Duration.ZERO;
 
   @Option(
