@@ -74,6 +74,11 @@ public final class MemoryBudget {
     return new MemoryBudget(heapBytes);
   }
 
+  /** Returns this JVM's heap size divided by {@code divisor}, but at most {@code maxBytes}. */
+  public static int divideHeap(int divisor, int maxBytes) {
+    return (int) Math.min(maxBytes, Runtime.getRuntime().maxMemory() / divisor);
+  }
+
   /** Returns the value for {@code -Xmx}. */
   public long getHeapBytes() {
     return heapBytes;

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Strings.nullToEmpty;
 
 import com.google.common.base.CharMatcher;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -63,21 +61,22 @@ public final class IriSyntax {
   }
 
   private static String removeDotSegments(String path) {
-    String root = path.startsWith("/") ? "/" : "";
-    String[] segments = path.substring(root.length()).split("/", -1);
-    Deque<String> output = new ArrayDeque<>();
-    for (int index = 0; index < segments.length; index++) {
-      String segment = segments[index];
-      if (segment.equals("..")) {
-        output.pollLast();
+    int rootLength = path.startsWith("/") ? 1 : 0;
+    // A slash follows each segment in the output, until the last one is added.
+    StringBuilder output = new StringBuilder(path.length()).append(path, 0, rootLength);
+    for (int start = rootLength; start < path.length(); ) {
+      int slash = path.indexOf('/', start);
+      int end = slash < 0 ? path.length() : slash + 1;
+      switch (path.substring(start, slash < 0 ? end : slash)) {
+        case "." -> {}
+        case ".." ->
+            output.setLength(
+                Math.max(rootLength, output.lastIndexOf("/", output.length() - 2) + 1));
+        default -> output.append(path, start, end);
       }
-      if (!segment.equals(".") && !segment.equals("..")) {
-        output.add(segment);
-      } else if (index == segments.length - 1) {
-        output.add("");
-      }
+      start = end;
     }
-    return root + String.join("/", output);
+    return output.toString();
   }
 
   /** Returns whether a character in an IRI indicates a missing angle bracket or a damaged line. */

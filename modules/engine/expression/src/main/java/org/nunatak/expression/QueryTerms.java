@@ -3,12 +3,16 @@ package org.nunatak.expression;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermDictionary;
@@ -28,6 +32,9 @@ public final class QueryTerms implements TermSource {
   /** Smaller blocks are not accounted, so that small queries touch no shared counter. */
   private static final int MAX_UNACCOUNTED_BYTES = 2048;
 
+  private static final int MAX_COMPUTED_CONSTANT_BYTES =
+      MemoryBudget.divideHeap(32, Integer.MAX_VALUE);
+
   private final TermDictionary dictionary;
   private final long snapshot;
   private final Deadline deadline;
@@ -36,6 +43,8 @@ public final class QueryTerms implements TermSource {
   private volatile TermMemory memory = TermMemory.Block::allocateOnHeap;
 
   private @Nullable Instant now;
+  private @Nullable Set<Long> computedConstantIds;
+  private long computedConstantBytes;
 
   public QueryTerms(TermDictionary dictionary, long snapshot, Deadline deadline) {
     this(dictionary, snapshot, deadline, null);
@@ -71,6 +80,26 @@ public final class QueryTerms implements TermSource {
     return byteCount <= MAX_UNACCOUNTED_BYTES
         ? TermMemory.Block.allocateOnHeap(byteCount)
         : memory.allocateBlock(byteCount);
+  }
+
+  /**
+   * Counts the result of a constant expression toward their limit. The planner computes these
+   * before the query has its memory.
+   */
+  public void countComputedConstant(long id) {
+    if (!TermIds.isLocal(id)) {
+      return;
+    }
+    synchronized (this) {
+      computedConstantIds = computedConstantIds == null ? new HashSet<>() : computedConstantIds;
+      computedConstantBytes += computedConstantIds.add(id) ? table.getLength(id) : 0;
+      if (computedConstantBytes > MAX_COMPUTED_CONSTANT_BYTES) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "the constants that the filters compute exceed the limit of %d bytes"
+                .formatted(MAX_COMPUTED_CONSTANT_BYTES));
+      }
+    }
   }
 
   /** Returns the canonical ID of each node. */

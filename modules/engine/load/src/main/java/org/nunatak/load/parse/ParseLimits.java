@@ -1,5 +1,7 @@
 package org.nunatak.load.parse;
 
+import static org.nunatak.runtime.MemoryBudget.divideHeap;
+
 import org.nunatak.runtime.StoreException;
 
 /** The stated limits on documents. Sizes shrink with the heap, so that no document exhausts it. */
@@ -12,6 +14,9 @@ public final class ParseLimits {
 
   /** The depth of nested brackets, JSON values or XML elements. */
   public static final int MAX_NESTING_DEPTH = 256;
+
+  /** The characters of a base or a namespace. Each level of nesting can hold IRIs made from it. */
+  static final int MAX_NAMESPACE_LENGTH = MAX_STATEMENT_BYTES / MAX_NESTING_DEPTH;
 
   /** The size of a JSON-LD document, which is processed in memory as a whole. */
   public static final int MAX_JSON_LD_BYTES = divideHeap(80, 256 << 20);
@@ -29,10 +34,6 @@ public final class ParseLimits {
     if (byteCount > MAX_TERM_BYTES) {
       throw new StoreException(StoreException.Code.LIMIT_EXCEEDED, describeLargeTerm(byteCount));
     }
-  }
-
-  private static int divideHeap(int divisor, int maximum) {
-    return (int) Math.min(maximum, Runtime.getRuntime().maxMemory() / divisor);
   }
 
   static String describeDeepNesting() {

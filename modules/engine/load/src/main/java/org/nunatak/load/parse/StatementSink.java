@@ -65,7 +65,16 @@ final class StatementSink {
     if (baseIri == null) {
       throw createError("cannot resolve the relative IRI <%s>".formatted(reference));
     }
+    checkNamespaceLength(baseIri);
     return IriSyntax.resolveReference(baseIri, reference);
+  }
+
+  void checkNamespaceLength(String iri) {
+    if (iri.length() > ParseLimits.MAX_NAMESPACE_LENGTH) {
+      throw createLimitError(
+          "a base or namespace of %d characters exceeds the limit of %d characters"
+              .formatted(iri.length(), ParseLimits.MAX_NAMESPACE_LENGTH));
+    }
   }
 
   Node createIri(@Nullable String baseIri, String reference) {

@@ -1,6 +1,8 @@
 package org.nunatak.load.parse;
 
 import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -102,10 +104,27 @@ final class TurtleParser extends ParserProfileStd {
   }
 
   private static final class StatementForwarder extends StreamRDFBase {
+    private static final int PREFIX_OVERHEAD_BYTES = 200;
+
     private final StatementSink sink;
+    private final Map<String, Integer> byteCountsByPrefix = new HashMap<>();
+    private long prefixByteCount;
 
     StatementForwarder(StatementSink sink) {
       this.sink = sink;
+    }
+
+    @Override
+    public void prefix(String name, String namespace) {
+      sink.checkNamespaceLength(namespace);
+      int byteCount = PREFIX_OVERHEAD_BYTES + name.length() + namespace.length();
+      prefixByteCount += byteCount - byteCountsByPrefix.getOrDefault(name, 0);
+      byteCountsByPrefix.put(name, byteCount);
+      if (prefixByteCount > ParseLimits.MAX_STATEMENT_BYTES) {
+        throw sink.createLimitError(
+            "the prefixes in force exceed the limit of %d bytes"
+                .formatted(ParseLimits.MAX_STATEMENT_BYTES));
+      }
     }
 
     @Override

@@ -32,6 +32,7 @@ public record Restriction(int slot, List<Bound> alternatives, @Nullable TextRest
       formula
           .expression()
           .evaluate(formula.createConstantColumns(constants), 1, result, terms, true);
+      terms.countComputedConstant(result[0]);
       return result[0];
     }
   }

@@ -2,6 +2,7 @@ package org.nunatak.query.operator.sort;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
@@ -29,6 +30,9 @@ final class SampleSorter implements Sorter {
   /** The work of decoding and comparing the keys of one row, in scanned rows. */
   private static final int ROW_WORK = 8;
 
+  /** A partition of this size is sorted even while rows that could spill fill the query pool. */
+  private static final long UNRESERVED_BYTES = 2 << 20;
+
   private final Execution execution;
   private final List<Pattern.SortKey> keys;
   private final int[] slots;
@@ -49,8 +53,11 @@ final class SampleSorter implements Sorter {
   @Override
   public void emitRows(Worker worker, RowWindow window) {
     if (rows.getRowCount() < 2 * PARTITION_ROW_COUNT) {
-      SortedColumns.readRows(
-          sortRange(0, rows.getRowCount(), worker), rows.getRowCount(), window::pushRows);
+      sortRange(
+          0,
+          rows.getRowCount(),
+          worker,
+          columns -> SortedColumns.readRows(columns, rows.getRowCount(), window::pushRows));
       return;
     }
     int[] starts = partitionRows(worker, chooseSplitters());
@@ -144,17 +151,28 @@ final class SampleSorter implements Sorter {
   private void sortPartition(int partition, int[] starts, Worker worker) {
     int count = starts[partition + 1] - starts[partition];
     if (partition % 2 == 0 && count > 1) {
-      long[][] columns = sortRange(starts[partition], count, worker);
-      rows.writeRows(starts[partition], columns, IntStream.range(0, count).toArray(), count);
+      int[] order = IntStream.range(0, count).toArray();
+      sortRange(
+          starts[partition],
+          count,
+          worker,
+          columns -> rows.writeRows(starts[partition], columns, order, count));
     }
   }
 
-  private long[][] sortRange(int start, int count, Worker worker) {
+  private void sortRange(int start, int count, Worker worker, Consumer<long[][]> consumer) {
     worker.addWork((long) ROW_WORK * count);
+    long reservedBytes = (long) Long.BYTES * slots.length * count - UNRESERVED_BYTES;
+    if (reservedBytes > 0) {
+      execution.getMemory().reserveBytes(reservedBytes);
+    }
     long[][] columns = new long[slots.length][];
     rows.readRows(start, count, columns);
     SortedColumns.sortColumns(execution.getTerms(), keys, columns, count, count);
-    return columns;
+    consumer.accept(columns);
+    if (reservedBytes > 0) {
+      execution.getMemory().releaseBytes(reservedBytes);
+    }
   }
 
   @Override

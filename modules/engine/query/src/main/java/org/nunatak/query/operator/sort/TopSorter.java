@@ -13,10 +13,14 @@ import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
 
 /** Selects the first rows of an order. Each thread discards the rows after its last needed one. */
 final class TopSorter implements Sorter {
   private static final int MIN_BUFFER_ROW_COUNT = 256;
+
+  /** A smaller buffer is not reserved, so that small queries touch no shared counter. */
+  private static final long UNRESERVED_BYTES = 256 << 10;
 
   private final QueryTerms terms;
   private final List<Pattern.SortKey> keys;
@@ -41,7 +45,7 @@ final class TopSorter implements Sorter {
 
   @Override
   public synchronized Operator createBuffer(Worker worker) {
-    TopBuffer buffer = new TopBuffer();
+    TopBuffer buffer = new TopBuffer(worker.getExecution().getMemory());
     buffers.add(buffer);
     long[][] columns = new long[slots.length][];
     return batch -> buffer.addRows(batch.getColumns(slots, columns), batch.getRowCount(), worker);
@@ -58,7 +62,18 @@ final class TopSorter implements Sorter {
     SortedColumns.readRows(combined.columns, combined.rowCount, window::pushRows);
   }
 
+  @Override
+  public synchronized void close() {
+    for (TopBuffer buffer : buffers) {
+      if (buffer.reservedBytes > 0) {
+        buffer.memory.releaseBytes(buffer.reservedBytes);
+      }
+    }
+  }
+
   private final class TopBuffer {
+    private final QueryMemory memory;
+    private long reservedBytes;
     private final long[][] columns = new long[slots.length][];
 
     /** The first cutoff is set as early as possible. */
@@ -69,6 +84,10 @@ final class TopSorter implements Sorter {
 
     /** The keys of the last row that is needed so far; null until the buffer has been full. */
     private long @Nullable [] cutoff;
+
+    TopBuffer(QueryMemory memory) {
+      this.memory = memory;
+    }
 
     boolean addRows(long[][] source, int count, Worker worker) {
       int start = 0;
@@ -92,6 +111,7 @@ final class TopSorter implements Sorter {
     }
 
     private void appendRows(long[][] source, int[] rows, int count, Worker worker) {
+      reserveRows(rowCount + count);
       for (int column = 0; column < columns.length; column++) {
         columns[column] = Buffers.ensureLength(columns[column], rowCount + count);
         Buffers.gatherValues(source[column], rows, count, columns[column], rowCount);
@@ -104,6 +124,15 @@ final class TopSorter implements Sorter {
         Arrays.setAll(cutoff, key -> columns[key][rowCount - 1]);
         cutoffReporter.accept(cutoff[0]);
         capacity = getFullCapacity();
+      }
+    }
+
+    private void reserveRows(int count) {
+      // A column that grows gets up to twice the length that it needs.
+      long byteCount = 2L * Long.BYTES * columns.length * count - UNRESERVED_BYTES;
+      if (byteCount > reservedBytes) {
+        memory.reserveBytes(byteCount - reservedBytes);
+        reservedBytes = byteCount;
       }
     }
 
