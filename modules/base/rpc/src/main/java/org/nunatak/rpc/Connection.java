@@ -25,7 +25,11 @@ abstract class Connection extends SimpleChannelInboundHandler<MessageFrame> {
     if (tlsHandler != null) {
       channel.pipeline().addLast(tlsHandler);
     }
-    channel.pipeline().addLast(new FrameDecoder(), this);
+    channel.pipeline().addLast(createDecoder(channel), this);
+  }
+
+  FrameDecoder createDecoder(Channel channel) {
+    return new FrameDecoder();
   }
 
   /** Ends the connection for {@code reason}. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 import org.slf4j.Logger;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher {
   /** Receives the outcome of an encoded request, once, on an arbitrary thread. */
   public interface Responder {
-    void sendResponse(byte[] payload);
+    void sendResponse(ByteChunks payload);
 
     void sendFailure(StoreException failure);
   }
@@ -107,7 +108,7 @@ public final class Dispatcher {
       invokeHandler(
           registration,
           request,
-          response -> responder.sendResponse(method.responseCodec().encode(response)),
+          response -> responder.sendResponse(method.responseCodec().encodeChunks(response)),
           responder::sendFailure);
     }
   }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Copies payloads to the heap as they arrive, so that a large frame needs no direct memory. */
-final class FrameDecoder extends ByteToMessageDecoder {
+sealed class FrameDecoder extends ByteToMessageDecoder permits AdmittingFrameDecoder {
   private @Nullable MessageFrame partialFrame;
   private int receivedBytes;
 
@@ -21,10 +21,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
       frame = MessageFrame.readHeader(input);
       receivedBytes = 0;
     }
-    int byteCount = Math.min(input.readableBytes(), frame.payload().length - receivedBytes);
-    input.readBytes(frame.payload(), receivedBytes, byteCount);
+    byte[] payload = frame.payload().chunks().getFirst();
+    int byteCount = Math.min(input.readableBytes(), payload.length - receivedBytes);
+    input.readBytes(payload, receivedBytes, byteCount);
     receivedBytes += byteCount;
-    if (receivedBytes == frame.payload().length) {
+    if (receivedBytes == payload.length) {
       partialFrame = null;
       frames.add(frame);
     } else {

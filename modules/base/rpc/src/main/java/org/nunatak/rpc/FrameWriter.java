@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,7 +37,8 @@ final class FrameWriter {
 
   // Only the owner accesses these.
   private @Nullable MessageFrame partialFrame;
-  private int writtenPayloadBytes;
+  private int arrayIndex;
+  private int arrayOffset;
 
   /** {@code transmissionFilter} is asked just before the first byte of each frame is written. */
   FrameWriter(QueueBudget budget, Predicate<MessageFrame> transmissionFilter) {
@@ -136,10 +138,7 @@ final class FrameWriter {
 
   /** Returns false if the network thread writes the rest of the chunk and then continues. */
   private boolean writeChunk(Channel target) {
-    ByteBuf chunk =
-        target
-            .alloc()
-            .directBuffer(Math.clamp(queuedBytes.get(), MessageFrame.HEADER_BYTES, CHUNK_BYTES));
+    ByteBuf chunk = allocateChunk(target);
     fillChunk(chunk);
     if (chunk.readableBytes() == CHUNK_BYTES) {
       fullChunkCount.incrementAndGet();
@@ -166,6 +165,24 @@ final class FrameWriter {
     return false;
   }
 
+  /** A failure ends the connection, whose owner would otherwise never give up the socket. */
+  private ByteBuf allocateChunk(Channel target) {
+    ByteBuf chunk = null;
+    try {
+      chunk =
+          target
+              .alloc()
+              .directBuffer(Math.clamp(queuedBytes.get(), MessageFrame.HEADER_BYTES, CHUNK_BYTES));
+      return chunk;
+    } finally {
+      if (chunk == null) {
+        isClosed = true;
+        target.close();
+        writeFrames();
+      }
+    }
+  }
+
   private void continueOnEventLoop(Channel target) {
     try {
       target.eventLoop().execute(this::writeFrames);
@@ -188,18 +205,30 @@ final class FrameWriter {
           continue;
         }
         frame.writeHeader(chunk);
-        writtenPayloadBytes = 0;
+        arrayIndex = 0;
       }
-      int byteCount = Math.min(chunk.writableBytes(), frame.payload().length - writtenPayloadBytes);
-      chunk.writeBytes(frame.payload(), writtenPayloadBytes, byteCount);
-      writtenPayloadBytes += byteCount;
-      if (writtenPayloadBytes < frame.payload().length) {
+      if (!copyPayload(frame.payload().chunks(), chunk)) {
         partialFrame = frame;
         return;
       }
       partialFrame = null;
       addQueuedBytes(-frame.getSize());
     }
+  }
+
+  /** Continues to copy {@code arrays}, and returns whether {@code chunk} took all the rest. */
+  private boolean copyPayload(List<byte[]> arrays, ByteBuf chunk) {
+    for (; arrayIndex < arrays.size(); arrayIndex++) {
+      byte[] array = arrays.get(arrayIndex);
+      int byteCount = Math.min(chunk.writableBytes(), array.length - arrayOffset);
+      chunk.writeBytes(array, arrayOffset, byteCount);
+      arrayOffset += byteCount;
+      if (arrayOffset < array.length) {
+        return false;
+      }
+      arrayOffset = 0;
+    }
+    return true;
   }
 
   private void discardFrames() {

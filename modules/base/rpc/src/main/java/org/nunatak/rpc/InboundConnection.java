@@ -1,7 +1,9 @@
 package org.nunatak.rpc;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
@@ -9,12 +11,28 @@ import org.nunatak.runtime.StoreException.Code;
 final class InboundConnection extends Connection {
   private final Dispatcher dispatcher;
   private final @Nullable ReturnPaths returnPaths;
+  private final @Nullable InboundBudget inboundBudget;
 
-  /** With {@code returnPaths}, the connection also carries one-way messages to its peer. */
-  InboundConnection(Dispatcher dispatcher, QueueBudget budget, @Nullable ReturnPaths returnPaths) {
+  /**
+   * With {@code returnPaths}, the connection also carries one-way messages to its peer. With {@code
+   * inboundBudget}, each request is reserved there until it is answered.
+   */
+  InboundConnection(
+      Dispatcher dispatcher,
+      QueueBudget budget,
+      @Nullable ReturnPaths returnPaths,
+      @Nullable InboundBudget inboundBudget) {
     super(budget, frame -> true);
     this.dispatcher = dispatcher;
     this.returnPaths = returnPaths;
+    this.inboundBudget = inboundBudget;
+  }
+
+  @Override
+  FrameDecoder createDecoder(Channel channel) {
+    return inboundBudget == null
+        ? super.createDecoder(channel)
+        : new AdmittingFrameDecoder(channel, inboundBudget);
   }
 
   @Override
@@ -30,23 +48,42 @@ final class InboundConnection extends Connection {
     if (returnPaths != null) {
       returnPaths.recordRequest(frame.header(), writer);
     }
+    byte[] request = frame.payload().toByteArray();
     CallResponder responder =
-        frame.kind() == MessageFrame.Kind.CALL ? new CallResponder(frame.callId()) : null;
-    dispatcher.dispatchRemote(frame.header(), frame.payload(), responder);
+        frame.kind() == MessageFrame.Kind.CALL
+            ? new CallResponder(context, frame.callId(), request.length)
+            : null;
+    dispatcher.dispatchRemote(frame.header(), request, responder);
+    if (responder == null) {
+      releaseRequest(context, request.length);
+    }
+  }
+
+  private void releaseRequest(ChannelHandlerContext context, int requestBytes) {
+    InboundBudget budget = inboundBudget;
+    if (budget != null && !context.executor().isShuttingDown()) {
+      context.executor().execute(() -> budget.releaseBytes(requestBytes));
+    }
   }
 
   private final class CallResponder implements Dispatcher.Responder {
+    private final ChannelHandlerContext context;
     private final long callId;
+    private int unreleasedBytes;
 
-    CallResponder(long callId) {
+    CallResponder(ChannelHandlerContext context, long callId, int requestBytes) {
+      this.context = context;
       this.callId = callId;
+      unreleasedBytes = requestBytes;
     }
 
     @Override
-    public void sendResponse(byte[] payload) {
-      if (payload.length > MessageFrame.MAX_PAYLOAD_BYTES) {
-        sendFailure(new StoreException(Code.INTERNAL, MessageFrame.describeExcess(payload.length)));
+    public void sendResponse(ByteChunks payload) {
+      int payloadBytes = payload.getByteCount();
+      if (payloadBytes > MessageFrame.MAX_PAYLOAD_BYTES) {
+        sendFailure(new StoreException(Code.INTERNAL, MessageFrame.describeExcess(payloadBytes)));
       } else if (writer.hasCapacity()) {
+        releaseReservation();
         writer.addCoalescedFrame(MessageFrame.createResponse(callId, payload));
       } else {
         sendFailure(
@@ -57,7 +94,14 @@ final class InboundConnection extends Connection {
 
     @Override
     public void sendFailure(StoreException failure) {
+      releaseReservation();
       writer.addFrame(MessageFrame.createFailure(callId, failure));
+    }
+
+    /** A failure follows a response that could not be written. */
+    private void releaseReservation() {
+      releaseRequest(context, unreleasedBytes);
+      unreleasedBytes = 0;
     }
   }
 }

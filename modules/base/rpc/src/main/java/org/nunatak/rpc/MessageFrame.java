@@ -1,6 +1,7 @@
 package org.nunatak.rpc;
 
 import io.netty.buffer.ByteBuf;
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
@@ -12,7 +13,7 @@ import org.nunatak.runtime.StoreException;
  * <p>Layout, big-endian: kind (1 byte), payload length (4), call ID (8), cluster ID (8), sender ID
  * (8), receiver ID (8), method ID (4), payload.
  */
-record MessageFrame(Kind kind, long callId, RequestHeader header, byte[] payload) {
+record MessageFrame(Kind kind, long callId, RequestHeader header, ByteChunks payload) {
   enum Kind {
     CALL,
     ONE_WAY,
@@ -29,31 +30,39 @@ record MessageFrame(Kind kind, long callId, RequestHeader header, byte[] payload
   private static final RequestHeader NO_HEADER = new RequestHeader(0, 0, 0, 0);
   private static final Codec<Failure> FAILURE_CODEC = Codecs.of(Failure.class);
 
-  static MessageFrame createResponse(long callId, byte[] payload) {
+  static MessageFrame createResponse(long callId, ByteChunks payload) {
     return new MessageFrame(Kind.RESPONSE, callId, NO_HEADER, payload);
   }
 
   static MessageFrame createFailure(long callId, StoreException failure) {
-    byte[] payload =
-        FAILURE_CODEC.encode(new Failure(failure.getCode(), String.valueOf(failure.getMessage())));
+    ByteChunks payload =
+        FAILURE_CODEC.encodeChunks(
+            new Failure(failure.getCode(), String.valueOf(failure.getMessage())));
     return new MessageFrame(Kind.FAILURE, callId, NO_HEADER, payload);
+  }
+
+  /** Returns the payload length in the header at the start of {@code input}, which stays unread. */
+  static int peekPayloadLength(ByteBuf input) {
+    int length = input.getInt(input.readerIndex() + 1);
+    if (length < 0 || length > MAX_PAYLOAD_BYTES) {
+      throw new CorruptDataException(describeExcess(length));
+    }
+    return length;
   }
 
   /** Reads a header and returns its frame, whose payload the caller fills. */
   static MessageFrame readHeader(ByteBuf input) {
 
+    int length = peekPayloadLength(input);
     int kind = input.readUnsignedByte();
-    int length = input.readInt();
+    input.skipBytes(Integer.BYTES);
     if (kind >= KINDS.length) {
       throw new CorruptDataException("unknown frame kind " + kind);
-    }
-    if (length < 0 || length > MAX_PAYLOAD_BYTES) {
-      throw new CorruptDataException(describeExcess(length));
     }
     long callId = input.readLong();
     RequestHeader header =
         new RequestHeader(input.readLong(), input.readLong(), input.readLong(), input.readInt());
-    return new MessageFrame(KINDS[kind], callId, header, new byte[length]);
+    return new MessageFrame(KINDS[kind], callId, header, ByteChunks.of(new byte[length]));
   }
 
   static String describeExcess(int payloadBytes) {
@@ -63,17 +72,17 @@ record MessageFrame(Kind kind, long callId, RequestHeader header, byte[] payload
 
   void writeHeader(ByteBuf output) {
     output.writeByte(kind.ordinal());
-    output.writeInt(payload.length).writeLong(callId);
+    output.writeInt(payload.getByteCount()).writeLong(callId);
     output.writeLong(header.clusterId()).writeLong(header.senderId());
     output.writeLong(header.receiverId()).writeInt(header.methodId());
   }
 
   int getSize() {
-    return HEADER_BYTES + payload.length;
+    return HEADER_BYTES + payload.getByteCount();
   }
 
   StoreException decodeFailure() {
-    Failure failure = FAILURE_CODEC.decode(payload);
+    Failure failure = FAILURE_CODEC.decode(payload.toByteArray());
     return new StoreException(failure.code(), failure.message());
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.StoreException;
@@ -37,7 +38,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       long queueLimitBytes,
       @Nullable MutualTls tls,
       Duration addedRoundTrip) {
-    private static final long MIN_QUEUE_LIMIT_BYTES = 64 << 20;
+    private static final long MIN_QUEUE_LIMIT_BYTES = MemoryBudget.divideHeap(4, 64 << 20);
 
     public static Options of(String bindHost, int port) {
       return new Options(bindHost, port, MIN_QUEUE_LIMIT_BYTES, null, Duration.ZERO);
@@ -61,6 +62,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private record Route(String host, int port, TrafficClass trafficClass) {}
 
+  /** Batches of ordinary terms are smaller, and need no {@link InboundBudget}. */
+  private static final int MIN_ADMITTED_BYTES = 1 << 20;
+
+  private final InboundBudget inboundBudget =
+      new InboundBudget(MemoryBudget.divideHeap(32, Integer.MAX_VALUE));
   private final Dispatcher dispatcher = new Dispatcher();
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final ReturnPaths returnPaths = new ReturnPaths();
@@ -90,7 +96,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   new InboundConnection(
                       dispatcher,
                       queueBudget,
-                      trafficClass == TrafficClass.CONTROL ? returnPaths : null));
+                      trafficClass == TrafficClass.CONTROL ? returnPaths : null,
+                      trafficClass == TrafficClass.LONG_TERMS ? inboundBudget : null));
     } catch (IOException failure) {
       threads.close();
       throw new UncheckedIOException(
@@ -134,14 +141,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
       }
       return result;
     }
-    byte[] payload = method.requestCodec().encode(request);
-    if (payload.length > MessageFrame.MAX_PAYLOAD_BYTES) {
+    ByteChunks payload = method.requestCodec().encodeChunks(request);
+    int payloadBytes = payload.getByteCount();
+    if (payloadBytes > MessageFrame.MAX_PAYLOAD_BYTES) {
       return CompletableFuture.failedFuture(
-          new StoreException(Code.LIMIT_EXCEEDED, MessageFrame.describeExcess(payload.length)));
+          new StoreException(Code.LIMIT_EXCEEDED, MessageFrame.describeExcess(payloadBytes)));
     }
-    counters.recordRequest(method, payload.length);
+    counters.recordRequest(method, payloadBytes);
     CompletableFuture<R> result = new CompletableFuture<>();
-    OutboundConnection connection = getConnection(peer, method);
+    OutboundConnection connection = getConnection(peer, chooseTrafficClass(method, payloadBytes));
     long callId = pendingCalls.addCall(method, peer, result, connection, timeout);
     connection.sendRequest(
         new MessageFrame(
@@ -155,13 +163,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
       dispatcher.dispatchLocal(method, request);
       return;
     }
-    byte[] payload = method.requestCodec().encode(request);
+    ByteChunks payload = method.requestCodec().encodeChunks(request);
+    int payloadBytes = payload.getByteCount();
     checkArgument(
-        payload.length <= MessageFrame.MAX_PAYLOAD_BYTES,
+        payloadBytes <= MessageFrame.MAX_PAYLOAD_BYTES,
         "%s has %s bytes",
         method.name(),
-        payload.length);
-    counters.recordRequest(method, payload.length);
+        payloadBytes);
+    counters.recordRequest(method, payloadBytes);
     MessageFrame frame =
         new MessageFrame(
             MessageFrame.Kind.ONE_WAY,
@@ -169,7 +178,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             dispatcher.createHeader(peer, method),
             payload);
     if (method.trafficClass() != TrafficClass.CONTROL || !returnPaths.trySend(peer, frame)) {
-      getConnection(peer, method).sendRequest(frame);
+      getConnection(peer, chooseTrafficClass(method, payloadBytes)).sendRequest(frame);
     }
   }
 
@@ -182,8 +191,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
     pendingCalls.abortCalls(connection -> true, "the transport is closed");
   }
 
-  private OutboundConnection getConnection(Peer peer, RpcMethod<?, ?> method) {
-    Route route = new Route(peer.host(), peer.port(), method.trafficClass());
+  private static TrafficClass chooseTrafficClass(RpcMethod<?, ?> method, int payloadBytes) {
+    return method.isBulk() && payloadBytes < MIN_ADMITTED_BYTES
+        ? TrafficClass.BULK
+        : method.trafficClass();
+  }
+
+  private OutboundConnection getConnection(Peer peer, TrafficClass trafficClass) {
+    Route route = new Route(peer.host(), peer.port(), trafficClass);
     OutboundConnection current = connections.get(route);
     if (current != null && !current.isReplaceable()) {
       return current;
@@ -193,7 +208,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             dispatcher,
             pendingCalls,
             queueBudget,
-            method.trafficClass(),
+            trafficClass,
             isOpen -> returnPaths.recordOwnConnection(peer, isOpen));
     OutboundConnection selected =
         connections.merge(
@@ -201,7 +216,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             created,
             (existing, replacement) -> existing.isReplaceable() ? replacement : existing);
     if (selected.equals(created)) {
-      sockets.connect(peer.host(), peer.port(), method.trafficClass(), created);
+      sockets.connect(peer.host(), peer.port(), trafficClass, created);
     }
     return selected;
   }

@@ -7,6 +7,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ByteChunks;
 
 /** A connection that this node opened. It queues requests until it is established. */
 final class OutboundConnection extends Connection {
@@ -30,7 +31,7 @@ final class OutboundConnection extends Connection {
           MessageFrame.Kind.CALL,
           NO_CALL_ID,
           new RequestHeader(0, 0, Peer.ANY_NODE, 0),
-          new byte[0]);
+          ByteChunks.of(new byte[0]));
 
   private final Dispatcher dispatcher;
   private final PendingCalls pendingCalls;
@@ -132,7 +133,7 @@ final class OutboundConnection extends Connection {
   @Override
   protected void channelRead0(ChannelHandlerContext context, MessageFrame frame) {
     if (frame.kind() == MessageFrame.Kind.ONE_WAY) {
-      dispatcher.dispatchRemote(frame.header(), frame.payload(), null);
+      dispatcher.dispatchRemote(frame.header(), frame.payload().toByteArray(), null);
     } else {
       responseCount++;
       pendingCalls.completeCall(frame);

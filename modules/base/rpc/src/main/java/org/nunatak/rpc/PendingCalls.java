@@ -45,7 +45,7 @@ final class PendingCalls {
     void complete(MessageFrame frame) {
       try {
         if (frame.kind() == MessageFrame.Kind.RESPONSE) {
-          result.complete(method.responseCodec().decode(frame.payload()));
+          result.complete(method.responseCodec().decode(frame.payload().toByteArray()));
         } else {
           result.completeExceptionally(frame.decodeFailure());
         }

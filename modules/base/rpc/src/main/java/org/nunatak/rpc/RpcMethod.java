@@ -36,8 +36,13 @@ public record RpcMethod<Q, R>(
         name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.CONTROL);
   }
 
+  /** Returns this method in the traffic class for requests that may hold long terms. */
+  public RpcMethod<Q, R> withLongTerms() {
+    return new RpcMethod<>(name, requestCodec, responseCodec, TrafficClass.LONG_TERMS);
+  }
+
   public boolean isBulk() {
-    return trafficClass == TrafficClass.BULK;
+    return trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.LONG_TERMS;
   }
 
   /** Returns the hash of the name, which stands for this method on the wire. */

@@ -9,5 +9,11 @@ public enum TrafficClass {
   /** Latency-sensitive reads. */
   INTERACTIVE,
   /** Large messages. */
-  BULK
+  BULK,
+
+  /**
+   * Calls with long terms. The receiver reads one only when it has memory for it, so a handler must
+   * not wait for another call of this class. Small requests travel as {@link #BULK} instead.
+   */
+  LONG_TERMS
 }

@@ -13,7 +13,8 @@ import org.nunatak.runtime.EventLoop;
  * <p>Messages may be lost, delayed or reordered. A call is handled at most once; a message from
  * {@link #send} may be duplicated. One that names another cluster, or another node than its
  * receiver, is refused. A node without a cluster matches every cluster. Messages to the local node
- * are passed by reference.
+ * are passed by reference, and so are large byte arrays until they have been written to the socket.
+ * A sender therefore never modifies the arrays of a message.
  */
 public interface Transport {
   /** Sets the identity on later messages. A cluster ID of 0 means that the node has not joined. */

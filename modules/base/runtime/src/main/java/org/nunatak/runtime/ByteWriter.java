@@ -3,12 +3,21 @@ package org.nunatak.runtime;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** Appends varints and little-endian arrays to a growing byte array. See {@link ByteReader}. */
+/**
+ * Appends varints and little-endian arrays to a growing byte array. A large byte array is not
+ * copied, but becomes a chunk of the result. See {@link ByteReader}.
+ */
 public final class ByteWriter {
   private static final int MAX_VARINT_BYTES = 10;
   private static final int GROWTH_MARGIN_BYTES = 64;
+  private static final int MIN_SHARED_ARRAY_BYTES = 256 << 10;
+
+  /** What precedes {@link #bytes}. */
+  private final List<byte[]> finishedChunks = new ArrayList<>(0);
 
   private byte[] bytes;
   private int size;
@@ -38,10 +47,16 @@ public final class ByteWriter {
     writeVarLong((value << 1) ^ (value >> 63));
   }
 
-  /** Writes the length of {@code values}, then its elements. */
+  /** Writes the length of {@code values}, then its elements, which must not change afterwards. */
   public void writeBytes(byte[] values) {
     writeVarLong(values.length);
-    claimBytes(values.length).put(values);
+    if (values.length < MIN_SHARED_ARRAY_BYTES) {
+      claimBytes(values.length).put(values);
+    } else {
+      finishedChunks.add(Arrays.copyOf(bytes, size));
+      finishedChunks.add(values);
+      size = 0;
+    }
   }
 
   /** Writes the length of {@code values}, then its elements. */
@@ -61,7 +76,17 @@ public final class ByteWriter {
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(bytes, size);
+    return toChunks().toByteArray();
+  }
+
+  public ByteChunks toChunks() {
+    byte[] lastChunk = Arrays.copyOf(bytes, size);
+    if (finishedChunks.isEmpty()) {
+      return ByteChunks.of(lastChunk);
+    }
+    List<byte[]> chunks = new ArrayList<>(finishedChunks);
+    chunks.add(lastChunk);
+    return new ByteChunks(chunks);
   }
 
   private ByteBuffer claimBytes(int byteCount) {

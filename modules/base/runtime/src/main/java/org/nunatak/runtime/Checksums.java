@@ -12,6 +12,12 @@ public final class Checksums {
     return (int) checksum.getValue();
   }
 
+  static int computeChecksum(ByteChunks bytes) {
+    CRC32C checksum = new CRC32C();
+    bytes.chunks().forEach(checksum::update);
+    return (int) checksum.getValue();
+  }
+
   /** Throws a {@link CorruptDataException} unless the two checksums are equal. */
   public static void verifyChecksum(int expected, int actual, String fileName, long offset) {
     if (expected != actual) {

@@ -36,9 +36,14 @@ public final class Codecs {
   private record DerivedCodec<T>(Class<T> type, ValueCodec codec) implements Codec<T> {
     @Override
     public byte[] encode(T value) {
+      return encodeChunks(value).toByteArray();
+    }
+
+    @Override
+    public ByteChunks encodeChunks(T value) {
       ByteWriter output = new ByteWriter(INITIAL_CAPACITY);
       codec.write(output, value);
-      return output.toByteArray();
+      return output.toChunks();
     }
 
     @Override

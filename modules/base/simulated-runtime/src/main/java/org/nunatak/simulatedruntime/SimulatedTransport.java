@@ -11,6 +11,7 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RequestHeader;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -118,7 +119,8 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
-    public void sendResponse(byte[] payload) {
+    public void sendResponse(ByteChunks response) {
+      byte[] payload = response.toByteArray();
       if (receiver.isRunning()) {
         network.recordMessage(method.name(), payload);
         transmitOutcome(

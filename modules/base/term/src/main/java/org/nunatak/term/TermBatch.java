@@ -1,6 +1,7 @@
 package org.nunatak.term;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 
 /**
@@ -10,6 +11,9 @@ import org.apache.jena.graph.Node;
  */
 public record TermBatch(byte[] data, int[] offsets) {
   public static final TermBatch EMPTY = new TermBatch(new byte[0], new int[1]);
+
+  /** A term of this length is looked up and minted by itself, so that no selection copies it. */
+  public static final int LONG_TERM_BYTES = 256 << 10;
 
   /** Returns a batch of the concrete nodes {@code nodes}. */
   public static TermBatch fromNodes(Iterable<Node> nodes) {
@@ -26,11 +30,26 @@ public record TermBatch(byte[] data, int[] offsets) {
 
   /** Returns the length of all terms together. */
   public int getByteCount() {
-    return offsets[offsets.length - 1];
+    return offsets[offsets.length - 1] - offsets[0];
   }
 
   public int getLength(int index) {
     return offsets[index + 1] - offsets[index];
+  }
+
+  /** Returns whether a term has at least {@link #LONG_TERM_BYTES}. */
+  public boolean hasLongTerm() {
+    return getByteCount() >= LONG_TERM_BYTES
+        && IntStream.range(0, getCount()).anyMatch(this::isLongTerm);
+  }
+
+  public boolean isLongTerm(int index) {
+    return getLength(index) >= LONG_TERM_BYTES;
+  }
+
+  /** Returns a batch of the term at {@code index} that shares {@link #data}. */
+  public TermBatch viewTerm(int index) {
+    return new TermBatch(data, Arrays.copyOfRange(offsets, index, index + 2));
   }
 
   public int getStart(int index) {

@@ -45,7 +45,7 @@ public final class LeaderMethods {
    * Like {@link #INTERN}, for batches that must not crowd out commits and the log's own messages.
    */
   public static final RpcMethod<Submission.NewTerms, Long> INTERN_BULK =
-      RpcMethod.ofBulk("leader.internBulk", Submission.NewTerms.class, Long.class);
+      RpcMethod.ofBulk("leader.internBulk", Submission.NewTerms.class, Long.class).withLongTerms();
 
   /** The answer to {@link #INTERN_BULK} while too many large batches wait. */
   public static final long NOT_ORDERED = -1;

@@ -73,6 +73,9 @@ public record LogFetch(
   /** The request must be repeated with its filter. */
   public record FilterRequired() implements Response {}
 
+  /** The next entry would delay the heartbeats, so it must be fetched on the bulk channel. */
+  public record BulkRequired() implements Response {}
+
   /** The node has applied an entry that differs from the server's. */
   public record Diverged() implements Response {}
 

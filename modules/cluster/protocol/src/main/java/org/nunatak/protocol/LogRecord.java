@@ -43,6 +43,9 @@ public sealed interface LogRecord extends LogPayload {
 
     /** Returns the part with the terms at the ascending {@code indexes}. */
     public Intern select(int[] indexes) {
+      if (indexes.length == terms.getCount()) {
+        return this;
+      }
       long[] selectedIds = new long[predictedIds.length == 0 ? 0 : indexes.length];
       Arrays.setAll(selectedIds, element -> predictedIds[indexes[element]]);
       return new Intern(TermShards.select(terms, indexes), selectedIds);

@@ -32,6 +32,11 @@ public record LogStream(LogFetch fetch, Peer subscriber, long number) {
           RpcMethod.ofControl(name + ".open", LogStream.class, Part.class),
           RpcMethod.ofControl(name + ".push", Part.class, Empty.class));
     }
+
+    /** Returns the method that fetches one part after {@link LogFetch.BulkRequired}. */
+    public RpcMethod<LogStream, Part> createBulkMethod() {
+      return RpcMethod.ofBulk(open.name() + ".bulk", LogStream.class, Part.class);
+    }
   }
 
   /** The whole log, from a voter to a relay. */

@@ -23,6 +23,9 @@ public final class LogSubscription {
   /** A late response is still used, so that a large batch on a slow link makes progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Enough for the longest term on a slow link. A dead connection fails the call sooner. */
+  private static final Duration BULK_CALL_TIMEOUT = Duration.ofMinutes(1);
+
   /** Longer than a server holds an idle request. */
   private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(120);
 
@@ -65,6 +68,10 @@ public final class LogSubscription {
   private long lastAttemptNumber;
   private long lastMessageNanos;
   private boolean isPacing;
+
+  /** Whether the awaited attempt transfers a large entry, which no other source would do faster. */
+  private boolean isTransferring;
+
   private int timeoutCount;
 
   /** Creates a subscription, of a replica or of a relay according to {@code streamMethods}. */
@@ -99,7 +106,10 @@ public final class LogSubscription {
   /** Abandons a slow source, and resumes fetching after a failure or backpressure. */
   public void tick() {
     long timeoutNanos = RESPONSE_TIMEOUT.toNanos() << Math.min(timeoutCount, 4);
-    if (awaitedAttempt != null && loop.getNanoTime() - lastMessageNanos > timeoutNanos) {
+    if (awaitedAttempt != null
+        && loop.getNanoTime() - lastMessageNanos > timeoutNanos
+        && (!isTransferring
+            || leaderTracker.isSuspected(awaitedAttempt.source().peer().nodeId()))) {
       timeoutCount++;
       recordFailure(awaitedAttempt);
     }
@@ -114,11 +124,7 @@ public final class LogSubscription {
     if (source == null) {
       return;
     }
-    lastMessageNanos = loop.getNanoTime();
-    Attempt attempt =
-        new Attempt(
-            ++lastAttemptNumber, source, lastMessageNanos, leaderTracker.getCommittedPosition());
-    awaitedAttempt = attempt;
+    Attempt attempt = createAttempt(source, false);
     LogFetch fetch = subscriber.createRequest(source);
     CompletableFuture<LogStream.Part> lastPart =
         isDirect(source)
@@ -127,11 +133,38 @@ public final class LogSubscription {
                 .thenApply(response -> LogStream.Part.of(attempt.number(), fetch, response))
             : transport.call(
                 source.peer(),
-                (isReplica && !source.isRelay() ? LogStream.FROM_VOTER : streamMethods).open(),
+                getMethods(source).open(),
                 new LogStream(fetch, self, attempt.number()),
                 CALL_TIMEOUT);
+    awaitLastPart(attempt, lastPart);
+  }
+
+  /** Returns a new attempt, which replaces the awaited one. */
+  private Attempt createAttempt(Source source, boolean isLargePart) {
+    lastMessageNanos = loop.getNanoTime();
+    isTransferring = isLargePart;
+    awaitedAttempt =
+        new Attempt(
+            ++lastAttemptNumber, source, lastMessageNanos, leaderTracker.getCommittedPosition());
+    return awaitedAttempt;
+  }
+
+  private void awaitLastPart(Attempt attempt, CompletableFuture<LogStream.Part> lastPart) {
     Futures.onCompletion(
         lastPart, loop, part -> handleLastPart(attempt, part), _ -> recordFailure(attempt));
+  }
+
+  private void fetchLargePart(Source source) {
+    Attempt attempt = createAttempt(source, true);
+    LogStream request = new LogStream(subscriber.createRequest(source), self, attempt.number());
+    awaitLastPart(
+        attempt,
+        transport.call(
+            source.peer(), getMethods(source).createBulkMethod(), request, BULK_CALL_TIMEOUT));
+  }
+
+  private LogStream.Methods getMethods(Source source) {
+    return isReplica && !source.isRelay() ? LogStream.FROM_VOTER : streamMethods;
   }
 
   /** Returns whether a replica takes one request per batch, rather than a stream. */
@@ -162,6 +195,13 @@ public final class LogSubscription {
   }
 
   private void handleLastPart(Attempt attempt, LogStream.Part part) {
+    if (part.response() instanceof LogFetch.BulkRequired
+        && (awaitedAttempt == null || !isTransferring)
+        && subscriber.isAt(part.afterPosition(), part.afterHash())
+        && subscriber.isReady()) {
+      fetchLargePart(attempt.source());
+      return;
+    }
     if (attempt.number() == lastAttemptNumber) {
       awaitedAttempt = null;
       timeoutCount = 0;

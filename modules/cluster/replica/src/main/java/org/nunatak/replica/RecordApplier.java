@@ -18,6 +18,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamagedReplicaException;
+import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.file.StoreDamage;
 import org.nunatak.storage.row.VersionBatch;
@@ -30,6 +31,8 @@ import org.nunatak.term.TermIds;
  * thread, apart from {@link #getState}.
  */
 final class RecordApplier {
+  /** A larger recording is abandoned, and the copy fetches those terms with its next chunks. */
+  private static final int RECORDED_BYTE_LIMIT = MemoryBudget.divideHeap(16, Integer.MAX_VALUE);
 
   private final long nodeId;
   private final boolean isReplicated;
@@ -48,6 +51,8 @@ final class RecordApplier {
 
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
+
+  private long recordedByteCount;
 
   /** Creates an applier. {@code isReplicated} tells whether peers may have this node's data. */
   RecordApplier(
@@ -75,13 +80,14 @@ final class RecordApplier {
     return state;
   }
 
+  /** Omits the staged terms, with which the write-ahead log file {@code walFileNumber} starts. */
   ReplicaCheckpoint createCheckpoint(long walFileNumber) {
     return new ReplicaCheckpoint(
         state.position(),
         state.hash(),
         state.cluster().getMetadata(),
         state.coverage().gaps(),
-        stagedBatches.listStagedTerms(),
+        List.of(),
         walFileNumber);
   }
 
@@ -159,6 +165,7 @@ final class RecordApplier {
   /** Starts to remember the term batches that a copy taken from now on may lack. */
   void startTermRecording() {
     recordedTerms = new ArrayList<>();
+    recordedByteCount = 0;
   }
 
   /** Returns the recorded term batches, or null if the recording is incomplete. */
@@ -247,6 +254,10 @@ final class RecordApplier {
   private void internTerms(LogRecord.Intern batch, SearchStarts starts) {
     if (recordedTerms != null) {
       recordedTerms.add(batch.terms());
+      recordedByteCount += batch.terms().getByteCount();
+      if (recordedByteCount > RECORDED_BYTE_LIMIT) {
+        recordedTerms = null;
+      }
     }
     while (true) {
       try {

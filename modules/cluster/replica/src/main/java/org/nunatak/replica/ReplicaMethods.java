@@ -123,7 +123,7 @@ public final class ReplicaMethods {
 
   /** Returns once the terms are fsynced. */
   public static final RpcMethod<TermStaging, Empty> STAGE_TERMS =
-      RpcMethod.ofBulk("replica.stageTerms", TermStaging.class, Empty.class);
+      RpcMethod.ofBulk("replica.stageTerms", TermStaging.class, Empty.class).withLongTerms();
 
   /** Frees staged terms to which no record will ever refer. */
   public static final RpcMethod<TransactionId, Empty> DISCARD_TERMS =

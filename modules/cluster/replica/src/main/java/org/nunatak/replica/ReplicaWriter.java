@@ -18,6 +18,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.term.TermIds;
 
 /**
@@ -27,7 +28,7 @@ import org.nunatak.term.TermIds;
  */
 final class ReplicaWriter {
   private static final long WAL_CHECKPOINT_BYTES = 256L << 20;
-  private static final long UNSYNCED_BYTE_LIMIT = 32L << 20;
+  private static final long UNSYNCED_BYTE_LIMIT = MemoryBudget.divideHeap(64, 32 << 20);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
 
   /** How often a node that receives no records saves its position, so that the log can be cut. */
@@ -132,6 +133,10 @@ final class ReplicaWriter {
 
   CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms, SearchStarts starts) {
     applier.getStagedBatches().addBatch(terms, starts);
+    return writeStagedTerms(terms);
+  }
+
+  private CompletableFuture<Void> writeStagedTerms(ReplicaMethods.StagedTerms terms) {
     CompletableFuture<Void> synced = storage.wal.append(new WalRecord.Staging(terms));
     storage.wal.flush();
     return synced;
@@ -235,11 +240,17 @@ final class ReplicaWriter {
     checkpointRequests.clear();
     SpanSet savedSpans = applier.getState().coverage().stored();
     ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
+    // The manifest is encoded on the heap, so the new file of the log repeats the staged terms.
+    List<CompletableFuture<Void>> prerequisites = new ArrayList<>();
+    for (ReplicaMethods.StagedTerms terms : applier.getStagedBatches().listStagedTerms()) {
+      prerequisites.add(writeStagedTerms(terms));
+    }
+    prerequisites.add(storage.lexicon.checkpoint());
     Futures.onCompletion(
         storage.store.checkpoint(
             SavedCheckpoint.of(checkpoint, storage.lexicon, applier.getState().leadershipId())
                 .encode(),
-            storage.lexicon.checkpoint()),
+            CompletableFuture.allOf(prerequisites.toArray(CompletableFuture<?>[]::new))),
         loop,
         _ -> {
           isCheckpointRunning = false;

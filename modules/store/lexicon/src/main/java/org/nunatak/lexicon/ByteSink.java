@@ -20,7 +20,9 @@ final class ByteSink {
     long required = length + byteCount;
     if (required > bytes.length) {
       checkState(required <= MAX_CAPACITY, "buffer of %s bytes exceeds the maximum", required);
-      bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) required, MAX_CAPACITY));
+      // An empty sink has nothing to copy, so it need not double for a slightly longer term.
+      long capacity = length == 0 ? required : 2L * bytes.length;
+      bytes = Arrays.copyOf(bytes, Math.clamp(capacity, (int) required, MAX_CAPACITY));
     }
   }
 

@@ -16,12 +16,17 @@ import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.term.TermBytes;
 
 /** Writes runs from memory or from other segments to one {@link LexiconSegment}. */
 final class SegmentWriter {
   /** Smaller inputs are stored raw: training costs a few milliseconds. */
   private static final long MIN_COMPRESSED_INPUT_BYTES = 256 << 10;
+
+  /** Longer terms are stored raw, because the encoder needs a buffer of twice their length. */
+  private static final int MAX_COMPRESSED_TERM_BYTES =
+      MemoryBudget.divideHeap(256, Integer.MAX_VALUE);
 
   private static final int SAMPLE_TERM_COUNT = 2400;
   private static final int MAX_SAMPLE_LENGTH = 512;
@@ -141,6 +146,9 @@ final class SegmentWriter {
       prefixHashSums.add(runHashSum);
     }
     SymbolTable.Encoder encoder = isLiteral ? literalEncoder : resourceEncoder;
+    if (term.length > MAX_COMPRESSED_TERM_BYTES && !isEncoded) {
+      encoder = null;
+    }
     if (encoder != null && !isEncoded) {
       codes.length = 0;
       encoder.encode(term.bytes, 0, term.length, codes);

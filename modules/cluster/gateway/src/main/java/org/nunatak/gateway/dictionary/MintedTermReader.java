@@ -146,6 +146,7 @@ final class MintedTermReader {
             indexes.toIntArray(),
             shards.toIntArray(),
             position,
+            ShardedRead.getLookupBytes(terms),
             selected -> TermShards.select(terms, selected),
             (selected, foundIds) -> {
               for (int element = 0; element < selected.length; element++) {
@@ -193,8 +194,9 @@ final class MintedTermReader {
   }
 
   private static boolean isCacheable(TermBatch terms, int index) {
-    return terms.getCount() <= CACHED_LOOKUP_SIZE
-        || terms.data()[terms.getStart(index)] == TermBytes.TEMPLATE;
+    return !terms.isLongTerm(index)
+        && (terms.getCount() <= CACHED_LOOKUP_SIZE
+            || terms.data()[terms.getStart(index)] == TermBytes.TEMPLATE);
   }
 
   /** Implements {@link TermSource#getTerms} for minted IDs. */

@@ -129,6 +129,7 @@ public final class NewTermFinder {
                 indexes.toIntArray(),
                 shards.toIntArray(),
                 position,
+                ShardedRead.getLookupBytes(terms),
                 selected -> TermShards.select(terms, selected),
                 (selected, part) -> {
                   lookupPosition.accumulate(part.position());

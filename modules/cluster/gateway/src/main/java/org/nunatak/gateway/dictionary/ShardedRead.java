@@ -14,6 +14,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /** Reads one item per element of a batch from the replicas of the elements' lexicon shards. */
@@ -63,7 +64,7 @@ final class ShardedRead<Q, R> {
     largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
     sequentialOperation =
         reader.register(
-            createBulkMethod(method, ".sequential"),
+            createBulkMethod(method, ".sequential").withLongTerms(),
             MoreExecutors.newSequentialExecutor(executor),
             handler);
   }
@@ -86,18 +87,18 @@ final class ShardedRead<Q, R> {
     return read(indexes, shards, position, 0, createRequest, consumer);
   }
 
-  /** Like the other form, for responses that have up to {@code responseBytes} of terms. */
+  /** Like the other form, for requests or responses that have up to {@code termBytes} of terms. */
   CompletableFuture<Void> read(
       int[] indexes,
       int[] shards,
       long position,
-      int responseBytes,
+      int termBytes,
       Function<int[], Q> createRequest,
       ResponseConsumer<R> consumer) {
     RangeReader.Operation<Q, R> operation =
-        responseBytes > CONCURRENT_RESPONSE_BYTES
+        termBytes > CONCURRENT_RESPONSE_BYTES
             ? sequentialOperation
-            : indexes.length <= SMALL_BATCH_SIZE && responseBytes <= SMALL_RESPONSE_BYTES
+            : indexes.length <= SMALL_BATCH_SIZE && termBytes <= SMALL_RESPONSE_BYTES
                 ? smallOperation
                 : largeOperation;
     List<Span> spans =
@@ -110,6 +111,11 @@ final class ShardedRead<Q, R> {
         .thenAccept(parts ->
             parts.forEach(part ->
                 consumer.acceptResponse(select(indexes, shards, part.spans()), part.response())));
+  }
+
+  /** Returns the {@code termBytes} of a lookup of {@code terms}. */
+  static int getLookupBytes(TermBatch terms) {
+    return terms.hasLongTerm() ? terms.getByteCount() : 0;
   }
 
   private static int[] select(int[] indexes, int[] shards, List<Span> spans) {

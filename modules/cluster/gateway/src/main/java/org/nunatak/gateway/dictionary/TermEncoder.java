@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.nunatak.gateway.cache.HotTermCache;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
@@ -50,7 +51,7 @@ public final class TermEncoder {
 
   /** Interns {@code terms} only if the unknown ones are too many, or need a template. */
   public CompletableFuture<PartialEncoding> encodeKnownTerms(TermBatch terms) {
-    if (terms.getCount() > KNOWN_TERM_LIMIT) {
+    if (terms.getCount() > KNOWN_TERM_LIMIT || terms.hasLongTerm()) {
       return internCompletely(terms);
     }
     return encodeTerms(
@@ -80,13 +81,42 @@ public final class TermEncoder {
     return internTerms(terms).thenApply(ids -> new PartialEncoding(ids, TermBatch.EMPTY));
   }
 
-  private static CompletableFuture<long[]> encodeTerms(
+  /** Encodes the long terms after the others, and one at a time. */
+  private CompletableFuture<long[]> encodeTerms(
+      TermBatch terms, Function<TermBatch, CompletableFuture<long[]>> resolveMinted) {
+    if (terms.getCount() == 1 || !terms.hasLongTerm()) {
+      return encodeBatch(terms, resolveMinted);
+    }
+    CompletableFuture<long[]> result =
+        resolveInto(
+            new long[terms.getCount()],
+            terms,
+            IntStream.range(0, terms.getCount())
+                .filter(index -> !terms.isLongTerm(index))
+                .toArray(),
+            shortTerms -> encodeBatch(shortTerms, resolveMinted));
+    for (int index : IntStream.range(0, terms.getCount()).filter(terms::isLongTerm).toArray()) {
+      result =
+          result.thenComposeAsync(
+              ids ->
+                  encodeBatch(terms.viewTerm(index), resolveMinted)
+                      .thenApply(termIds -> {
+                        ids[index] = termIds[0];
+                        return ids;
+                      }),
+              context.environment().getIoExecutor());
+    }
+    return result;
+  }
+
+  /** Passes a copy to {@code resolveMinted}, whose messages may outlive the caller's buffer. */
+  private static CompletableFuture<long[]> encodeBatch(
       TermBatch terms, Function<TermBatch, CompletableFuture<long[]>> resolveMinted) {
     byte[] data = terms.data();
     long[] ids = new long[terms.getCount()];
     int[] numberStarts = new int[ids.length];
     IntArrayList indexes = new IntArrayList(ids.length);
-    TermBatchBuilder minted = new TermBatchBuilder(ids.length, terms.getStart(ids.length));
+    TermBatchBuilder minted = new TermBatchBuilder(ids.length, terms.getByteCount());
     for (int index = 0; index < ids.length; index++) {
       int start = terms.getStart(index);
       int end = terms.getEnd(index);
@@ -139,7 +169,7 @@ public final class TermEncoder {
       TermBatch terms, long position, SearchStarts knownStarts) {
     // Long work must not run on the network thread or the apply loop that completes a wait.
     Executor executor =
-        terms.getCount() > ShardedRead.SMALL_BATCH_SIZE
+        terms.getCount() > ShardedRead.SMALL_BATCH_SIZE || terms.hasLongTerm()
             ? context.environment().getIoExecutor()
             : Runnable::run;
     Supplier<SearchStarts> shardEnds = context.replica().getLexicon().recordShardEnds();

@@ -46,7 +46,7 @@ final class ReadEndpoint<Q, R> {
     this.executor = executor;
     this.handler = handler;
     Codec<ReadEnvelope> codec = Codecs.of(ReadEnvelope.class);
-    wireMethod = new RpcMethod<>(method.name(), codec, codec, method.isBulk());
+    wireMethod = new RpcMethod<>(method.name(), codec, codec, method.trafficClass());
   }
 
   void registerHandler() {

@@ -58,7 +58,7 @@ final class RecentTerms {
   /** Adds a batch whose terms are in the log, and keeps a small one for {@link #findId}. */
   void addRecord(LogRecord.Intern record, long position) {
     addBatch(TermShards.computeFingerprints(record.terms()), position);
-    if (record.terms().getCount() <= SMALL_BATCH_SIZE) {
+    if (record.terms().getCount() <= SMALL_BATCH_SIZE && !record.terms().hasLongTerm()) {
       recordsByPosition.put(position, record);
       recordByteCount += getByteCount(record);
       while (recordByteCount > RECORD_BYTE_LIMIT) {

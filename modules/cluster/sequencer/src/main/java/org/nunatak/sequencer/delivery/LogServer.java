@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.delivery;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,12 +36,17 @@ public final class LogServer {
       LogFetch request, RecordFilter filter, CompletableFuture<LogFetch.Response> future) {}
 
   private final Executor ioExecutor;
+
+  /** Decodes one entry at a time, because each decoding copies a long term. */
+  private final Executor largeEntryExecutor;
+
   private final ServedLog log;
   private final HeldRequests heldRequests;
   private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
 
   public LogServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
     this.ioExecutor = ioExecutor;
+    largeEntryExecutor = MoreExecutors.newSequentialExecutor(ioExecutor);
     this.log = log;
     heldRequests = new HeldRequests(loop, log::getLastPosition);
   }
@@ -81,15 +87,23 @@ public final class LogServer {
   private void answerFetch(Fetch fetch) {
     LogFetch request = fetch.request();
     if (log.getLastPosition() - request.afterPosition() <= ServedLog.RECENT_ENTRY_COUNT) {
-      List<LogEntry> entries = readEntries(request);
-      Executor executor =
-          fetch.filter().isTrivial() || countBytes(entries) <= INLINE_BYTE_LIMIT
-              ? Runnable::run
-              : ioExecutor;
-      executor.execute(() -> fetch.future().complete(createBatch(fetch, entries)));
+      filterEntries(fetch, ioExecutor);
     } else {
-      ioExecutor.execute(() -> fetch.future().complete(createBatch(fetch, readEntries(request))));
+      ioExecutor.execute(() -> filterEntries(fetch, Runnable::run));
     }
+  }
+
+  /** Answers {@code fetch}, on {@code slowExecutor} if that would hold up the calling thread. */
+  private void filterEntries(Fetch fetch, Executor slowExecutor) {
+    List<LogEntry> entries = readEntries(fetch.request());
+    long byteCount = countBytes(entries);
+    Executor executor =
+        byteCount > ServedLog.BATCH_BYTE_LIMIT
+            ? largeEntryExecutor
+            : fetch.filter().isTrivial() || byteCount <= INLINE_BYTE_LIMIT
+                ? Runnable::run
+                : slowExecutor;
+    executor.execute(() -> fetch.future().complete(createBatch(fetch, entries)));
   }
 
   private List<LogEntry> readEntries(LogFetch request) {

@@ -17,6 +17,9 @@ public final class LogStreamServer {
   /** With the byte limit, this bounds what is sent to a subscriber that has stopped reading. */
   private static final Duration STREAM_DURATION = Duration.ofMillis(250);
 
+  /** Only a part with an entry that exceeds a batch is larger. */
+  private static final long MAX_CONTROL_BYTES = 2L * ServedLog.BATCH_BYTE_LIMIT;
+
   private final EventLoop loop;
   private final Transport transport;
   private final LogStream.Methods methods;
@@ -42,6 +45,27 @@ public final class LogStreamServer {
       Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler) {
     LogStreamServer server = new LogStreamServer(loop, transport, methods, fetchHandler);
     transport.register(methods.open(), loop, server::openStream);
+    transport.register(methods.createBulkMethod(), loop, server::fetchLargePart);
+  }
+
+  private CompletableFuture<LogStream.Part> fetchLargePart(LogStream request) {
+    return fetchHandler
+        .apply(request.fetch())
+        .thenApply(response -> LogStream.Part.of(request.number(), request.fetch(), response));
+  }
+
+  private static long countBytes(LogFetch.Response response) {
+    long byteCount = 0;
+    if (response instanceof LogFetch.Batch batch) {
+      for (LogFetch.Entry entry : batch.entries()) {
+        byteCount += entry.payload().length;
+      }
+    } else if (response instanceof LogFetch.Tail tail) {
+      for (LogFetch.HashedEntry entry : tail.entries()) {
+        byteCount += entry.payload().length;
+      }
+    }
+    return byteCount;
   }
 
   private CompletableFuture<LogStream.Part> openStream(LogStream request) {
@@ -76,6 +100,13 @@ public final class LogStreamServer {
         lastPart.complete(LogStream.Part.of(request.number(), fetch, new LogFetch.Idle()));
         return;
       }
+      long responseBytes = countBytes(response);
+      if (responseBytes > MAX_CONTROL_BYTES) {
+        streamsByNode.remove(nodeId);
+        lastPart.complete(LogStream.Part.of(request.number(), fetch, new LogFetch.BulkRequired()));
+        return;
+      }
+      byteCount += responseBytes;
       LogStream.Part part = LogStream.Part.of(request.number(), fetch, response);
       LogFetch next = findNextFetch(fetch, response);
       if (next == null
@@ -89,14 +120,12 @@ public final class LogStreamServer {
       fetchPart(next);
     }
 
-    /** Counts the bytes of {@code response}, and returns null if the subscriber must act on it. */
+    /** Returns null if the subscriber must act on {@code response}. */
     private @Nullable LogFetch findNextFetch(LogFetch fetch, LogFetch.Response response) {
       if (response instanceof LogFetch.Batch batch && !batch.changesRanges()) {
-        batch.entries().forEach(entry -> byteCount += entry.payload().length);
         return fetch.continueAfter(batch.position(), batch.hash());
       }
       if (response instanceof LogFetch.Tail tail) {
-        tail.entries().forEach(entry -> byteCount += entry.payload().length);
         return fetch.continueAfter(
             tail.entries().getLast().position(), tail.entries().getLast().hash());
       }

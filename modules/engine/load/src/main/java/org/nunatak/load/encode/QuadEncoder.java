@@ -59,7 +59,7 @@ public final class QuadEncoder {
             index >= WIDTH
                 && Arrays.equals(
                     data, offsets[index - WIDTH], offsets[index - WIDTH + 1], data, start, end);
-        ids[index] = repeatsPreviousQuad ? ids[index - WIDTH] : encodeTerm(data, start, end);
+        ids[index] = repeatsPreviousQuad ? ids[index - WIDTH] : encodeTerm(batch, index);
       }
     }
     return ids;
@@ -98,7 +98,13 @@ public final class QuadEncoder {
   }
 
   /** Returns the ID, or the complement of the entry that will hold it. */
-  private long encodeTerm(byte[] data, int start, int end) {
+  private long encodeTerm(TermBatch batch, int index) {
+    if (batch.isLongTerm(index)) {
+      return internFunction.apply(batch.viewTerm(index))[0];
+    }
+    byte[] data = batch.data();
+    int start = batch.getStart(index);
+    int end = batch.getEnd(index);
     long id =
         data[start] == TermBytes.IRI
             ? findTemplatedId(data, start, end)
