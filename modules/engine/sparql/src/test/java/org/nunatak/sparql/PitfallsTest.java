@@ -291,4 +291,31 @@ class PitfallsTest {
     assertThat(cluster.constructGraph("DESCRIBE :c").size()).isEqualTo(5);
     assertThat(cluster.constructGraph("DESCRIBE ?s :absent { ?s :p 3 }").size()).isEqualTo(2);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(COUNT(*) AS ?n) { ?s :p ?o } GROUP BY ?s HAVING(%s && COUNT(*) > 0)",
+        "(MIN(?o) AS ?n) { ?s :p ?o } GROUP BY ?s ORDER BY DESC(%s) DESC(MIN(?o)) LIMIT 1",
+        "(SUM(IF(%s, 1, 0)) AS ?n) { ?s :p ?o }"
+      })
+  void allowsAggregatesAroundASubqueryInExists(String template) {
+    for (String projection : List.of("?s", "?s (COUNT(*) AS ?count)")) {
+      String exists = "EXISTS { SELECT %s { ?s :next ?t } GROUP BY ?s }".formatted(projection);
+      assertThat(cluster.selectLines("SELECT " + template.formatted(exists))).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "* { FILTER(EXISTS { SELECT (COUNT(*) AS ?n) {} } && COUNT(*) > 0) }",
+        "(SUM(IF(EXISTS { SELECT * {} }, COUNT(*), 0)) AS ?n) {}",
+        "(SUM(IF(EXISTS { SELECT * { FILTER(COUNT(*) > 0) } }, 1, 0)) AS ?n) {}",
+        "(SUM(IF(EXISTS { SELECT (SUM(COUNT(*)) AS ?m) {} }, 1, 0)) AS ?n) {}"
+      })
+  void refusesMisplacedAggregatesAroundASubqueryInExists(String text) {
+    assertThatThrownBy(() -> cluster.selectLines("SELECT " + text))
+        .hasMessageContainingAll("syntax error", "not legal");
+  }
 }

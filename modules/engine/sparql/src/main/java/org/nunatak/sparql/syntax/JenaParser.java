@@ -1,6 +1,8 @@
 package org.nunatak.sparql.syntax;
 
 import com.google.common.base.Ascii;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
@@ -49,6 +51,10 @@ final class JenaParser extends SPARQLParser11 {
     void parseText() throws ParseException;
   }
 
+  /** Jena keeps this state once for a whole request, and a subquery overwrites it. */
+  private record AggregateScope(boolean allowsAggregates, int aggregateDepth) {}
+
+  private final Deque<AggregateScope> enclosingScopes = new ArrayDeque<>();
   private final JenaTokenizer tokenizer;
   private final ParsedSize iriSize;
 
@@ -145,7 +151,23 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   @Override
+  protected void startSubSelect(int line, int column) {
+    enclosingScopes.push(
+        new AggregateScope(getAllowAggregatesInExpressions(), super.getAggregateDepth()));
+    setAllowAggregatesInExpressions(false);
+    super.startSubSelect(line, column);
+  }
+
+  /** Counts only the open aggregates of the innermost query. */
+  @Override
+  protected int getAggregateDepth() {
+    AggregateScope enclosing = enclosingScopes.peek();
+    return super.getAggregateDepth() - (enclosing == null ? 0 : enclosing.aggregateDepth());
+  }
+
+  @Override
   protected Query endSubSelect(int line, int column) {
+    setAllowAggregatesInExpressions(enclosingScopes.pop().allowsAggregates());
     Query subquery = super.endSubSelect(line, column);
     GroupScopes.applyRules(subquery);
     return subquery;
