@@ -62,7 +62,14 @@ record AdminRoutes(
         createHandler("check", BULK_OPERATION_BYTES, this::checkSnapshot),
         "snapshot",
         "replica-timeout");
-    routes.add("GET", "/export", Role.READ, createExportHandler(), "snapshot", "graph", "default");
+    routes.add(
+        "GET",
+        "/export",
+        Role.READ,
+        createExportHandler(/* emptyGraphStatus= */ 400),
+        "snapshot",
+        "graph",
+        "default");
     routes.add(
         "POST",
         "/backup",
@@ -101,8 +108,9 @@ record AdminRoutes(
         "snapshot");
   }
 
-  Routes.Handler createExportHandler() {
-    return createHandler("export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange));
+  Routes.Handler createExportHandler(int emptyGraphStatus) {
+    return createHandler(
+        "export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange, emptyGraphStatus));
   }
 
   /** Returns a handler that runs {@code operation} with its memory and a deadline. */
@@ -146,14 +154,15 @@ record AdminRoutes(
         : new GraphSelection(exchange.getParameters().getFlag("default"), graphIris);
   }
 
-  private void exportStatements(HttpExchange exchange) {
+  private void exportStatements(HttpExchange exchange, int emptyGraphStatus) {
     GraphSelection graphs = findGraphSelection(exchange);
     try (Snapshot snapshot = openSnapshot(exchange)) {
       OutputStream body = exchange.openResponseBody("application/n-quads");
       if (graphs == null) {
         service.exportStatements(snapshot, body);
       } else {
-        graphExporter.exportGraphs(snapshot, graphs, body);
+        graphExporter.exportGraphs(
+            snapshot, graphs, body, message -> new HttpException(emptyGraphStatus, message));
       }
     }
   }

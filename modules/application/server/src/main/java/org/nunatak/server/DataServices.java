@@ -137,7 +137,7 @@ final class DataServices implements AutoCloseable {
             runningRequests,
             settings,
             bodyByteLimit,
-            adminRoutes.createExportHandler())
+            adminRoutes.createExportHandler(/* emptyGraphStatus= */ 404))
         .addTo(routes);
   }
 

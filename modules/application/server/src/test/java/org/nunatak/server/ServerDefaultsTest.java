@@ -3,8 +3,12 @@ package org.nunatak.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +95,29 @@ class ServerDefaultsTest {
         .containsExactly(QUADS.getFirst());
     assertThat(quadClient.sendRequest("GET", "/data?graph=urn:absent").statusCode()).isEqualTo(404);
     assertThat(client.sendRequest("GET", "/data?format=turtle").statusCode()).isEqualTo(406);
+  }
+
+  @Test
+  void readsQuadsOfAConcurrentlyDeletedGraphAtOneSnapshot() throws Exception {
+    String target = "/data?graph=urn:transient";
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(() -> {
+            for (int round = 0; round < 200; round++) {
+              client.sendText("PUT", target, "text/turtle", "<urn:s> <urn:p> <urn:o> .");
+              assertThat(client.sendRequest("DELETE", target).statusCode()).isEqualTo(204);
+            }
+            return null;
+          });
+      while (!writer.isDone()) {
+        HttpResponse<String> response = client.sendRequest("GET", target + "&format=nquads");
+        assertThat(response.statusCode() + " " + response.body().strip())
+            .isIn(
+                "200 <urn:s> <urn:p> <urn:o> <urn:transient> .",
+                "404 graph urn:transient has no statements");
+      }
+      writer.get();
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.nunatak.admin;
 
 import java.io.OutputStream;
+import java.util.function.Function;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.storage.key.IndexOrder;
@@ -8,14 +9,22 @@ import org.nunatak.term.TermDictionary;
 
 /** Exports selected graphs as N-Quads. Blocks. Thread-safe. */
 public record GraphExporter(TermDictionary dictionary, GraphScanner scanner) {
-  /** Fails if a named graph has no statements, so that a mistyped IRI is no empty export. */
-  public void exportGraphs(Snapshot snapshot, GraphSelection graphs, OutputStream output) {
+  /**
+   * Fails if a named graph has no statements, so that a mistyped IRI is no empty export.
+   *
+   * @param errorFactory creates that failure from its message
+   */
+  public void exportGraphs(
+      Snapshot snapshot,
+      GraphSelection graphs,
+      OutputStream output,
+      Function<String, RuntimeException> errorFactory) {
     QuadWriter writer = new QuadWriter(dictionary, output, /* bracketsBlankNodes= */ false);
-    long[] graphIds = graphs.findGraphIds(dictionary, snapshot.getTimestamp());
+    long[] graphIds = graphs.findGraphIds(dictionary, snapshot.getTimestamp(), errorFactory);
     for (int index = 0; index < graphIds.length; index++) {
       if (!writeGraph(snapshot, graphIds[index], writer)
           && graphIds[index] != IndexOrder.DEFAULT_GRAPH) {
-        throw graphs.createEmptyGraphError(index, "");
+        throw errorFactory.apply(graphs.describeEmptyGraph(index));
       }
     }
     writer.flush();

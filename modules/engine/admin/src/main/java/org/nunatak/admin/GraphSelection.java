@@ -1,6 +1,7 @@
 package org.nunatak.admin;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.load.parse.RdfSource;
@@ -14,7 +15,7 @@ import org.nunatak.term.TermIds;
 public record GraphSelection(boolean includesDefaultGraph, List<String> graphIris) {
   public GraphSelection {
     if (!includesDefaultGraph && graphIris.isEmpty()) {
-      throw new StoreException(StoreException.Code.INVALID_INPUT, "no graph is selected");
+      throw createInputError("no graph is selected");
     }
     graphIris.forEach(iri -> RdfSource.checkAbsolute("graph", iri));
     graphIris = graphIris.stream().distinct().toList();
@@ -22,12 +23,17 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
 
   /** Returns the IDs in the order of {@link #describeGraph}. Fails for a name that has none. */
   long[] findGraphIds(TermDictionary dictionary, long snapshot) {
+    return findGraphIds(dictionary, snapshot, GraphSelection::createInputError);
+  }
+
+  long[] findGraphIds(
+      TermDictionary dictionary, long snapshot, Function<String, RuntimeException> errorFactory) {
     long[] ids =
         dictionary.findIds(
             TermBatch.fromNodes(graphIris.stream().map(NodeFactory::createURI).toList()), snapshot);
     for (int index = 0; index < ids.length; index++) {
       if (ids[index] == TermIds.UNBOUND) {
-        throw createEmptyGraphError(index, "");
+        throw errorFactory.apply(describeEmptyGraph(index));
       }
     }
     return includesDefaultGraph
@@ -36,8 +42,15 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
   }
 
   StoreException createEmptyGraphError(int index, String suffix) {
-    return new StoreException(
-        StoreException.Code.INVALID_INPUT, describeGraph(index) + " has no statements" + suffix);
+    return createInputError(describeEmptyGraph(index) + suffix);
+  }
+
+  String describeEmptyGraph(int index) {
+    return describeGraph(index) + " has no statements";
+  }
+
+  private static StoreException createInputError(String message) {
+    return new StoreException(StoreException.Code.INVALID_INPUT, message);
   }
 
   private String describeGraph(int index) {

@@ -26,13 +26,6 @@ public final class GraphStore {
     this.updateRunner = updateRunner;
   }
 
-  public boolean hasGraph(String graphIri, RequestOptions options) {
-    Node graph = toNode(graphIri);
-    try (Snapshot snapshot = runner.openSnapshot(options)) {
-      return runner.createEvaluation(snapshot, options).hasStatements(graph);
-    }
-  }
-
   /** Streams a graph. Returns false, and writes nothing, if it does not exist. */
   public boolean readGraph(
       @Nullable String graphIri, RequestOptions options, ResultFormat format, ResponseSink sink) {

@@ -116,22 +116,18 @@ public record GraphStoreRoutes(
         && parameters.get("default") == null) {
       ResultResponse.requireQuads(exchange);
     } else if (ResultResponse.prefersQuads(exchange)) {
-      serve(exchange, settings.maximumQueryAge, this::requireGraph);
-      if (isDirect(exchange)) {
-        parameters.addValue("graph", exchange.getUrl());
+      String graphIri = identifyGraph(exchange);
+      if (graphIri != null && isDirect(exchange)) {
+        parameters.addValue("graph", graphIri);
       }
     } else {
       serve(exchange, settings.maximumQueryAge, this::readGraph);
       return;
     }
-    quadExporter.handle(exchange);
-  }
-
-  private void requireGraph(
-      HttpExchange exchange, @Nullable String graphIri, RequestOptions options) {
-    if (graphIri != null && !store.hasGraph(graphIri, options)) {
-      throw createMissingGraphException(graphIri);
+    if (parameters.get("snapshot") == null) {
+      exchange.setOwnSnapshotLifetime(settings.maximumQueryAge);
     }
+    quadExporter.handle(exchange);
   }
 
   private static boolean isDirect(HttpExchange exchange) {
