@@ -8,7 +8,9 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.atomic.AtomicLong;
@@ -111,9 +113,14 @@ final class InputDocument implements AutoCloseable {
   }
 
   StoreException createReadError(IOException failure) {
+    String reason =
+        switch (Throwables.getRootCause(failure)) {
+          case NoSuchFileException _ -> "no such file or directory";
+          case AccessDeniedException _ -> "permission denied";
+          case Throwable cause -> cause.getMessage();
+        };
     return new StoreException(
-        StoreException.Code.INVALID_INPUT,
-        "cannot read %s: %s".formatted(name, Throwables.getRootCause(failure).getMessage()));
+        StoreException.Code.INVALID_INPUT, "cannot read %s: %s".formatted(name, reason));
   }
 
   private InputStream openRawStream() throws IOException {
@@ -125,7 +132,8 @@ final class InputDocument implements AutoCloseable {
             || !Files.getLastModifiedTime(path).equals(attributes.lastModifiedTime()))) {
       throw new IOException("the file changed during the load");
     }
-    return new FileInputStream(path.toFile());
+    // A File would lose the bytes of a name that is invalid in the locale's encoding.
+    return Files.newInputStream(path);
   }
 
   private RdfFormat detectFormat(BufferedInputStream input) throws IOException {

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -145,5 +148,17 @@ class InputFaultTest {
     Path link = Files.createSymbolicLink(input.resolve(linkName), directory.resolve("absent"));
     assertThatThrownBy(() -> runLoad(null, InputStream.nullInputStream(), input.toString()))
         .hasMessageContainingAll("cannot read " + link, "target is missing");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void loadsFilesWhoseNamesAreNotUtf8() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    for (String encodedName : List.of("%E8.ttl", "%E9.ttl")) {
+      Files.writeString(
+          Path.of(URI.create(input.toUri() + encodedName)), "<> <urn:p> 1 . _:b <urn:p> 2 .");
+    }
+    runLoad(null, InputStream.nullInputStream(), input.toString());
+    assertThat(cluster.readGraph(0, GRAPH)).hasSize(4).anyMatch(line -> line.contains("/%E9.ttl>"));
   }
 }
