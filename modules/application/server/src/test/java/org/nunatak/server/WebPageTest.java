@@ -155,7 +155,7 @@ class WebPageTest {
     awaitText("#request-error", "line 1");
 
     runText(
-        "# A comment\nPREFIX select: <urn:> WITH select:g INSERT { <urn:s> <urn:p> 1 } WHERE {}");
+        "# A\u2028comment\nPREFIX# Another\nselect: <urn:> WITH select:g INSERT { <urn:s> <urn:p> 1 } WHERE {}");
 
     awaitText("#request-status", "Update committed at snapshot");
     assertThat(readText("#request-error")).isEmpty();

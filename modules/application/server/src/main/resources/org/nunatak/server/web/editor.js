@@ -17,7 +17,7 @@ const RETRY_ADVICE = "Run it again unchanged: within the retention period, that 
 
 /** An update's first keyword, after any comments and prologue. */
 const UPDATE_START =
-  /^(\s|#.*[\r\n]|<[^>]*>|BASE|PREFIX\s+[^\s:]*:)*(INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/i;
+  /^(\s|#[^\r\n]*[\r\n]|<[^>]*>|BASE|PREFIX(\s|#[^\r\n]*[\r\n])+[^\s:#]*:)*(INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/i;
 
 const unionCheckbox = document.querySelector("#union-graph");
 let yasqe;
