@@ -59,6 +59,21 @@ Rolling back a block device, a file system snapshot or a virtual machine restore
 disk then equals that of a node which was down since the snapshot, and that node must vote. Only its peers can
 tell the two apart.
 
+## A change of attributes
+
+`chmod` and `chown` advance the change times, as a restore in place does. Two rules keep such a log verified.
+
+A node that stops cleanly checks the stamps as a start would. If they match, it creates the file `stopped`, with a hash of that file's own inode
+number and birth time, and of the contents of all files but the segments. A start deletes it durably before it writes anything else, and trusts the
+log if the hash matched. That is safe:
+
+- The inode of a record exists only from one stop to the next start. A later file may get its number, but not its birth time. So a
+  matching record proves that the node has not run on these files since.
+- A restore that leaves the record alone changes the mark, the state or the versions, and so the hash. An older segment is shorter than the mark says.
+
+A running voter knows its own state. When it finds the stamp of `origin` changed, it writes `state`, `origin` and the mark again from memory, and the
+mark exposes any segment that was restored. [Bug 74](bugs/74-chmod-unverified-voter.md) has the case that neither rule covers.
+
 ## What the peers know
 
 Each voter has a `DiskVersion`: a generation that counts its runs, a random token of the run, and a sequence number

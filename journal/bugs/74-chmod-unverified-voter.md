@@ -1,4 +1,4 @@
-# Bug 74: One dead node and a `chmod` on another stop the cluster (open)
+# Bug 74: One dead node and a `chmod` on another stop the cluster (fixed except after a crash)
 
 **Found by** the project's own records, and reproduced by an independent tester of liveness (a model).
 
@@ -6,10 +6,25 @@
 
 **Cause.** A new change time of the log's files counts as a restored copy.
 
-**Why it stays.** The suggestion was to identify a file by its inode number and birth time. But `cp -a` and `rsync -a --inplace` write an older
-copy into the existing files and set their modification times back. They leave the inode numbers and birth times, and change only what `chmod` changes. What
-the peers know of the voter ([bug 08](08-rolled-back-voter.md)) exposes such a copy only if a reachable peer has heard of a later state, and the
-one that has may be the node that is down. So ignoring the change time would turn a restored directory, which loses nothing today, into a lost
-commit. This was reasoned from the code; nothing was built.
+**Options.** An older copy that `cp -a` or `rsync -a --inplace` writes into the existing files must still be caught. It keeps their inode numbers and
+birth times, and sets their modification times back. What it cannot bring back is an inode that has been deleted.
 
-**Test.** The expected failure `test_chmod_unverified_voter`.
+| Option | Verdict |
+|---|---|
+| Identify the files by inode number and birth time | Unsafe, for that reason. The peer that [knows a later state](08-rolled-back-voter.md) may be the one that is down |
+| A file that is written at a clean stop and deleted at the start | Chosen, with a renewal of the stamps while the node runs |
+| Rename a file before each acknowledgement | Not built. It would cover a kill too, but puts a directory operation on each commit, and makes `cp` and `chmod` of a running node's files fail |
+| Replace a file once per term, and wait only for that term's leader | Not built. It needs a third kind of voter in the admission rule, and does not help if that leader is the voter itself or the dead node |
+
+**Fix.** See [a change of attributes](../voter-files.md#a-change-of-attributes). The first plan wrote the record when the log closes. That code never runs in a server,
+whose event loops stop first, so the record is made from the files instead.
+
+**What remains.** The attributes change between a crash and the next start, or in the half second before a stop. Compare two runs. In one, the voter is killed at time T,
+and gets a `chmod`. In the other, its files are copied at T, it acknowledges a commit, is killed, and gets the copy back in place. Unless that commit created or removed a
+directory entry, both runs leave the same names, inodes, contents and times. So only the third option could tell them apart. A file system without birth times gets no record.
+
+**Cost.** Three fsyncs at a stop and one at a start. A voter reads two stamps twice a second, off the commit path.
+
+**Tests.** Both cases of `FileAttributesTest` with a change of attributes fail without the fix. Of its 64 restores in place, 32 fail if the record omits its inode, and 8
+if it omits the contents. The simulation now changes the attributes after each graceful stop, and puts half of its old copies back in place.
+`liveness-j18-unverified-voter` passes. The expected failure `test_chmod_unverified_voter` now kills the node.

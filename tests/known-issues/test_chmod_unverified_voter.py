@@ -1,6 +1,4 @@
-"""With one of three nodes down, a restart of another after a chmod stops the cluster."""
-
-import signal
+"""With one of three nodes down, a crash of another and a chmod of its files stop the cluster."""
 
 from harness import Harness, split_by_leadership
 from preconditions import require_condition, run_command, wait_until
@@ -13,7 +11,7 @@ def run_test(harness: Harness) -> None:
     failed.stop_process()
     leader.commit_update(UPDATE)
 
-    restarted.stop_process(signal.SIGTERM)
+    restarted.stop_process()
     if not harness.is_control:
         run_command("chmod", "-R", "u+r", restarted.data_directory)
     restarted.start_process()

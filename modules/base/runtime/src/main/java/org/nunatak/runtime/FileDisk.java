@@ -108,12 +108,14 @@ public final class FileDisk implements Disk {
   @Override
   public FileStamp getStamp(String name) {
     Map<String, Object> attributes =
-        IoOperation.run(
-            () -> Files.readAttributes(resolveName(name), "unix:ino,ctime,lastModifiedTime"));
+        IoOperation.run(() ->
+            Files.readAttributes(
+                resolveName(name), "unix:ino,ctime,lastModifiedTime,creationTime"));
     return new FileStamp(
         (Long) requireNonNull(attributes.get("ino")),
         ((FileTime) requireNonNull(attributes.get("ctime"))).to(TimeUnit.NANOSECONDS),
-        ((FileTime) requireNonNull(attributes.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS));
+        ((FileTime) requireNonNull(attributes.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS),
+        ((FileTime) requireNonNull(attributes.get("creationTime"))).to(TimeUnit.NANOSECONDS));
   }
 
   @Override

@@ -52,21 +52,27 @@ final class FileInode implements Inode {
   private Contents visible = new Contents();
   private Contents durable = new Contents();
 
-  /** Zero until it is first asked for, also in a copy. */
+  /** Zero until it is first asked for, also in a copy. It also serves as the birth time. */
   private long inodeNumber;
 
   private long changeCount;
+  private long modificationCount;
 
   FileStamp getStamp(RandomGenerator random) {
     if (inodeNumber == 0) {
       inodeNumber = random.nextLong(1, Long.MAX_VALUE);
     }
-    return new FileStamp(inodeNumber, changeCount, changeCount);
+    return new FileStamp(inodeNumber, changeCount, modificationCount, inodeNumber);
   }
 
   void setStamp(FileStamp stamp) {
     inodeNumber = stamp.inodeNumber();
     changeCount = stamp.changeNanos();
+    modificationCount = stamp.modificationNanos();
+  }
+
+  void changeAttributes() {
+    changeCount++;
   }
 
   void read(long offset, ByteBuffer target) {
@@ -151,7 +157,7 @@ final class FileInode implements Inode {
   }
 
   private void addChange(Change change) {
-    changeCount++;
+    modificationCount = ++changeCount;
     visible.applyChange(change);
     unsyncedChanges.add(change);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
@@ -72,16 +73,31 @@ public final class SimulatedDisk extends SimulatedDirectory {
   }
 
   /**
+   * Like {@link #restoreFrom}, but the files that exist keep their inodes, as with {@code rsync -a
+   * --inplace --delete}.
+   */
+  public void restoreInPlace(SimulatedDisk source) {
+    Map<String, FileStamp> stamps = listStamps();
+    restoreFrom(source);
+    setStamps(stamps);
+    changeAttributes();
+  }
+
+  /** Advances the change time of each file, as {@code chmod -R} does. */
+  public void changeAttributes() {
+    listFiles().values().forEach(FileInode::changeAttributes);
+  }
+
+  /**
    * Returns an action that resets the disk to its current contents together with their inode
    * numbers and change times, as the rollback of a block device or a virtual machine does.
    */
   public Runnable takeDeviceSnapshot() {
     SimulatedDisk contents = copy();
-    Map<String, FileStamp> stamps = new TreeMap<>();
-    listFiles().forEach((path, file) -> stamps.put(path, file.getStamp(device.random)));
+    Map<String, FileStamp> stamps = listStamps();
     return () -> {
       restoreFrom(contents);
-      listFiles().forEach((path, file) -> file.setStamp(requireNonNull(stamps.get(path))));
+      setStamps(stamps);
     };
   }
 
@@ -186,6 +202,17 @@ public final class SimulatedDisk extends SimulatedDirectory {
     if (!device.hasPower) {
       crash();
     }
+  }
+
+  private Map<String, FileStamp> listStamps() {
+    Map<String, FileStamp> stamps = new TreeMap<>();
+    listFiles().forEach((path, file) -> stamps.put(path, file.getStamp(device.random)));
+    return stamps;
+  }
+
+  private void setStamps(Map<String, FileStamp> stamps) {
+    listFiles()
+        .forEach((path, file) -> Optional.ofNullable(stamps.get(path)).ifPresent(file::setStamp));
   }
 
   private Disk openParent(String path) {

@@ -1,6 +1,7 @@
 package org.nunatak.log;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -15,8 +16,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@code synced} holds a {@link SyncMark} within one sector. It is overwritten after each sync
  * of the log, before anything is acknowledged, and synced later. {@code origin} is written once and
- * the mark records its stamp, which no copy shares. Without a matching {@code origin} the log is
- * <em>unverified</em>: it may lack entries and votes that this member has promised to keep.
+ * the mark records its stamp, which no copy shares. Without a matching {@code origin} or {@link
+ * StopRecord} the log is <em>unverified</em>: it may lack entries and votes that this member has
+ * promised to keep.
  *
  * <p>One thread at a time may call the methods, and another one {@link #syncMark}.
  */
@@ -29,7 +31,7 @@ final class IntegrityFiles implements AutoCloseable {
 
   private final Disk directory;
   private volatile @Nullable DiskFile markFile;
-  private long stampHash;
+  private volatile long stampHash;
   private @Nullable String unverifiedReason;
 
   IntegrityFiles(Disk directory) {
@@ -38,6 +40,7 @@ final class IntegrityFiles implements AutoCloseable {
 
   /** Returns the stored mark, or {@link SyncMark#NONE}, and checks the stamps of the files. */
   SyncMark recoverMark() {
+    boolean isUnchangedSinceStop = StopRecord.consumeRecord(directory);
     byte[] bytes;
     try {
       bytes = MARK_FORMAT.readFile(directory, MARK_FILE_NAME);
@@ -54,11 +57,35 @@ final class IntegrityFiles implements AutoCloseable {
     stampHash = mark.stampHash();
     if (!directory.exists(ORIGIN_FILE_NAME)) {
       markUnverified("the file '%s' is missing".formatted(ORIGIN_FILE_NAME));
-    } else if (stampHash != computeStampHash()
-        || !directory.getStamp(MARK_FILE_NAME).isLastChangeAWrite()) {
+    } else if (isUnchangedSinceStop) {
+      stampHash = computeStampHash();
+    } else if (!matchesStamps(mark)) {
       markUnverified("the files were copied, restored or changed by another program");
     }
     return mark;
+  }
+
+  /** Writes a {@link StopRecord} for a closed log, or returns false if none would be valid. */
+  boolean recordStop() {
+    byte[] bytes = MARK_FORMAT.readFile(directory, MARK_FILE_NAME);
+    if (bytes != null
+        && directory.exists(ORIGIN_FILE_NAME)
+        && matchesStamps(SyncMark.decode(bytes))
+        && directory.getStamp(MARK_FILE_NAME).hasBirthTime()) {
+      openMarkFile().sync();
+      StopRecord.writeRecord(directory);
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns whether another program has changed the files of a verified log. Thread-safe. */
+  boolean hasChangedStamps() {
+    try {
+      return stampHash != computeStampHash();
+    } catch (UncheckedIOException _) {
+      return false; // An unverified log has no origin.
+    }
   }
 
   /** Returns why the log is unverified, or null if it is verified. */
@@ -111,6 +138,11 @@ final class IntegrityFiles implements AutoCloseable {
       markFile = file;
     }
     return file;
+  }
+
+  private boolean matchesStamps(SyncMark mark) {
+    return mark.stampHash() == computeStampHash()
+        && directory.getStamp(MARK_FILE_NAME).isLastChangeAWrite();
   }
 
   /** Covers the inode of the mark too, because rsync replaces only the files that differ. */

@@ -40,7 +40,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
   static final String STATE_FILE_NAME = "state";
-  private static final String SEGMENT_PREFIX = "segment-";
+  static final String SEGMENT_PREFIX = "segment-";
   private static final FileFormat STATE_FORMAT = new FileFormat("log state", 1);
   private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 2, 1);
   private static final Codec<StateFile> STATE_CODEC = Codecs.of(StateFile.class);
@@ -120,6 +120,11 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
   /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
   @Nullable String getUnverifiedReason() {
     return integrity.getUnverifiedReason();
+  }
+
+  /** See {@link IntegrityFiles#hasChangedStamps}. */
+  boolean hasChangedStamps() {
+    return integrity.hasChangedStamps();
   }
 
   /** Durably undoes {@link #markVerified}. */

@@ -116,6 +116,19 @@ final class LogStore {
     writer.markVerified();
   }
 
+  /**
+   * Keeps the log verified at its next start if the attributes of its files have changed. In case
+   * their contents have too, the state and the mark, which checks the segments, are written again.
+   */
+  void renewStamps() {
+    writer.checkStamps(() -> {
+      if (isVerified()) {
+        writer.writeState(state);
+        writer.markVerified();
+      }
+    });
+  }
+
   void setVote(long term, long votedNodeId) {
     saveState(state.withVote(term, votedNodeId));
   }

@@ -87,6 +87,15 @@ final class LogWriter {
     queueWrite(files::markVerified);
   }
 
+  /** Runs {@code callback} on the loop if another program has changed the stamps of the files. */
+  void checkStamps(Runnable callback) {
+    markExecutor.execute(() -> {
+      if (files.hasChangedStamps()) {
+        loop.execute(callback);
+      }
+    });
+  }
+
   /** Runs {@code callback} on the loop once everything queued so far is durable. */
   void runAfterSync(Runnable callback) {
     queuedCallbacks.add(callback);

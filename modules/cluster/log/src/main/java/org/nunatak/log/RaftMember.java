@@ -94,6 +94,7 @@ final class RaftMember implements Election.Listener {
         && guard.isAdmitted()
         && store.getOutline().getVoters().getPeers().size() > 1) {
       versions.advanceVersion();
+      store.renewStamps();
     }
     if (leader == null) {
       election.handleTick();

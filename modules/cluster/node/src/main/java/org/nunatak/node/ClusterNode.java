@@ -51,6 +51,7 @@ final class ClusterNode implements Node {
   private final ReplicaStorage storage;
   private final LeaderTracker leaderTracker;
   private final Sequencer sequencer;
+  private final Disk logDirectory;
   private final Replica replica;
   private final NodeGateway gateway;
   private final MembershipClient membership;
@@ -108,6 +109,7 @@ final class ClusterNode implements Node {
       storage.close();
       throw failure;
     }
+    logDirectory = directory.openDirectory(LOG_DIRECTORY_NAME);
     if (identity.isFounding()) {
       // Before the first commit, so that a log that goes missing is never founded again.
       identity.withKnownPeers(identity.knownPeers()).write(environment.getDisk());
@@ -274,6 +276,7 @@ final class ClusterNode implements Node {
   @Override
   public void close() {
     sequencer.close();
+    StoredLog.recordStop(logDirectory);
     gateway.getReadCopies().close();
     storage.close();
   }

@@ -146,7 +146,12 @@ final class DiskFaults {
     SimulatedDisk disk = member.getMachine().getDisk();
     Backup backup = findBackup(member);
     if (backup != null && random.nextInt(5) == 0) {
-      loseData("old copy", member, _ -> disk.restoreFrom(backup.disk()));
+      loseData(
+          "old copy",
+          member,
+          random.nextBoolean()
+              ? _ -> disk.restoreFrom(backup.disk())
+              : _ -> disk.restoreInPlace(backup.disk()));
       return;
     }
     String path = SimulatedFileDamage.pickFile(random, disk, pathPart);

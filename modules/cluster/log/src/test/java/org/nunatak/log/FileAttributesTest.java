@@ -1,0 +1,113 @@
+package org.nunatak.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.nunatak.simulatedruntime.SimulatedDisk;
+
+/** A change of attributes leaves a voter verified, and an old copy in the same inodes does not. */
+final class FileAttributesTest {
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private LogCluster cluster;
+  private LogNode leader;
+  private LogNode victim;
+  private LogNode lagging;
+  private SimulatedDisk disk;
+
+  @Test
+  void twoVotersServeAfterAChangeWhileOneIsStopped() {
+    startCluster(1);
+    lagging.machine.crash();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      stopVictim(true);
+      disk.changeAttributes();
+      victim.start(false);
+      cluster.commitEntries(1, List.of(leader, victim));
+      stopVictim(false);
+      victim.start(false);
+      cluster.commitEntries(1, List.of(leader, victim));
+    }
+  }
+
+  @Test
+  void twoVotersServeAfterAChangeWhileOneRunsAndItsLaterCrash() {
+    startCluster(1);
+    lagging.machine.crash();
+    disk.changeAttributes();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    victim.machine.crash();
+    victim.start(false);
+
+    cluster.commitEntries(1, List.of(leader, victim));
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 64);
+  }
+
+  /** The bits of {@code seed} select how the copy is taken and put back. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void anOldCopyInTheSameInodesWaitsForTheOtherHolderOfItsEntries(long seed) {
+    boolean isCopiedWhileStopped = (seed & 1) != 0;
+    boolean isStoppedCleanly = (seed & 2) != 0;
+    boolean deletesOtherFiles = (seed & 4) != 0;
+    boolean isStopRecordedAfterwards = (seed & 8) != 0;
+    startCluster(seed);
+    if (isCopiedWhileStopped) {
+      stopVictim(true);
+    }
+    SimulatedDisk backup = disk.copy();
+    if (isCopiedWhileStopped) {
+      victim.start(false);
+      cluster.commitEntries(1, cluster.nodes);
+    }
+    lagging.machine.crash();
+    cluster.commitEntries(3, List.of(leader, victim));
+    stopVictim(isStoppedCleanly);
+    leader.machine.crash();
+
+    if (deletesOtherFiles) {
+      disk.restoreInPlace(backup);
+    } else {
+      backup
+          .getFileSizes()
+          .keySet()
+          .forEach(path -> disk.overwriteFile(path, backup.readFile(path)));
+    }
+    if (isStopRecordedAfterwards) {
+      assertThat(StoredLog.recordStop(disk.openDirectory("log"))).isFalse();
+    }
+    victim.start(false);
+    lagging.start(false);
+
+    assertThat(victim.log.hasBeenUnverified()).isTrue();
+    assertThat(
+            cluster.simulation.tryRunUntil(
+                () -> victim.isLeader() || lagging.isLeader(), ELECTION_TIMEOUT))
+        .isFalse();
+    leader.start(false);
+    cluster.commitEntries(1, cluster.nodes);
+  }
+
+  private void startCluster(long seed) {
+    cluster = new LogCluster(seed, 3, 3);
+    leader = cluster.awaitLeader();
+    victim = cluster.listOthers(leader).getFirst();
+    lagging = cluster.listOthers(leader).getLast();
+    disk = victim.machine.getDisk();
+  }
+
+  private void stopVictim(boolean isClean) {
+    victim.machine.kill();
+    if (isClean) {
+      assertThat(StoredLog.recordStop(disk.openDirectory("log"))).isTrue();
+    }
+  }
+}
