@@ -1,4 +1,4 @@
-# Bug 64: A node exits when `statements` or `lexicon` is deleted under it (open)
+# Bug 64: A node exits when `statements` or `lexicon` is deleted under it
 
 **Found by** the project's own records, and reproduced by an independent tester of liveness (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** `ChannelFile` and `FileDisk.syncDirectory` report a missing directory like any failed write, which halts the node.
 
-**Why it stays.** No fix was attempted. Nothing is lost, and the exit is documented.
+**Fix.** The mapped files stay readable, and the scrub already repairs files that are missing. So `RecreatedDirectory` only creates the directory again at the
+next write. A deletion can also take a file between its creation and its rename or mapping; `DeletedFiles` repeats that write, whose data is still in memory.
 
-**Test.** The expected failure `test_deleted_directory`.
+**Not changed.** A node with the only copy of a range still exits. Its directory may only have been moved, and the next checkpoint would delete the write-ahead log
+that it needs when it is put back. A node whose whole `store-` directory is gone exits too, because its votes are lost.
+
+**Tests.** `ReplicaRepairTest.repairsADeletedDirectoryWhileItRuns` and `DeletedFileTest` fail without the fix. `liveness-j11-deleted-directory` passes.

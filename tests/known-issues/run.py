@@ -28,7 +28,7 @@ UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="tests such as test_deleted_directory (all)")
+    parser.add_argument("names", nargs="*", help="tests such as test_second_cluster (all)")
     parser.add_argument("--launcher", default=TEST_DIRECTORY.parents[1] / "dist/bin/nunatak")
     parser.add_argument("--control", action="store_true", help="omit each trigger; expect PASS")
     parser.add_argument("--jobs", type=int, default=(os.cpu_count() or 1) // CORES_PER_TEST or 1)

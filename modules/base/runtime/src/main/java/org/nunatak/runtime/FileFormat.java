@@ -98,12 +98,15 @@ public record FileFormat(String name, int version, int oldestVersion) {
 
   static void replaceFile(Disk disk, String fileName, ByteBuffer contents) {
     String temporaryName = fileName + ".tmp";
-    disk.delete(temporaryName);
-    try (DiskFile file = disk.openFile(temporaryName)) {
-      file.write(0, contents);
-      file.sync();
-    }
-    disk.rename(temporaryName, fileName);
+    DeletedFiles.retryWrite(() -> {
+      disk.delete(temporaryName);
+      try (DiskFile file = disk.openFile(temporaryName)) {
+        file.write(0, contents.duplicate());
+        file.sync();
+      }
+      disk.rename(temporaryName, fileName);
+      return Empty.INSTANCE;
+    });
     disk.syncDirectory();
   }
 

@@ -2,7 +2,9 @@ package org.nunatak.simulatedruntime;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ class SimulatedDirectory implements Disk {
   @Override
   public boolean exists(String name) {
     synchronized (device) {
-      return findDirectory().getEntries().containsKey(name);
+      return findInode(name) != null;
     }
   }
 
@@ -84,7 +86,7 @@ class SimulatedDirectory implements Disk {
   @Override
   public void delete(String name) {
     synchronized (device) {
-      Inode inode = findDirectory().getEntries().get(name);
+      Inode inode = findInode(name);
       if (inode != null) {
         device.beginMutation();
         findDirectory().changeEntry(name, null, inode);
@@ -107,6 +109,15 @@ class SimulatedDirectory implements Disk {
     }
   }
 
+  /** Returns null if {@code name} or this directory is absent. */
+  private @Nullable Inode findInode(String name) {
+    try {
+      return findDirectory().getEntries().get(name);
+    } catch (UncheckedIOException _) {
+      return null;
+    }
+  }
+
   private DirectoryInode findDirectory() {
     device.checkPower();
     DirectoryInode directory = device.root;
@@ -120,7 +131,7 @@ class SimulatedDirectory implements Disk {
       DirectoryInode directory, String name, Class<T> type) {
     Inode inode = directory.getEntries().get(name);
     if (!type.isInstance(inode)) {
-      throw DiskDevice.createFailure("no such file or directory: " + name);
+      throw new UncheckedIOException(new NoSuchFileException(name));
     }
     return type.cast(inode);
   }

@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
@@ -96,8 +97,8 @@ final class ReplicaRecovery {
   private ReplicaStorage openStorage() {
     Disk disk = directory.disk();
     suspectNames = ReplicaDirectory.ALL;
-    StatementStore store =
-        LsmStore.open(environment, disk.openDirectory(ReplicaDirectory.STATEMENTS), memtableBytes);
+    RecreatedDirectory storeDirectory = new RecreatedDirectory(disk, ReplicaDirectory.STATEMENTS);
+    StatementStore store = LsmStore.open(environment, storeDirectory, memtableBytes);
     closeActions.add(store::close);
     SavedCheckpoint checkpoint = readCheckpoint(store);
     ClusterState cluster = ClusterState.of(checkpoint.replica().metadata());
@@ -106,7 +107,7 @@ final class ReplicaRecovery {
     // Without term counts, a later start could not tell that the lexicon is incomplete.
     suspectNames =
         checkpoint.termCounts() == null ? ReplicaDirectory.ALL : List.of(ReplicaDirectory.LEXICON);
-    Disk lexiconDirectory = disk.openDirectory(ReplicaDirectory.LEXICON);
+    RecreatedDirectory lexiconDirectory = new RecreatedDirectory(disk, ReplicaDirectory.LEXICON);
     Lexicon lexicon = LexiconStore.open(environment, lexiconDirectory, lexiconBytes);
     closeActions.add(lexicon::close);
     RecordApplier applier = new RecordApplier(nodeId, isReplicated, store, lexicon, checkpoint);
@@ -148,6 +149,10 @@ final class ReplicaRecovery {
     if (verifiesAllFiles) {
       DamageMarker.deleteMarker(environment.getDisk());
     }
+    BooleanSupplier isReplaceable =
+        () -> applier.getState().hasOtherReplicas(applier.getState().coverage().stored(), nodeId);
+    storeDirectory.setReplacementCheck(isReplaceable);
+    lexiconDirectory.setReplacementCheck(isReplaceable);
     return new ReplicaStorage(directory, nodeId, store, lexicon, applier, wal);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,7 +75,8 @@ final class LexiconSegment implements AutoCloseable {
   static LexiconSegment open(Disk directory, long number) {
     if (!directory.exists(getFileName(number))) {
       throw new CorruptDataException(
-          "lexicon segment %s is missing".formatted(getFileName(number)));
+          "lexicon segment %s is missing".formatted(getFileName(number)),
+          new NoSuchFileException(getFileName(number)));
     }
     MappedFile file = directory.mapFileForRandomAccess(getFileName(number));
     try {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DeletedFiles;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
@@ -228,19 +230,27 @@ final class SegmentSet {
     if (runsByShard.isEmpty()) {
       return null;
     }
+    LexiconSegment output =
+        DeletedFiles.retryWrite(() -> createSegment(runsByShard, preferredTables)).orElse(null);
+    if (output != null) {
+      cacheFilters(output, inputs);
+    }
+    return output;
+  }
+
+  private Optional<LexiconSegment> createSegment(
+      Map<Integer, List<TermRun>> runsByShard, SymbolTables preferredTables) {
     long number = nextNumber.getAndIncrement();
     try (DiskFile file = directory.openFile(LexiconSegment.getFileName(number))) {
       if (!SegmentWriter.writeSegment(file, runsByShard, preferredTables, () -> isClosed)) {
-        return null;
+        return Optional.empty();
       }
     } catch (CorruptDataException failure) {
       directory.delete(LexiconSegment.getFileName(number));
       throw failure;
     }
     directory.syncDirectory();
-    LexiconSegment output = LexiconSegment.open(directory, number);
-    cacheFilters(output, inputs);
-    return output;
+    return Optional.of(LexiconSegment.open(directory, number));
   }
 
   /**

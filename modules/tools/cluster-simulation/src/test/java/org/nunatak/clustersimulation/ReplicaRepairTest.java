@@ -281,6 +281,38 @@ final class ReplicaRepairTest {
     assertThat(disk.getFileSizes()).doesNotContainKey("unreplicated");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"statements", "lexicon"})
+  void repairsADeletedDirectoryWhileItRuns(String name) {
+    Member member = startCluster(3, 3).get(1);
+    Session session = member.getSession();
+    member.markCorrupt();
+    member.getMachine().getDisk().deletePath(member.getStorePath() + "/" + name);
+    writeData(member);
+
+    assertThat(member.getSession()).isSameAs(session);
+    assertThat(session.getNode().getDamageStatistics().repairCount()).isPositive();
+    member.markRepaired();
+    member.getMachine().crash();
+    context.cluster().startMember(member);
+    scrubAndCheck(member);
+  }
+
+  @Test
+  void aNodeWithTheOnlyCopyDoesNotCreateADeletedDirectoryAgain() {
+    Member member = startCluster(1, 3).getFirst();
+    List<Throwable> haltCauses = new ArrayList<>();
+    context.cluster().setHaltListener((_, cause) -> haltCauses.add(cause));
+    member.markCorrupt();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    disk.deletePath(member.getStorePath() + "/statements");
+    var _ = member.getSession().getNode().prepareShutdown();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(haltCauses).hasSize(1);
+    assertThat(disk.openDirectory(member.getStorePath()).exists("statements")).isFalse();
+  }
+
   @Test
   void theScrubWritesADamagedLexiconManifestAgain() {
     Member member = startCluster(1, 3).getFirst();

@@ -2,9 +2,11 @@ package org.nunatak.storage.file;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DeletedFiles;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.Environment;
@@ -62,6 +64,10 @@ public final class SegmentDirectory {
    * The caller owns one reference.
    */
   public SegmentFile writeSegment(String label, byte[] data) {
+    return DeletedFiles.retryWrite(() -> createSegment(label, data));
+  }
+
+  private SegmentFile createSegment(String label, byte[] data) {
     Segment copy = new Segment(MemorySegment.ofArray(data), label);
     String name = SegmentNames.createName(lastFileNumber.incrementAndGet(), copy, label);
     try (DiskFile file = getDisk().openFile(name + TEMPORARY_SUFFIX)) {
@@ -86,7 +92,8 @@ public final class SegmentDirectory {
   /** Maps an existing file. The caller owns one reference. */
   SegmentFile openSegment(String name) {
     if (!getDisk().exists(name)) {
-      throw new CorruptDataException("segment %s is missing from %s".formatted(name, disk));
+      throw new CorruptDataException(
+          "segment %s is missing from %s".formatted(name, disk), new NoSuchFileException(name));
     }
     MappedFile mappedFile = disk.mapFileForRandomAccess(name);
     try {

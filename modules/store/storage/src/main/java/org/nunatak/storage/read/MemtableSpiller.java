@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CheckedLines;
+import org.nunatak.runtime.DeletedFiles;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.MappedFile;
 import org.nunatak.storage.file.SegmentDirectory;
@@ -99,8 +100,8 @@ public final class MemtableSpiller {
 
   private void spillRuns(List<Registration> views, List<LongBuffer> runs) {
     String name = directory.createTemporaryName();
-    int lineCount = writeRuns(name, runs);
-    SpillFile file = new SpillFile(name, directory.getDisk().mapFile(name), new AtomicInteger(1));
+    SpillFile file = DeletedFiles.retryWrite(() -> writeRuns(name, runs));
+    int lineCount = runs.stream().mapToInt(SortedRows::getRowCount).sum();
     CheckedLines lines = new CheckedLines(file.mappedFile(), 0, lineCount, name);
     IdentityHashMap<LongBuffer, SpilledRun> mappedRuns = new IdentityHashMap<>();
     int firstLine = 0;
@@ -112,8 +113,7 @@ public final class MemtableSpiller {
     releaseFile(file);
   }
 
-  /** Returns the number of lines in the file. */
-  private int writeRuns(String name, List<LongBuffer> runs) {
+  private SpillFile writeRuns(String name, List<LongBuffer> runs) {
     int lineCount = 0;
     try (DiskFile file = directory.getDisk().openFile(name)) {
       for (LongBuffer run : runs) {
@@ -121,7 +121,7 @@ public final class MemtableSpiller {
         lineCount += SortedRows.getRowCount(run);
       }
     }
-    return lineCount;
+    return new SpillFile(name, directory.getDisk().mapFile(name), new AtomicInteger(1));
   }
 
   private synchronized void replaceRuns(
