@@ -12,7 +12,6 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
-import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.OverloadController;
@@ -43,7 +42,7 @@ final class CopySession implements AutoCloseable {
 
   final StatementCopies statements;
   final TermFileSet termFiles;
-  final CopyBudget budget = new CopyBudget(this::getStoredBytes);
+  final CopyBudget budget;
 
   /** The terms of recent commits, which are in no file yet. Thread-safe. */
   final TermCache recentTerms;
@@ -65,7 +64,7 @@ final class CopySession implements AutoCloseable {
   CopySession(
       CopyContext context,
       CopySources sources,
-      Disk directory,
+      QuotaDisk directory,
       long memoryBytes,
       long copyBytesPerSecond) {
     this.context = context;
@@ -77,6 +76,8 @@ final class CopySession implements AutoCloseable {
     statements =
         new StatementCopies(
             context, LsmStore.open(environment, directory.openDirectory("statements"), shareBytes));
+    budget = new CopyBudget(this::getStoredBytes, directory::getUsedBytes);
+    statements.getStore().setCompactionAdmission(budget::hasDiskSpace);
     OverloadController overloadController = environment.getOverloadController();
     TransferPacer pacer =
         new TransferPacer(

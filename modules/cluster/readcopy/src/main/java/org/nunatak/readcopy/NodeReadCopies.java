@@ -232,7 +232,7 @@ public final class NodeReadCopies implements ReadCopies {
             / Math.max(1, state.countColocatedNodes(context.self().nodeId()));
     long diskBytes = Math.min(settings.localCopyByteLimit(), freeBytes / 2 + usedBytes / 2);
     long budgetBytes = diskBytes - Math.min(diskBytes / 2, COMPACTION_BYTES);
-    current.budget.setLimit(budgetBytes);
+    current.budget.setLimits(budgetBytes, diskBytes);
     context.replica().setReclaimableBytes(usedBytes);
     if (current.budget.pollExceeded()) {
       selector.expireSizes();
@@ -263,7 +263,9 @@ public final class NodeReadCopies implements ReadCopies {
                 new CopySession(
                     context.withEnvironment(environment, environment),
                     sources,
-                    environment.getDisk().openDirectory(DIRECTORY_NAME).openDirectory(name),
+                    new QuotaDisk(
+                        environment.getDisk().openDirectory(DIRECTORY_NAME).openDirectory(name),
+                        settings.localCopyByteLimit()),
                     memoryBytes,
                     settings.copyBytesPerSecond()),
             environment.getBackgroundExecutor()),

@@ -432,6 +432,11 @@ public final class LsmStore implements StatementStore {
     loads.setMergeThreadLimit(threadLimit);
   }
 
+  @Override
+  public void setCompactionAdmission(LongPredicate admission) {
+    compactor.setAdmission(admission);
+  }
+
   /** Returns the current state, whose files must not be read. */
   StoreState peekState() {
     return states.peekState();

@@ -1,6 +1,7 @@
 package org.nunatak.storage;
 
 import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 
 /** Observes and paces the background work of a store. Thread-safe. */
 public interface StoreMaintenance {
@@ -22,4 +23,7 @@ public interface StoreMaintenance {
 
   /** Sets the number of background threads, at least 1, that may merge the segments of a load. */
   void setLoadThreadLimit(IntSupplier threadLimit);
+
+  /** Postpones each compaction for whose input size, in bytes, {@code admission} is false. */
+  void setCompactionAdmission(LongPredicate admission);
 }

@@ -17,7 +17,7 @@ final class CopyBudgetTest {
   private static final long COPY_BYTE_LIMIT = 32 << 10;
 
   @Test
-  void aLoadDoesNotTakeTheReadCopiesPastTheirLimit() {
+  void commitsAndLoadsDoNotTakeTheReadCopiesPastTheirLimit() {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     ClusterSettings settings =
         new ClusterSettings(
@@ -50,6 +50,15 @@ final class CopyBudgetTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(measureLargestCopies(sessions)).isPositive();
 
+    for (int count = 0; count < 300; count++) {
+      simulation.await(
+          writers
+              .createChange(client, 20, 0)
+              .thenCompose(added -> writers.commitChange(client, added, Readers.TIMEOUT)));
+      simulation.runFor(Duration.ofMillis(100));
+      assertThat(measureLargestCopies(sessions)).isLessThanOrEqualTo(COPY_BYTE_LIMIT);
+    }
+
     Change change = simulation.await(writers.createChange(client, 10_000, 0));
     CompletableFuture<Void> publication =
         loaders
@@ -60,8 +69,7 @@ final class CopyBudgetTest {
                     .thenCompose(receipts -> loaders.publishLoad(load, receipts)));
     for (int step = 0; step < 150; step++) {
       simulation.runFor(Duration.ofMillis(100));
-      // A compaction needs room for its output beside its input.
-      assertThat(measureLargestCopies(sessions)).isLessThanOrEqualTo(2 * COPY_BYTE_LIMIT);
+      assertThat(measureLargestCopies(sessions)).isLessThanOrEqualTo(COPY_BYTE_LIMIT);
     }
     assertThat(publication).isCompleted();
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Cancellable;
@@ -30,12 +31,15 @@ public final class Compactor {
   /** After this long without a new version, optional jobs do not wait. */
   private static final Duration IDLE_DELAY = Duration.ofSeconds(5);
 
+  private static final Duration ADMISSION_RETRY_DELAY = Duration.ofSeconds(1);
+
   private final StateManager states;
   private final SegmentDirectory directory;
   private final EventLoop eventLoop;
   private final OverloadController overloadController;
   private final int segmentRowCount;
 
+  private volatile LongPredicate admission = _ -> true;
   private boolean isRunning;
   private boolean isRequested;
   private @Nullable Cancellable timer;
@@ -60,6 +64,11 @@ public final class Compactor {
     this.segmentRowCount = segmentRowCount;
     lastEndNanos = eventLoop.getNanoTime();
     lastWriteNanos = lastEndNanos;
+  }
+
+  /** Postpones each job for whose input size, in bytes, {@code newAdmission} is false. */
+  public void setAdmission(LongPredicate newAdmission) {
+    admission = newAdmission;
   }
 
   public long getCompactedRowCount() {
@@ -138,6 +147,10 @@ public final class Compactor {
     long delayNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos - startNanos;
     if (delayNanos > 0) {
       requestCompactionAfter(Duration.ofNanos(delayNanos));
+      return;
+    }
+    if (!admission.test(job.inputs().listSlices().stream().mapToLong(Slice::getByteCount).sum())) {
+      requestCompactionAfter(ADMISSION_RETRY_DELAY);
       return;
     }
     Rewrite rewrite =
