@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.NodeGateway;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.InitialReplication;
 import org.nunatak.protocol.JoinRequest;
@@ -40,7 +40,7 @@ final class MembershipClient {
 
   private final Environment environment;
   private final EventLoop loop;
-  private final Gateway gateway;
+  private final NodeGateway gateway;
   private final LeaderTracker leaderTracker;
   private final Discovery discovery;
   private final NodeInfo self;
@@ -60,7 +60,7 @@ final class MembershipClient {
   MembershipClient(
       Environment environment,
       EventLoop loop,
-      Gateway gateway,
+      NodeGateway gateway,
       LeaderTracker leaderTracker,
       Discovery discovery,
       NodeInfo self,
@@ -130,11 +130,16 @@ final class MembershipClient {
   private void reportWait(ClusterState state, boolean hasLeader) {
     boolean isReplicated = initialReplication.isComplete(state);
     long nowNanos = loop.getNanoTime();
-    if (hasLeader && isReplicated) {
+    boolean isLeaderUnreachable = hasLeader && gateway.getLeaderClient().isLeaderUnreachable();
+    if (hasLeader && isReplicated && !isLeaderUnreachable) {
       lastWarningNanos = nowNanos;
     } else if (nowNanos - lastWarningNanos > WARNING_INTERVAL.toNanos()) {
       lastWarningNanos = nowNanos;
-      if (hasLeader) {
+      if (isLeaderUnreachable) {
+        LOGGER.warn(
+            "waiting for the leader {}: its heartbeats arrive, but it answers no call of this node",
+            leaderTracker.getLeader());
+      } else if (hasLeader) {
         LOGGER.warn("accepting no writes: {}", initialReplication.describeWait(state));
       } else if (!joinRefusal.isEmpty()) {
         LOGGER.warn("the leader refuses this node: {}", joinRefusal);
