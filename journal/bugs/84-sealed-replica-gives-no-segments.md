@@ -12,9 +12,12 @@ Damage to a kept segment that the seal does not use does not discard the seal.
 
 **Cost.** Staged and merged segments are both on disk until the publication, where they were only until the end of the merge. The peak is the same.
 
-**Not changed.** A replica that has sealed an incomplete set, because a copy to it failed just before, still cannot take the rest. Sealing it
-again would drop rows that an earlier attempt may already have counted.
+**An incomplete seal.** A replica that had sealed an incomplete set, because a copy to it failed just before, could not take the rest, so the load failed if it needed that replica.
+Discarding the seal would drop rows that an earlier attempt may have counted. So a seal can now be extended by further segments: the old one stays valid until the file of the new one is durable,
+and a publication that arrives meanwhile uses the old one and writes its file again. `LoadSealer` extends a seal only for ranges that lack a majority, since that repeats
+the merge and needs room for a second output.
 
-**Tests.** `SealedReplicaTest` and `LsmStoreTest.aSealedLoadGivesItsSegmentsUntilItIsPublishedAndTakesNoOthers` failed without the fix.
+**Tests.** Both cases of `SealedReplicaTest`, `LsmStoreTest.aSealedLoadGivesItsSegmentsUntilItIsPublished` and `SealExtensionTest` failed without the fixes. The last one
+publishes or cuts the power after each step of an extension.
 
 **Scenario.** `loads-sealed-replica-gives-no-segments` failed on 0.2.0. It passes, with its control.

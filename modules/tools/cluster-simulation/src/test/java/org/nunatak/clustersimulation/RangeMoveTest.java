@@ -6,12 +6,14 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.Key;
 
@@ -102,17 +104,10 @@ final class RangeMoveTest {
   @ValueSource(booleans = {false, true})
   void aLearnerCollectsOldVersionsWhileItCopies(boolean missesLoad) {
     ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
-    Member learner = context.cluster().addMember();
-    simulation.runFor(Duration.ofSeconds(1));
     Session session = context.cluster().listSessions().getFirst();
-    simulation.await(
-        session.getNode().decommission(status.metadata().nodes().getLast().getNodeId()));
+    Member learner = addLearner(status, session);
     if (missesLoad) {
-      // The load retracts statements that the learner has already copied.
-      simulation.runFor(Duration.ofSeconds(8));
-      learner.getMachine().crash();
-      simulation.await(workload.getLoaders().runLoad(session, 300, true));
-      context.cluster().startMember(learner);
+      missLoad(learner, session);
     }
     for (int count = 0; count < 100; count++) {
       var _ = workload.getWriters().runTransaction(session, 2);
@@ -127,6 +122,45 @@ final class RangeMoveTest {
         .as("the history up to position %d", lastChangePosition)
         .isZero();
     recovery.checkRecovery();
+  }
+
+  /** An open snapshot holds the watermark, so the copy meets adds at that timestamp. */
+  @Test
+  void aLearnerThatHasCompactedPastAMissedLoadKeepsNoRetractedStatement() {
+    ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
+    Session session = context.cluster().listSessions().getFirst();
+    Member learner = addLearner(status, session);
+    missLoad(learner, session);
+    simulation.runUntil(() -> learner.getSession() != null, Duration.ofSeconds(10));
+    TappedTransport transport = learner.getSession().getTransport();
+    StoreException failure = new StoreException(StoreException.Code.TIMEOUT, "the copy failed");
+    transport.setCallDelay(
+        TappedTransport.COPY_PREFIX, () -> CompletableFuture.failedFuture(failure));
+    simulation.await(workload.getWriters().runPlainTransaction(session));
+    try (var _ = simulation.await(workload.getReaders().openSnapshot(session))) {
+      simulation.runFor(Duration.ofSeconds(15));
+      transport.setCallDelay(TappedTransport.COPY_PREFIX, null);
+      simulation.runFor(Duration.ofSeconds(30));
+    }
+
+    recovery.checkRecovery();
+  }
+
+  private Member addLearner(ClusterStatus status, Session session) {
+    Member learner = context.cluster().addMember();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.await(
+        session.getNode().decommission(status.metadata().nodes().getLast().getNodeId()));
+    return learner;
+  }
+
+  /** The load retracts statements that {@code learner} has already copied. */
+  private void missLoad(Member learner, Session session) {
+    simulation.runFor(Duration.ofSeconds(8));
+    simulation.await(learner.getSession().getNode().prepareShutdown());
+    learner.getMachine().crash();
+    simulation.await(workload.getLoaders().runLoad(session, 300, true));
+    context.cluster().startMember(learner);
   }
 
   private Duration measureRebuild(long bytesPerSecond) {
