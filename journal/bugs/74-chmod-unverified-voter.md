@@ -28,3 +28,7 @@ directory entry, both runs leave the same names, inodes, contents and times. So 
 **Tests.** Both cases of `FileAttributesTest` with a change of attributes fail without the fix. Of its 64 restores in place, 32 fail if the record omits its inode, and 8
 if it omits the contents. The simulation now changes the attributes after each graceful stop, and puts half of its old copies back in place.
 `liveness-j18-unverified-voter` passes. The expected failure `test_chmod_unverified_voter` now kills the node.
+
+The new background task shifted the schedules of `VoterVersionsTest`, and its seed 18 failed through a flaw of the test. Its last `changeVoters` returned after 0 ns, on the committed voters
+of a leader that was about to step down with an uncommitted change to the dead copy's address. Nobody repeated the request, as the sequencer does. The test now also requires a commit before that step.
+Its faults, seeds and limits are the same, and 300 seeds pass.

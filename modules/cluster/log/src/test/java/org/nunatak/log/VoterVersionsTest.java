@@ -146,6 +146,8 @@ final class VoterVersionsTest {
 
     network.heal();
     copy.machine.crash();
+    // A deposed leader would lose the request for the voters.
+    cluster.commitEntries(1, others);
     List<LogNode> voters = List.of(others.get(0), others.get(1), original);
     cluster.changeVoters(voters);
     cluster.commitEntries(1, voters);
