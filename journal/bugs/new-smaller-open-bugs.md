@@ -7,9 +7,8 @@ Each is in the README's known issues. No fix was attempted beyond what the linke
 | A random function beside `SERVICE ?endpoint` | The author of the fix of [bug 26](26-pattern-evaluated-again.md) | The pattern must receive the outer rows | `test_service_endpoint_variable`; none for `EXISTS` and per-graph subqueries |
 | A remote blank node has a label per call | An independent tester of clients | Labels are scoped to a response | `test_service_blank_node` |
 | The scrub skips `identity` and the log | An independent tester of the core | [Only segments and the lexicon's manifest are verified](new-scrub-skips-manifest.md) | `test_scrub_skips_identity`; none for the log |
-| A relay's member without a link to the leader | The same | [Bug 67](67-leader-accepts-no-connections.md) | `test_relayed_member_partition` |
+| A voter with a gap collects no old versions | An independent tester of liveness | [Bug 86](86-gap-stops-collection.md) | `test_voter_gap_keeps_history` |
 | All listed nodes are emptied | The author of the fix of [bug 09](09-second-cluster.md) | Their state is that of a first start | `test_second_cluster` |
 
 These remainders have no test. They are known from the code or from a fix's measurements, and nobody has built a scenario for them:
-[22](22-replacement-skips-conflict.md), [23](23-diverged-node-rejoins.md), [24](24-recover-lexicon-ahead.md),
-[84](84-sealed-replica-gives-no-segments.md), [86](86-gap-stops-collection.md) and [87](87-read-copies-exceed-limit.md).
+[22](22-replacement-skips-conflict.md), [23](23-diverged-node-rejoins.md), [24](24-recover-lexicon-ahead.md).
