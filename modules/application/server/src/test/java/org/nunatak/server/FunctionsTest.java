@@ -223,6 +223,8 @@ class FunctionsTest {
         "?target a :Target MINUS { ?other :binds ?target FILTER(?other = ?drug) }",
         "?drug a :Drug { ?target a :Target MINUS { ?drug :binds ?target } }",
         "{ ?target a :Target } UNION { ?absent a :Absent } MINUS { ?drug :binds ?target }",
+        "{ ?target a :Target } UNION { ?absent a :Absent } MINUS { ?other :binds ?target FILTER(?other = ?drug) }",
+        "?target a :Target MINUS { ?other a :Drug OPTIONAL { ?other :binds ?target } FILTER(?other = ?drug) }",
         "{ SELECT DISTINCT ?target { ?target a :Target } } MINUS { ?drug :binds ?target }"
       })
   void existsSubstitutesIntoTheRightOperandOfMinus(String unboundTargets) throws Exception {

@@ -11,7 +11,9 @@ import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.RowBuffer;
 import org.nunatak.query.execution.RowWindow;
+import org.nunatak.query.execution.ServiceCallLog;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.schedule.QueryScheduler;
@@ -21,7 +23,8 @@ import org.nunatak.query.table.QueryMemory;
 /**
  * One run of a plan for a request: first its stages on the cluster, then the rest on this node. A
  * run that started without stages and proves large starts again with them, unless it has returned a
- * row.
+ * row. A run with a SERVICE returns its rows only at its end, because {@link ServiceCallLog} can
+ * require another run.
  */
 final class PlanRun {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
@@ -57,6 +60,7 @@ final class PlanRun {
   private final QueryRequest request;
   private final RunningQuery running;
   private final QueryMemory memory;
+  private final ServiceCallLog serviceCallLog;
   private final AtomicReference<State> state = new AtomicReference<>(State.NO_ROW_RETURNED);
   private @Nullable Profile profile;
   private StageCoordinator.StagedRun stagedRun = StageCoordinator.StagedRun.NONE;
@@ -74,6 +78,7 @@ final class PlanRun {
     this.request = request;
     this.running = running;
     this.memory = memory;
+    this.serviceCallLog = new ServiceCallLog(memory);
   }
 
   void runPlan(ResultSink sink) {
@@ -84,12 +89,14 @@ final class PlanRun {
       memory.reserveBytes(planned.plan().size().planBytes());
     }
     sink.startRows(running);
-    try {
-      runOnce(sink, true);
-    } catch (RestartException _) {
-      state.set(State.NO_ROW_RETURNED);
-      profile = profile == null ? null : new Profile();
-      runOnce(sink, false);
+    for (boolean isFirstRun = true; ; isFirstRun = false) {
+      try {
+        runOnce(sink, isFirstRun);
+        return;
+      } catch (RestartException _) {
+        state.set(State.NO_ROW_RETURNED);
+        profile = profile == null ? null : new Profile();
+      }
     }
   }
 
@@ -112,6 +119,7 @@ final class PlanRun {
             running,
             memory,
             request.serviceHandler()::callService,
+            serviceCallLog,
             profile);
     if (plan.cost() >= PARALLEL_PLAN_NANOS) {
       execution.enableParallelism();
@@ -157,12 +165,30 @@ final class PlanRun {
   }
 
   private void runPipeline(Execution execution, ResultSink sink) {
+    RowWindow.RowConsumer consumer =
+        (columns, rowCount) -> claimResult() && sink.acceptRows(columns, rowCount);
+    if (planned.query().symbols().hasService()) {
+      try (RowBuffer rows = new RowBuffer(memory, planned.query().resultSlots().length)) {
+        produceRows(execution, rows);
+        if (serviceCallLog.prepareRerun()) {
+          throw new RestartException();
+        }
+        Worker worker = new Worker(execution);
+        rows.replayRows((columns, rowCount) -> {
+          worker.addWork(rowCount);
+          return consumer.acceptRows(columns, rowCount);
+        });
+      }
+    } else {
+      produceRows(execution, consumer);
+    }
+    sink.finishRows();
+  }
+
+  private void produceRows(Execution execution, RowWindow.RowConsumer consumer) {
     Plan plan = planned.plan();
     Operator terminal =
-        new RowWindow(
-                plan.offset(),
-                plan.limit(),
-                (columns, rowCount) -> claimResult() && sink.acceptRows(columns, rowCount))
+        new RowWindow(plan.offset(), plan.limit(), consumer)
             .createTerminal(planned.query().resultSlots());
     PipelineRun.runPipeline(
         plan.pipeline(),
@@ -170,7 +196,6 @@ final class PlanRun {
         new Worker(execution),
         LongMath.saturatedAdd(plan.offset(), plan.limit()),
         _ -> terminal);
-    sink.finishRows();
   }
 
   private boolean claimResult() {

@@ -259,7 +259,7 @@ class DifferentialTest {
     return cluster.getCoordinators().stream().mapToLong(counter).sum();
   }
 
-  private static int[] getSeeds(int defaultCount) {
+  static int[] getSeeds(int defaultCount) {
     int firstSeed = Integer.getInteger("firstSeed", 0);
     return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", defaultCount))
         .toArray();
@@ -380,6 +380,21 @@ class DifferentialTest {
   private static LongUnaryOperator createDistortion(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     return _ -> (long) Math.pow(MAX_FORCED_ROW_COUNT, random.nextDouble());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ALWAYS"})
+  void existsAgreesWithNaiveSubstitution(DistributionMode mode) {
+    try (TestCluster cluster = new TestCluster(directory, 4, createSettings(1024), _ -> false)) {
+      setMode(cluster, mode);
+      for (int seed : getSeeds(4)) {
+        cluster.setRowCountDistortion(
+            seed % 2 == 0 ? LongUnaryOperator.identity() : createDistortion(seed));
+        differences.addAll(RandomSubstitution.findDifferences(cluster, seed, ""));
+      }
+      assertNoDifferences();
+      checkStages(cluster, mode);
+    }
   }
 
   /** Paths that match the empty sequence, between terms that are not nodes of the graph. */

@@ -3,6 +3,7 @@ package org.nunatak.sparql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -15,6 +16,8 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -206,6 +209,14 @@ class RemoteAccessTest {
         "?g :symbol|:alias ?n FILTER EXISTS { REMOTE { ?g :kind ?k BIND(STR(?n) AS ?m) BIND('x' AS ?n) FILTER(?m != 'z') } }",
         "?g :kind 1 FILTER NOT EXISTS { REMOTE { :g1 ?p 1, ?o MINUS { ?g ?p ?o } } } FILTER EXISTS { REMOTE { :g1 :symbol ?n MINUS { ?g :symbol ?n } } }",
         "?g :symbol ?n FILTER EXISTS { REMOTE { { { SELECT ?k { ?k :symbol ?n } } } MINUS { ?h :symbol ?n } } }",
+        "?g :symbol ?n FILTER EXISTS { REMOTE { SELECT ?h ?n { ?h :symbol ?m FILTER(?m = ?n) } } }",
+        "?g :symbol ?n FILTER EXISTS { REMOTE { ?g :kind ?k MINUS { SELECT * { ?h :symbol ?n } } } }",
+        "?g :kind 1 FILTER EXISTS { REMOTE { SELECT ?g { ?g :kind 1 } ORDER BY ?g LIMIT 1 } }",
+        "?g :kind ?n FILTER EXISTS { REMOTE { SELECT ?n (COUNT(?n) AS ?c) { ?h :symbol ?m } GROUP BY ?n HAVING(COUNT(*) = ?n) } }",
+        "?g :kind ?n FILTER EXISTS { REMOTE { ?g :kind 1 OPTIONAL { SELECT (COUNT(*) AS ?n) { ?h :kind 1 } } FILTER BOUND(?n) } }",
+        "?g :kind 1 FILTER EXISTS { REMOTE { SELECT ?g { ?g :symbol ?n } GROUP BY (?g) STR(?g) LIMIT 1 } }",
+        "?g :blank ?b FILTER NOT EXISTS { REMOTE { SELECT ?b { ?h :symbol ?b } LIMIT 1 } }",
+        "?g :blank ?b FILTER EXISTS { REMOTE { SELECT DISTINCT ?g ?b { ?g :kind 1 OPTIONAL { ?g :symbol ?b } } } }",
         "?g :kind ?n REMOTE { ?g :kind 1 FILTER(!BOUND(?n)) }",
         "?g :blank ?b REMOTE { ?g :kind 1 OPTIONAL { ?g :symbol ?b } }"
       })
@@ -248,6 +259,70 @@ class RemoteAccessTest {
                 "SELECT DISTINCT ?id { VALUES ?n { %s } SERVICE <%s/sparql> { { BIND(UUID() AS ?id) } VALUES ?n { %1$s } } }"
                     .formatted(inputs, getUrl(allowed))))
         .hasSize(1);
+  }
+
+  @Test
+  void serviceInExistsAgreesWithNaiveSubstitution() {
+    List<String> differences = new ArrayList<>();
+    for (int seed : DifferentialTest.getSeeds(3)) {
+      differences.addAll(
+          RandomSubstitution.findDifferences(
+              cluster, seed, "SERVICE <" + getUrl(allowed) + "/sparql>"));
+    }
+    differences.sort(Comparator.comparingInt(difference -> difference.indexOf('\n')));
+    assertThat(String.join("\n", Iterables.limit(differences, 12)))
+        .as("%d differences", differences.size())
+        .isEmpty();
+  }
+
+  /** The inputs exceed one block. With a random filter, they also differ in each run. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REMOTE { ?b :member ?n }",
+        "OPTIONAL { REMOTE { ?b :member ?n } }",
+        "{ :list :item ?n FILTER(RAND() < 0.7) } OPTIONAL { REMOTE { ?b :member ?n } }",
+        "OPTIONAL { :list :first ?n BIND(?n AS ?m) } OPTIONAL { REMOTE { ?b :member ?n ; :lowest ?m } }"
+      })
+  void remoteBlankNodeHasOneLabel(String pattern) {
+    String numbers =
+        IntStream.range(0, 1200).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    cluster.runUpdate(
+        "DELETE WHERE { ?b :member ?n } ; INSERT DATA { [] :lowest 0 ; :member %s . :list :first 0 ; :item %1$s }"
+            .formatted(numbers));
+
+    List<String> rows =
+        cluster.selectLines(
+            "SELECT ?b ?n { :list :item ?n %s }"
+                .formatted(pattern.replace("REMOTE", "SERVICE <" + getUrl(allowed) + "/sparql>")));
+
+    assertThat(rows)
+        .doesNotHaveDuplicates()
+        .hasSizeBetween(pattern.contains("RAND") ? 600 : 1200, 1200);
+    assertThat(rows.stream().map(row -> row.substring(0, row.indexOf(' '))).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ SERVICE ?endpoint { BIND(1 AS ?one) } BIND(STRUUID() AS ?id) }",
+        "OPTIONAL { SERVICE ?endpoint { BIND(1 AS ?one) } BIND(BNODE() AS ?id) }",
+        "SERVICE ?endpoint { BIND(UUID() AS ?id) }"
+      })
+  void patternThatIsNotRepeatableHasOneResultPerEndpoint(String pattern) {
+    String numbers =
+        IntStream.range(0, 100).mapToObj(String::valueOf).collect(Collectors.joining(" "));
+    String query =
+        """
+        SELECT (COUNT(DISTINCT ?id) AS ?ids) (COUNT(?m + ?n) AS ?rows) {
+          { SELECT DISTINCT * {
+            VALUES ?m { %1$s } VALUES ?n { %1$s } VALUES ?endpoint { <%2$s/sparql?a> <%2$s/sparql?b> }
+          } }
+          %3$s
+        }
+        """;
+    assertThat(cluster.selectLines(query.formatted(numbers, getUrl(allowed), pattern)))
+        .containsExactly("2 20000");
   }
 
   private static String removeBlankLabels(String line) {

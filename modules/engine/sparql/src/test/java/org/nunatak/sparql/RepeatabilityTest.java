@@ -102,6 +102,42 @@ class RepeatabilityTest {
     assertThat(cluster.selectLines(query)).containsExactly(":gene1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ { SELECT ?s { ?s :p ?v } LIMIT 1 } BIND(UUID() AS ?x) }",
+        "OPTIONAL { { SELECT (COUNT(*) AS ?size) { ?t :p ?v } } BIND(UUID() AS ?x) FILTER(?o > 0) }"
+      })
+  void groupAroundANestedSubqueryRunsOncePerGraph(String pattern) {
+    assertThat(
+            cluster.selectLines(
+                "SELECT ?count { GRAPH ?g { SELECT (COUNT(DISTINCT ?x) AS ?count) { ?s :p ?o %s } } }"
+                    .formatted(pattern)))
+        .containsExactly("1", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BIND(CONCAT(STR(?gene), STRUUID()) AS ?x)",
+        "SELECT ?gene ?x { ?gene :dose ?x } LIMIT 1",
+        "SELECT ?gene (SAMPLE(UUID()) AS ?x) { :gene0 :dose ?any FILTER(BOUND(?gene)) } GROUP BY ?gene"
+      })
+  void groupInExistsHasOneResultPerOuterRow(String pattern) {
+    String query =
+        """
+        SELECT (COUNT(*) AS ?count) { ?trial :targets ?gene FILTER EXISTS {
+          SELECT ?gene { ?gene :dose ?dose OPTIONAL { { %s } FILTER(?dose > 0) } }
+          GROUP BY ?gene HAVING(COUNT(DISTINCT ?x) = 1)
+        } }
+        """;
+    for (DistributionMode mode : List.of(DistributionMode.NEVER, DistributionMode.ALWAYS)) {
+      cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
+      assertThat(cluster.selectLines(query.formatted(pattern)))
+          .containsExactly(String.valueOf(TRIAL_COUNT));
+    }
+  }
+
   @Test
   void groupingStillReceivesSelectiveRows() {
     String query =

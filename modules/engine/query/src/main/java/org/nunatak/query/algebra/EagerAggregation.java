@@ -1,25 +1,22 @@
 package org.nunatak.query.algebra;
 
 import static java.util.Objects.requireNonNull;
+import static org.nunatak.query.algebra.SlotFormulas.createVariable;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Divide;
 import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_Multiply;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Aggregate;
@@ -239,18 +236,8 @@ public final class EagerAggregation {
   }
 
   private UnaryOperator<Pattern> createBind(int slot, Expr expression) {
-    Map<Var, Integer> slots = new HashMap<>();
-    expression
-        .getVarsMentioned()
-        .forEach(v -> slots.put(v, Integer.parseInt(v.getName().substring(1))));
-    Formula formula =
-        new ExpressionTranslator(new Namespace(symbols, slots, Operands.NONE), _ -> Patterns.UNIT)
-            .translateFormula(expression);
+    Formula formula = SlotFormulas.createFormula(symbols, expression);
     return input -> Patterns.createExtend(input, slot, formula);
-  }
-
-  private static Expr createVariable(int slot) {
-    return new ExprVar("_" + slot);
   }
 
   private static AggregateCall createCall(

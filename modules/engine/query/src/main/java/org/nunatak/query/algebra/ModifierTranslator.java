@@ -169,11 +169,8 @@ final class ModifierTranslator {
   }
 
   private Pattern repeatPerGraph(Pattern input) {
-    if (!Operands.isVariable(names.graph())) {
-      return input;
-    }
-    SlotSet graph = SlotSet.of(names.graph());
-    Scope scope = input.scope().joinScope(Scope.ofLeaf(graph, graph));
-    return new Pattern.PerGraph(input, names.graph(), scope.projectSlots(scope.possible(), graph));
+    return Operands.isVariable(names.graph())
+        ? Patterns.createPerGraph(input, names.graph())
+        : input;
   }
 }

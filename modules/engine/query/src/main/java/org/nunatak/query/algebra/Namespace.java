@@ -1,5 +1,6 @@
 package org.nunatak.query.algebra;
 
+import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,8 +8,16 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.nunatak.query.table.SlotSet;
 
-/** The variables of one query or subquery, and the active graph. */
-record Namespace(Symbols symbols, Map<Var, Integer> slots, int graph) {
+/**
+ * The variables of one query or subquery, and the active graph.
+ *
+ * @param outerSlots the variables that an enclosing EXISTS may substitute
+ */
+record Namespace(Symbols symbols, Map<Var, Integer> slots, int graph, SlotSet outerSlots) {
+  Namespace(Symbols symbols, Map<Var, Integer> slots, int graph) {
+    this(symbols, slots, graph, SlotSet.EMPTY);
+  }
+
   int getSlot(Var variable) {
     return slots.computeIfAbsent(variable, _ -> symbols.createSlot("?" + variable.getVarName()));
   }
@@ -36,14 +45,19 @@ record Namespace(Symbols symbols, Map<Var, Integer> slots, int graph) {
   }
 
   Namespace withGraph(int newGraph) {
-    return new Namespace(symbols, slots, newGraph);
+    return new Namespace(symbols, slots, newGraph, outerSlots);
+  }
+
+  /** Returns the namespace of an EXISTS, whose outer patterns must have been translated. */
+  Namespace enterExists() {
+    return new Namespace(symbols, slots, graph, SlotSet.of(Ints.toArray(slots.values())));
   }
 
   /** Returns the namespace of a subquery that shares only {@code projectedVariables}. */
   Namespace enterSubquery(List<Var> projectedVariables) {
     Map<Var, Integer> innerSlots = new LinkedHashMap<>();
     projectedVariables.forEach(variable -> innerSlots.put(variable, getSlot(variable)));
-    return new Namespace(symbols, innerSlots, graph);
+    return new Namespace(symbols, innerSlots, graph, outerSlots);
   }
 
   /** Makes {@code pattern} bind the graph variable, if the active graph is a variable. */

@@ -14,8 +14,6 @@ import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.OpVars;
 import org.apache.jena.sparql.algebra.Table;
-import org.apache.jena.sparql.algebra.op.Op1;
-import org.apache.jena.sparql.algebra.op.Op2;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
@@ -25,7 +23,6 @@ import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpModifier;
-import org.apache.jena.sparql.algebra.op.OpN;
 import org.apache.jena.sparql.algebra.op.OpNull;
 import org.apache.jena.sparql.algebra.op.OpPath;
 import org.apache.jena.sparql.algebra.op.OpSequence;
@@ -49,7 +46,7 @@ final class PatternTranslator {
 
   PatternTranslator(Namespace names) {
     this.names = names;
-    this.expressions = new ExpressionTranslator(names, this::translatePattern);
+    this.expressions = new ExpressionTranslator(names, this::translateExists);
   }
 
   Pattern translatePattern(Op op) {
@@ -154,9 +151,17 @@ final class PatternTranslator {
   }
 
   private Pattern translateInNamedGraph(int graph, Op op) {
-    PatternTranslator inner = new PatternTranslator(names.withGraph(graph));
+    return createInnerTranslator(names.withGraph(graph)).translateInGraph(op);
+  }
+
+  private Pattern translateExists(Op op) {
+    return createInnerTranslator(names.enterExists()).translatePattern(op);
+  }
+
+  private PatternTranslator createInnerTranslator(Namespace innerNames) {
+    PatternTranslator inner = new PatternTranslator(innerNames);
     inner.precedingSlots = precedingSlots;
-    return inner.translateInGraph(op);
+    return inner;
   }
 
   private Pattern translateMinus(OpMinus minus) {
@@ -167,6 +172,10 @@ final class PatternTranslator {
     SlotSet overlapSlots = sharedSlots.subtract(SlotSet.of(names.graph()));
     if (overlapSlots.isEmpty()) {
       return left;
+    }
+    if (!overlapSlots.intersect(left.scope().certain()).intersects(right.scope().certain())
+        && names.outerSlots().intersects(overlapSlots.union(right.scope().sensitive()))) {
+      return new CorrelatedMinus(names.symbols()).createMinus(left, right, overlapSlots);
     }
     PatternTest test = new PatternTest(right, sharedSlots, overlapSlots, Operands.NONE);
     return FilterPushdown.filterPattern(left, List.of(new Condition.Existence(test, true)));
@@ -239,7 +248,11 @@ final class PatternTranslator {
     int[] slots = variables.stream().mapToInt(names::getOperand).toArray();
     int endpoint = names.getOperand(service.getService());
     Map<Integer, Var> sensitiveVariables = new LinkedHashMap<>();
-    collectSensitiveVariables(service.getSubOp(), sensitiveVariables);
+    for (Var variable : RemoteVariables.findSensitiveVariables(service.getSubOp())) {
+      sensitiveVariables.put(names.getSlot(variable), variable);
+    }
+    Set<Var> certainVariables = RemoteVariables.findCertainVariables(service.getSubOp());
+    names.symbols().recordService();
     SlotSet sensitiveSlots = SlotSet.of(Ints.toArray(sensitiveVariables.keySet()));
     SlotSet possibleSlots = SlotSet.of(slots).add(endpoint);
     return new Pattern.Service(
@@ -255,59 +268,14 @@ final class PatternTranslator {
             // A SILENT failure has one solution, which binds nothing.
             service.getSilent()
                 ? SlotSet.EMPTY
-                : findCertainSlots(service.getSubOp()).intersect(SlotSet.of(slots)),
+                : SlotSet.of(
+                    variables.stream()
+                        .filter(certainVariables::contains)
+                        .mapToInt(names::getSlot)
+                        .toArray()),
             possibleSlots,
             possibleSlots.union(sensitiveSlots),
             SlotSet.EMPTY,
             sensitiveSlots));
-  }
-
-  /** Adds the variables that the remote pattern {@code op} reads where they may be unbound. */
-  private void collectSensitiveVariables(Op op, Map<Integer, Var> variablesBySlot) {
-    List<Op> children =
-        switch (op) {
-          case OpModifier _, OpGroup _ -> List.of();
-          case Op1 unary -> List.of(unary.getSubOp());
-          case Op2 binary -> List.of(binary.getLeft(), binary.getRight());
-          case OpN operator -> operator.getElements();
-          default -> List.of();
-        };
-    children.forEach(child -> collectSensitiveVariables(child, variablesBySlot));
-    Set<Var> readVariables = new LinkedHashSet<>();
-    Iterable<Expr> readExpressions =
-        switch (op) {
-          case OpFilter filter -> filter.getExprs();
-          case OpExtend extend -> extend.getVarExprList().getExprs().values();
-          case OpLeftJoin join when join.getExprs() != null -> join.getExprs();
-          default -> List.of();
-        };
-    readExpressions.forEach(
-        expression -> MentionedVariables.collectVariables(expression, readVariables));
-    if (op instanceof OpLeftJoin || op instanceof OpMinus) {
-      MentionedVariables.collectVariables(children.getLast(), readVariables);
-    }
-    SlotSet certainSlots =
-        readVariables.isEmpty() ? SlotSet.EMPTY : findCertainSlots(children.getFirst());
-    for (Var variable : readVariables) {
-      if (Var.isNamedVar(variable) && !certainSlots.contains(names.getSlot(variable))) {
-        variablesBySlot.put(names.getSlot(variable), variable);
-      }
-    }
-  }
-
-  /**
-   * Returns the slots of some variables that every solution of the remote pattern {@code op} binds.
-   */
-  private SlotSet findCertainSlots(Op op) {
-    return switch (op) {
-      case OpBGP _, OpPath _ ->
-          SlotSet.of(OpVars.visibleVars(op).stream().mapToInt(names::getSlot).toArray());
-      case OpJoin join -> findCertainSlots(join.getLeft()).union(findCertainSlots(join.getRight()));
-      case OpUnion union ->
-          findCertainSlots(union.getLeft()).intersect(findCertainSlots(union.getRight()));
-      case OpLeftJoin _, OpMinus _ -> findCertainSlots(((Op2) op).getLeft());
-      case OpFilter _, OpGraph _, OpExtend _ -> findCertainSlots(((Op1) op).getSubOp());
-      default -> SlotSet.EMPTY;
-    };
   }
 }

@@ -62,11 +62,8 @@ public final class Patterns {
     for (Condition condition : conditions) {
       if (condition instanceof Condition.Existence(PatternTest test, _)
           && test.overlapSlots() != null) {
-        SlotSet slots = test.pattern().scope().mentioned().subtract(test.correlatedSlots());
-        result =
-            result
-                .addSensitiveSlots(slots.union(test.pattern().scope().sensitive()))
-                .mentionSlots(slots);
+        SlotSet slots = test.findSensitiveSlots();
+        result = result.addSensitiveSlots(slots).mentionSlots(slots);
       }
     }
     return result;
@@ -139,6 +136,12 @@ public final class Patterns {
     Scope scope =
         input.scope().readSlots(keySlots).projectSlots(input.scope().possible(), SlotSet.EMPTY);
     return new Slice(input, List.copyOf(keys), offset, limit, scope);
+  }
+
+  static Pattern createPerGraph(Pattern input, int graphSlot) {
+    SlotSet graph = SlotSet.of(graphSlot);
+    Scope scope = input.scope().joinScope(Scope.ofLeaf(graph, graph));
+    return new Pattern.PerGraph(input, graphSlot, scope.projectSlots(scope.possible(), graph));
   }
 
   /** Returns the slots that {@code conditions} read. */

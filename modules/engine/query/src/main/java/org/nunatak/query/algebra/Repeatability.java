@@ -22,10 +22,10 @@ import org.nunatak.expression.Expression;
  * Decides which operators give the same solutions each time that they run on the same input.
  *
  * <p>Every other operator must contribute one result to a query, however many rows, batches or
- * nodes it is joined with. The planner therefore evaluates it alone into a hash table or, for a
- * grouping, keeps the first aggregates of each group. The stage planner lets only one node produce
- * each of its solutions. EXISTS is the exception, because SPARQL evaluates its pattern for each
- * row.
+ * nodes it is joined with. The planner therefore evaluates it alone into a hash table, or once per
+ * endpoint, graph or outer row of an EXISTS if it depends on those. For a grouping, it keeps the
+ * first aggregates of each group. The stage planner lets only one node produce each of its
+ * solutions.
  */
 public final class Repeatability {
   private Repeatability() {}

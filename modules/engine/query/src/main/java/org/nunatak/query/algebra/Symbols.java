@@ -31,6 +31,7 @@ public final class Symbols {
   private final int parameterCount;
   private int triplePatternCount;
   private int textRestrictionCount;
+  private boolean hasService;
 
   Symbols(List<Var> parameters) {
     parameters.forEach(this::getTextOperand);
@@ -108,6 +109,15 @@ public final class Symbols {
     slotNames.add(name);
     useCounts.add(0);
     return slotNames.size() - 1;
+  }
+
+  /** Returns whether the query has a SERVICE pattern. */
+  public boolean hasService() {
+    return hasService;
+  }
+
+  void recordService() {
+    hasService = true;
   }
 
   int createTextRestrictionIndex() {

@@ -35,6 +35,7 @@ import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.PlanPart;
 import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.query.execution.ServiceCallLog;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.schedule.RunningQuery;
@@ -99,6 +100,7 @@ final class StageSession implements SessionTable.Session {
               (_, _, _, _) -> {
                 throw new IllegalStateException("a stage must not call a SERVICE");
               },
+              new ServiceCallLog(memory),
               context.isProfiled() ? new Profile() : null);
       return context.isDelegated()
           ? coordinateFragment(plan, request, execution, query)

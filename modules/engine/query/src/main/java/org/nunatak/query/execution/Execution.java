@@ -21,6 +21,7 @@ public final class Execution {
   private final RunningQuery query;
   private final QueryMemory memory;
   private final ServiceCaller serviceCaller;
+  private final ServiceCallLog serviceCallLog;
   private final @Nullable Profile profile;
   private final SharedValues sharedValues = new SharedValues();
 
@@ -39,6 +40,7 @@ public final class Execution {
       RunningQuery query,
       QueryMemory memory,
       ServiceCaller serviceCaller,
+      ServiceCallLog serviceCallLog,
       @Nullable Profile profile) {
     this.bindings = bindings;
     this.slotCount = slotCount;
@@ -46,6 +48,7 @@ public final class Execution {
     this.query = query;
     this.memory = memory;
     this.serviceCaller = serviceCaller;
+    this.serviceCallLog = serviceCallLog;
     this.profile = profile;
     this.taskPool = new TaskPool(query::getThreadShare, query::hasIdleCores, query::tryStartHelper);
     memory.setDeadline(query.getDeadline());
@@ -75,6 +78,10 @@ public final class Execution {
 
   public ServiceCaller getServiceCaller() {
     return serviceCaller;
+  }
+
+  public ServiceCallLog getServiceCallLog() {
+    return serviceCallLog;
   }
 
   /** Returns the values that are computed once per query, such as hash tables. */

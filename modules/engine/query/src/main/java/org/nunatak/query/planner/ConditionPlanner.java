@@ -1,5 +1,8 @@
 package org.nunatak.query.planner;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
@@ -8,7 +11,11 @@ import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.PatternTest;
+import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.algebra.Restriction;
+import org.nunatak.query.algebra.Scope;
+import org.nunatak.query.operator.BoundStep;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.NestedStep.Kind;
@@ -61,14 +68,13 @@ final class ConditionPlanner {
             .intersect(test.correlatedSlots())
             .union(input.getSubstitutedSlots(pattern));
     SlotSet overlapSlots = test.overlapSlots();
-    PartialPlan start =
-        input.startNested(
-            passed, overlapSlots == null ? pattern.scope().sensitive() : SlotSet.EMPTY);
     PartialPlan inner =
         overlapSlots == null
-                || overlapSlots.intersect(input.certain()).intersects(pattern.scope().certain())
-            ? planner.joinPattern(start, pattern)
-            : planner.addHashJoin(start, pattern, overlapSlots);
+            ? planExists(
+                input.startNested(passed, findSubstitutedSlots(test, passed)),
+                pattern,
+                findReboundSlots(pattern, passed.subtract(input.certain())))
+            : planMinus(input.startNested(passed, SlotSet.EMPTY), test, overlapSlots);
     double matchedShare = Math.clamp(inner.rowCount() / input.rowCount(), 0.01, 0.8);
     double selectivity =
         kind == Kind.MARK ? 1 : kind == Kind.EXISTS ? matchedShare : 1 - matchedShare;
@@ -77,6 +83,90 @@ final class ConditionPlanner {
         () -> new NestedStep(kind, inner.buildPipeline(), passed, result, SlotSet.EMPTY, false),
         input.rowCount() * selectivity,
         inner.cost() + input.rowCount() * Costs.SORT_KEY);
+  }
+
+  private PartialPlan planMinus(PartialPlan start, PatternTest test, SlotSet overlapSlots) {
+    Pattern pattern = test.pattern();
+    Condition overlapCondition = test.overlapCondition();
+    if (overlapCondition != null) {
+      return addCondition(planner.joinPattern(start, pattern), overlapCondition);
+    }
+    return overlapSlots.intersect(start.certain()).intersects(pattern.scope().certain())
+        ? planner.joinPattern(start, pattern)
+        : planner.addHashJoin(start, pattern, overlapSlots);
+  }
+
+  /**
+   * A variable that the outer row leaves unbound is not substituted, and obeys the scoping rules.
+   * For each of {@code optionalSlots}, the rows without it therefore get a plan of their own.
+   */
+  private PartialPlan planExists(PartialPlan start, Pattern pattern, SlotSet optionalSlots) {
+    if (optionalSlots.isEmpty()) {
+      return planner.joinExistsPattern(start, pattern);
+    }
+    int slot = optionalSlots.toArray()[0];
+    List<PartialPlan> branches = new ArrayList<>();
+    for (boolean isBound : List.of(true, false)) {
+      SlotSet passed = isBound ? start.possible() : start.possible().subtract(SlotSet.of(slot));
+      PartialPlan rows =
+          start
+              .startNested(passed, SlotSet.EMPTY)
+              .addStep(
+                  () -> new BoundStep(slot, isBound),
+                  start.rowCount() / 2,
+                  start.rowCount() * Costs.ID_FORMULA);
+      branches.add(planExists(rows, pattern, optionalSlots.subtract(SlotSet.of(slot))));
+    }
+    return Planner.addBranches(start, branches);
+  }
+
+  /**
+   * Returns the {@code candidates} that a part of {@code pattern} binds and another must not see.
+   */
+  private static SlotSet findReboundSlots(Pattern pattern, SlotSet candidates) {
+    return SlotSet.of(
+        Arrays.stream(candidates.intersect(pattern.scope().sensitive()).toArray())
+            .filter(slot -> Patterns.containsPattern(pattern, inner -> rebindsSlot(inner, slot)))
+            .toArray());
+  }
+
+  private static boolean rebindsSlot(Pattern pattern, int slot) {
+    List<Scope> scopes = new ArrayList<>();
+    if (pattern instanceof Pattern.LeftJoin join) {
+      return join.left().scope().possible().contains(slot)
+          && join.right().scope().sensitive().contains(slot);
+    }
+    if (pattern instanceof Pattern.Join join && join.scope().possible().contains(slot)) {
+      join.items().forEach(item -> scopes.add(item.scope()));
+      for (Condition condition : join.conditions()) {
+        if (condition instanceof Condition.Existence(PatternTest test, _)
+            && test.overlapSlots() != null
+            && test.findSensitiveSlots().contains(slot)) {
+          return true;
+        }
+      }
+    }
+    long binderCount = scopes.stream().filter(scope -> scope.possible().contains(slot)).count();
+    return scopes.stream()
+        .anyMatch(scope ->
+            scope.sensitive().contains(slot)
+                && binderCount > (scope.possible().contains(slot) ? 1 : 0));
+  }
+
+  /**
+   * An inner operator that is not repeatable receives only substituted variables. If it depends on
+   * the outer row, all of {@code passed} are substituted, so that they restrict its evaluations.
+   */
+  private static SlotSet findSubstitutedSlots(PatternTest test, SlotSet passed) {
+    boolean hasKeyedJoin =
+        !test.isDeterministic()
+            && Patterns.containsPattern(
+                test.pattern(),
+                inner ->
+                    inner.scope().sensitive().intersects(passed)
+                        && !(inner instanceof Pattern.Group)
+                        && !Repeatability.hasRepeatableRoot(inner));
+    return hasKeyedJoin ? passed : test.pattern().scope().sensitive();
   }
 
   private static double estimateSelectivity(PartialPlan input, Condition.Computed condition) {

@@ -1,12 +1,16 @@
 package org.nunatak.query.planner;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Condition;
@@ -24,6 +28,7 @@ import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.ExtendStep;
 import org.nunatak.query.operator.GraphNameStep;
+import org.nunatak.query.operator.KeyedJoinStep;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.NestedStep.Kind;
 import org.nunatak.query.operator.ServiceStep;
@@ -73,6 +78,7 @@ final class Planner {
   private final EqualityPlanner equalities;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
+  private final Set<Pattern> existsPatterns = Sets.newIdentityHashSet();
   private long planBytes;
 
   private Planner(Symbols symbols, CostModel costs, Deadline deadline, LongConsumer memoryAccount) {
@@ -177,6 +183,12 @@ final class Planner {
     return input.addBranch(branch.plan, branch.inputRowCount).bindSlots(pattern.scope());
   }
 
+  /** Like {@link #joinPattern}, for a pattern that SPARQL evaluates anew for each input row. */
+  PartialPlan joinExistsPattern(PartialPlan input, Pattern pattern) {
+    existsPatterns.add(pattern);
+    return joinPattern(input, pattern);
+  }
+
   /** A branch holds an origin for each slot, and each of its items a few sets of slots. */
   private long estimateBranchBytes(Pattern pattern) {
     long slotCount = symbols.getSlotCount();
@@ -201,10 +213,15 @@ final class Planner {
         visibleSlots.intersect(pattern.scope().hidden()).subtract(substitutedSlots);
     SlotSet passedSlots = visibleSlots.subtract(hiddenSlots);
     boolean isModifier = pattern instanceof Pattern.Modifier;
+    boolean isRepeatable = Repeatability.hasRepeatableRoot(pattern);
+    SlotSet parameterSlots =
+        isRepeatable ? SlotSet.EMPTY : findParameterSlots(input, pattern).intersect(passedSlots);
     boolean needsSingleResult =
-        !Repeatability.hasRepeatableRoot(pattern) && isIndependent(input, pattern);
+        !isRepeatable && (parameterSlots.isEmpty() || !existsPatterns.contains(pattern));
     if (needsSingleResult && !(pattern instanceof Pattern.Group)) {
-      return addHashJoin(input, pattern, null);
+      return parameterSlots.isEmpty()
+          ? addHashJoin(input, pattern, null)
+          : addKeyedJoin(input, pattern, parameterSlots);
     }
     if (pattern instanceof Pattern.Values
         ? !visibleSlots.isEmpty()
@@ -217,7 +234,7 @@ final class Planner {
       if (needsSingleResult && pattern instanceof Pattern.Group group) {
         inner =
             inner.addStep(
-                () -> new FirstAggregatesStep(group),
+                () -> new FirstAggregatesStep(group, parameterSlots),
                 inner.rowCount(),
                 inner.rowCount() * Costs.HASH_PROBE);
       }
@@ -241,20 +258,50 @@ final class Planner {
   }
 
   /**
-   * Returns whether {@code pattern} has a result of its own, with which the rows are only joined.
+   * Returns the variables of {@code input} that determine the result of {@code pattern}: endpoints
+   * and substituted variables. With the others, that result is only joined.
    */
-  private static boolean isIndependent(PartialPlan input, Pattern pattern) {
+  private static SlotSet findParameterSlots(PartialPlan input, Pattern pattern) {
     SlotSet sensitiveSlots = pattern.scope().sensitive();
     if (pattern instanceof Pattern.PerGraph perGraph) {
       sensitiveSlots = sensitiveSlots.subtract(SlotSet.of(perGraph.graphSlot()));
     }
-    return !input.substituted().intersects(sensitiveSlots)
-        && !Patterns.containsPattern(
-            pattern,
-            inner ->
-                inner instanceof Pattern.Service service
-                    && Operands.isVariable(service.endpoint())
-                    && input.possible().contains(service.endpoint()));
+    IntList endpoints = new IntArrayList();
+    Patterns.visitPatterns(
+        pattern,
+        inner -> {
+          if (inner instanceof Pattern.Service service) {
+            endpoints.add(service.endpoint());
+          }
+        });
+    // For a row without the endpoint, a pattern that binds it has the solutions of all endpoints.
+    SlotSet endpointSlots =
+        SlotSet.of(endpoints.toIntArray())
+            .subtract(pattern.scope().certain().subtract(input.certain()));
+    return input.substituted().intersects(sensitiveSlots)
+        ? endpointSlots.union(input.substituted())
+        : endpointSlots;
+  }
+
+  /** Evaluates {@code pattern} once for each combination of values of {@code keySlots}. */
+  private PartialPlan addKeyedJoin(PartialPlan input, Pattern pattern, SlotSet keySlots) {
+    PartialPlan keys =
+        input
+            .startNested(keySlots, SlotSet.EMPTY)
+            .withRowCount(costs.estimateDistinctCount(input, keySlots.toArray()));
+    PartialPlan inner = passRows(keys, pattern);
+    SlotSet output = pattern.scope().possible();
+    SlotSet sharedSlots = input.possible().intersect(output);
+    double rowCount =
+        keySlots.containsAll(sharedSlots)
+            ? input.rowCount() * inner.rowCount() / keys.rowCount()
+            : input.rowCount();
+    return input
+        .addStep(
+            () -> new KeyedJoinStep(inner.buildPipeline(), keySlots, output, sharedSlots),
+            rowCount,
+            inner.cost() + (inner.rowCount() + rowCount) * Costs.HASH_PROBE)
+        .addOrigins(inner);
   }
 
   private static PartialPlan addNestedJoin(
@@ -339,8 +386,13 @@ final class Planner {
   }
 
   private PartialPlan addUnion(PartialPlan input, Pattern.Union union) {
-    List<PartialPlan> plans =
-        union.branches().stream().map(branch -> joinPattern(input.startBranch(), branch)).toList();
+    return addBranches(
+        input,
+        union.branches().stream().map(branch -> joinPattern(input.startBranch(), branch)).toList());
+  }
+
+  /** Passes the rows of {@code input} through each of {@code plans}. */
+  static PartialPlan addBranches(PartialPlan input, List<PartialPlan> plans) {
     return input
         .addStep(
             () -> new UnionStep(plans.stream().map(PartialPlan::buildPipeline).toList()),

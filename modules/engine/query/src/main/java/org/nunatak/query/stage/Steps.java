@@ -15,6 +15,7 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.IntersectStep;
+import org.nunatak.query.operator.KeyedJoinStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.group.FirstAggregatesStep;
@@ -63,7 +64,8 @@ final class Steps {
 
   /** Returns whether {@code step} has state that all its input rows must share, on one node. */
   static boolean needsSingleNode(Step step) {
-    return streamSteps(step, Map.of()).anyMatch(FirstAggregatesStep.class::isInstance);
+    return streamSteps(step, Map.of())
+        .anyMatch(inner -> inner instanceof FirstAggregatesStep || inner instanceof KeyedJoinStep);
   }
 
   /** Returns the scans that produce all rows of a first step, or none if it has other sources. */

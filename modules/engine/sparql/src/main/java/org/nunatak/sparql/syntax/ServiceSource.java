@@ -16,9 +16,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
@@ -98,11 +96,7 @@ public final class ServiceSource extends NodeValueString {
         requireNonNull(
             Iterables.getOnlyElement(
                 Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class)));
-    Map<String, String> termsByName = new LinkedHashMap<>();
-    inputs
-        .substitution()
-        .forEach((variable, term) -> termsByName.put(variable.getName(), formatTerm(term)));
-    String pattern = ServiceSubstitution.substituteVariables(source.tokens, termsByName);
+    String pattern = ServiceSubstitution.substituteVariables(source.tokens, inputs.substitution());
     if (!inputs.unboundVariables().isEmpty()) {
       pattern =
           inputs.unboundVariables().stream()
@@ -127,7 +121,7 @@ public final class ServiceSource extends NodeValueString {
     return cells.collect(joining(" ", "(", ")"));
   }
 
-  private static String formatTerm(Node term) {
+  static String formatTerm(Node term) {
     if (term.isURI()) {
       return formatIri(term.getURI());
     }

@@ -1,172 +1,248 @@
 package org.nunatak.sparql.syntax;
 
-import com.google.common.base.Ascii;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.nunatak.runtime.StoreException;
 
 /**
  * Substitutes the outer row of an EXISTS into the text of a SERVICE pattern.
  *
- * <p>A group that binds a substituted variable is joined with its value. An expression instead
- * reads a fresh variable of its own group. Thus no operand of a MINUS gains a variable that the
- * other one has. Subqueries have a scope of their own, and are only joined with the value.
+ * <p>A group that binds a substituted variable is restricted to its value, and an expression reads
+ * the value itself. Thus no operand of a MINUS gains a variable that the other one has. In a
+ * subquery, only the variables that it projects are substituted.
  */
 final class ServiceSubstitution {
-  /** A group whose closing brace has not been read. */
-  private static final class Group {
-    final int startIndex;
-    final Set<String> boundNames = new LinkedHashSet<>();
-    final Map<String, String> freshVariablesByName = new LinkedHashMap<>();
+  private final List<String> tokens;
+  private final Binding outerRow;
 
-    /** Whether a variable that is bound from the start would change a MINUS or break a BIND. */
-    boolean joinsAtEnd;
+  /** The replacement of each token. */
+  private final String[] output;
 
-    boolean isInExpression;
-    int parenthesisDepth;
+  private int index;
 
-    Group(int startIndex) {
-      this.startIndex = startIndex;
-    }
+  private ServiceSubstitution(List<String> tokens, Binding outerRow) {
+    this.tokens = tokens;
+    this.outerRow = outerRow;
+    this.output = tokens.toArray(String[]::new);
   }
 
-  private final List<String> tokens;
-  private final Map<String, String> termsByName;
-  private final Set<String> usedNames = new LinkedHashSet<>();
-  private final Deque<Group> groups = new ArrayDeque<>();
-  private int subqueryDepth;
-
-  /** The depth of the outermost open subquery that lists its variables, or 0. */
-  private int privateDepth;
-
-  private int freshVariableCount;
-
-  private ServiceSubstitution(List<String> tokens, Map<String, String> termsByName) {
-    this.tokens = new ArrayList<>(tokens);
-    this.termsByName = termsByName;
-    tokens.stream().map(ServiceSubstitution::getVariableName).forEach(usedNames::add);
+  /** Returns the text of the pattern {@code tokens} after the substitution of {@code outerRow}. */
+  static String substituteVariables(List<String> tokens, Binding outerRow) {
+    ServiceSubstitution substitution = new ServiceSubstitution(tokens, outerRow);
+    Set<String> names = new LinkedHashSet<>();
+    outerRow.forEach((variable, _) -> names.add(variable.getName()));
+    if (!names.isEmpty()) {
+      substitution.readGroup(names, new LinkedHashSet<>());
+    }
+    return String.join(" ", substitution.output);
   }
 
   /**
-   * Returns the text of the pattern {@code tokens} after the substitution.
+   * Reads a group with its braces.
    *
-   * @param termsByName the text of the value of each variable, by its name without {@code ?}
+   * @param names the variables to substitute
+   * @param scopeNames receives those of {@code names} that a solution of the group may bind
    */
-  static String substituteVariables(List<String> tokens, Map<String, String> termsByName) {
-    if (termsByName.isEmpty()) {
-      return String.join(" ", tokens);
+  private void readGroup(Set<String> names, Set<String> scopeNames) {
+    int startIndex = index++;
+    Set<String> assignedNames = new LinkedHashSet<>();
+    if (isAt("SELECT")) {
+      readSubquery(selectProjectedNames(names), scopeNames, assignedNames);
+      if (!assignedNames.isEmpty()) {
+        output[startIndex] += " {";
+        output[index - 1] += " }";
+      }
+    } else {
+      readElements(names, scopeNames, assignedNames);
     }
-    ServiceSubstitution substitution = new ServiceSubstitution(tokens, termsByName);
-    for (int index = 0; index < tokens.size(); index++) {
-      substitution.readToken(index);
+    // A join would also bind the variable where an error or UNDEF has left it unbound.
+    for (String name : assignedNames) {
+      output[index - 1] +=
+          isBlank(name)
+              ? " FILTER(!BOUND(?%s))".formatted(name)
+              : " FILTER(!BOUND(?%1$s) || sameTerm(?%1$s, %2$s))"
+                  .formatted(name, formatValue(name));
     }
-    return String.join(" ", substitution.tokens);
+    scopeNames.addAll(assignedNames);
+    index++;
   }
 
-  private void readToken(int index) {
-    String token = tokens.get(index);
-    Group group = groups.peek();
-    if (token.equals("{")) {
-      if (group != null && group.parenthesisDepth == 0) {
-        group.isInExpression = false;
-      }
-      if (subqueryDepth > 0 || tokens.get(index + 1).equalsIgnoreCase("SELECT")) {
-        subqueryDepth++;
-        if (group != null
-            && privateDepth == 0
-            && tokens.get(index + 1).equalsIgnoreCase("SELECT")) {
-          readProjection(group, index + 2);
+  /** Reads up to the closing brace; {@code assignedNames} receives those of BIND and VALUES. */
+  private void readElements(Set<String> names, Set<String> scopeNames, Set<String> assignedNames) {
+    int startIndex = index - 1;
+    Set<String> matchedNames = new LinkedHashSet<>();
+    boolean hasMinus = false;
+    while (!isAt("}")) {
+      if (isAt("{")) {
+        readGroup(names, scopeNames);
+      } else if (skipToken("MINUS")) {
+        hasMinus = true;
+        readGroup(names, new LinkedHashSet<>());
+      } else if (skipToken("VALUES")) {
+        readValues(names, assignedNames);
+      } else if (skipToken("FILTER") || skipToken("BIND")) {
+        // An empty argument list is a single token.
+        while (!tokens.get(index).startsWith("(") && !isAt("{")) {
+          index++;
         }
+        readExpression(names, assignedNames);
       } else {
-        groups.push(new Group(index));
+        collectName(names, matchedNames);
       }
-    } else if (token.equals("}")) {
-      if (subqueryDepth > 0) {
-        privateDepth = privateDepth == subqueryDepth ? 0 : privateDepth;
-        subqueryDepth--;
-      } else {
-        closeGroup(groups.pop(), index);
-      }
-    } else if (group != null
-        && privateDepth == 0
-        && termsByName.containsKey(getVariableName(token))) {
-      readVariable(group, index);
-    } else if (group != null && subqueryDepth == 0) {
-      readSyntax(group, token);
     }
+    // A variable that is bound from the start would change a MINUS or break a BIND.
+    boolean joinsAtEnd = hasMinus || !Collections.disjoint(matchedNames, assignedNames);
+    output[joinsAtEnd ? index - 1 : startIndex] += formatValues(matchedNames);
+    scopeNames.addAll(matchedNames);
   }
 
-  /** Only the variables that a subquery projects belong to the enclosing {@code group}. */
-  private void readProjection(Group group, int firstIndex) {
+  /** Reads up to the closing brace; {@code assignedNames} receives the variables after AS. */
+  private void readSubquery(Set<String> names, Set<String> scopeNames, Set<String> assignedNames) {
+    boolean comparesRows = false;
+    while (!isAt("{")) {
+      comparesRows |= isAt("DISTINCT");
+      readClauseItem(names, assignedNames);
+    }
+    int patternStartIndex = index;
+    Set<String> patternNames = new LinkedHashSet<>();
+    readGroup(names, patternNames);
+    int patternEndIndex = index - 1;
+    Set<String> joinedNames = new LinkedHashSet<>();
+    boolean isInGroupClause = false;
+    boolean isInOrderClause = false;
+    while (!isAt("}")) {
+      isInGroupClause = isAt("GROUP") || (isInGroupClause && !isAt("HAVING"));
+      comparesRows |= isInGroupClause;
+      isInOrderClause |= isAt("ORDER");
+      if (skipToken("VALUES")) {
+        readValues(names, joinedNames);
+      } else if (isInOrderClause) {
+        readExpression(names, assignedNames);
+      } else if (isInGroupClause && isAtParenthesizedKey()) {
+        readExpression(Set.of(), assignedNames);
+      } else {
+        readClauseItem(names, assignedNames);
+      }
+    }
+    // Solutions must not differ in whether they bind a substituted variable.
+    if (comparesRows) {
+      patternNames.stream().filter(name -> !isBlank(name)).forEach(joinedNames::add);
+    }
+    if (!joinedNames.isEmpty()) {
+      output[patternStartIndex] = "{ " + output[patternStartIndex];
+      output[patternEndIndex] += formatValues(joinedNames) + " }";
+    }
+    scopeNames.addAll(patternNames);
+    scopeNames.addAll(joinedNames);
+  }
+
+  /** Returns those of {@code names} that the SELECT clause at the current token projects. */
+  private Set<String> selectProjectedNames(Set<String> names) {
+    Set<String> projectedNames = new LinkedHashSet<>();
     int parenthesisDepth = 0;
-    for (int index = firstIndex; parenthesisDepth > 0 || !tokens.get(index).equals("{"); index++) {
-      String token = tokens.get(index);
-      boolean isProjected = parenthesisDepth == 0 || tokens.get(index - 1).equalsIgnoreCase("AS");
+    for (int offset = index; parenthesisDepth > 0 || !tokens.get(offset).equals("{"); offset++) {
+      String token = tokens.get(offset);
+      boolean isProjected = parenthesisDepth == 0 || tokens.get(offset - 1).equalsIgnoreCase("AS");
       if (token.equals("(")) {
         parenthesisDepth++;
       } else if (token.equals(")")) {
         parenthesisDepth--;
       } else if (isProjected && token.equals("*")) {
-        return;
-      } else if (isProjected && termsByName.containsKey(getVariableName(token))) {
-        group.boundNames.add(getVariableName(token));
+        return names;
+      } else if (isProjected && names.contains(getVariableName(token))) {
+        projectedNames.add(getVariableName(token));
       }
     }
-    privateDepth = subqueryDepth;
+    return projectedNames;
   }
 
-  private void readVariable(Group group, int index) {
+  /** A variable outside parentheses is a projection or a group key, and stays. */
+  private void readClauseItem(Set<String> names, Set<String> assignedNames) {
+    readExpression(getVariableName(tokens.get(index)).isEmpty() ? names : Set.of(), assignedNames);
+  }
+
+  /** Returns whether the next group key is {@code (?v)}, which is no argument list. */
+  private boolean isAtParenthesizedKey() {
+    String previous = tokens.get(index - 1);
+    return isAt("(")
+        && tokens.get(index + 2).equals(")")
+        && (previous.equalsIgnoreCase("BY")
+            || previous.endsWith(")")
+            || previous.equals("}")
+            || !getVariableName(previous).isEmpty());
+  }
+
+  /** Reads one token of an expression, or all up to the matching parenthesis or brace. */
+  private void readExpression(Set<String> names, Set<String> assignedNames) {
     String name = getVariableName(tokens.get(index));
-    boolean isAssigned = subqueryDepth == 0 && tokens.get(index - 1).equalsIgnoreCase("AS");
-    group.joinsAtEnd |= isAssigned;
-    if (subqueryDepth == 0 && group.isInExpression && !isAssigned) {
-      tokens.set(index, group.freshVariablesByName.computeIfAbsent(name, _ -> createVariable()));
+    if (isAt("{")) {
+      readGroup(names, new LinkedHashSet<>());
+    } else if (skipToken("(")) {
+      while (!skipToken(")")) {
+        readExpression(names, assignedNames);
+      }
+    } else if (skipToken("AS")) {
+      collectName(names, assignedNames);
+    } else if (!names.contains(name)) {
+      index++;
+    } else if (tokens.get(index - 2).equalsIgnoreCase("BOUND")) {
+      output[index - 2] = "COALESCE";
+      output[index++] = "true";
     } else {
-      group.boundNames.add(name);
+      // Unlike a term, a call is valid in ORDER BY, and no parser compiles it as a REGEX pattern.
+      output[index++] = "COALESCE(" + formatValue(name) + ")";
     }
   }
 
-  private static void readSyntax(Group group, String token) {
-    switch (Ascii.toUpperCase(token)) {
-      case "FILTER", "BIND" -> group.isInExpression = true;
-      case "MINUS" -> group.joinsAtEnd = true;
-      case "(" -> group.parenthesisDepth++;
-      case ")" -> group.parenthesisDepth--;
-      default -> {}
-    }
-    // An empty argument list is a single token.
-    if (group.parenthesisDepth == 0 && token.endsWith(")")) {
-      group.isInExpression = false;
+  private void readValues(Set<String> names, Set<String> target) {
+    while (!skipToken("}")) {
+      collectName(names, target);
     }
   }
 
-  private void closeGroup(Group group, int endIndex) {
-    StringBuilder start = new StringBuilder("{");
-    StringBuilder end = new StringBuilder();
-    group.freshVariablesByName.forEach(
-        (name, variable) -> start.append(formatValues(variable, name)));
-    for (String name : group.boundNames) {
-      (group.joinsAtEnd ? end : start).append(formatValues("?" + name, name));
+  /** Reads one token, and adds it to {@code target} if it is one of the variables {@code names}. */
+  private void collectName(Set<String> names, Set<String> target) {
+    String name = getVariableName(tokens.get(index++));
+    if (names.contains(name)) {
+      target.add(name);
     }
-    tokens.set(group.startIndex, start.toString());
-    tokens.set(endIndex, end.append(" }").toString());
   }
 
-  private String formatValues(String variable, String name) {
-    return " VALUES %s { %s }".formatted(variable, termsByName.get(name));
+  private boolean isAt(String token) {
+    return tokens.get(index).equalsIgnoreCase(token);
   }
 
-  private String createVariable() {
-    String name;
-    do {
-      name = "outer" + freshVariableCount++;
-    } while (usedNames.contains(name));
-    return "?" + name;
+  private boolean skipToken(String token) {
+    boolean isPresent = isAt(token);
+    index += isPresent ? 1 : 0;
+    return isPresent;
+  }
+
+  /** A local blank node equals no remote term. */
+  private String formatValues(Set<String> names) {
+    return names.stream()
+        .map(name ->
+            isBlank(name)
+                ? " FILTER(false)"
+                : " VALUES ?%s { %s }".formatted(name, formatValue(name)))
+        .collect(Collectors.joining());
+  }
+
+  private String formatValue(String name) {
+    if (isBlank(name)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "EXISTS binds ?%s to a blank node, which cannot be sent to a SERVICE".formatted(name));
+    }
+    return ServiceSource.formatTerm(outerRow.get(name));
+  }
+
+  private boolean isBlank(String name) {
+    return outerRow.get(name).isBlank();
   }
 
   /** Returns the name of the variable {@code token}, or an empty string for any other token. */

@@ -24,8 +24,9 @@ public final class FirstAggregatesStep extends Step {
   private final int[] keySlots;
   private final int[] resultSlots;
 
-  public FirstAggregatesStep(Pattern.Group group) {
-    keySlots = group.keySlots();
+  /** The grouping has one result for each combination of values of {@code parameterSlots}. */
+  public FirstAggregatesStep(Pattern.Group group, SlotSet parameterSlots) {
+    keySlots = parameterSlots.add(group.keySlots()).toArray();
     resultSlots = group.calls().stream().mapToInt(Pattern.AggregateCall::resultSlot).toArray();
   }
 

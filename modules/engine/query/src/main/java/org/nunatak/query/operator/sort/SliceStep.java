@@ -13,6 +13,7 @@ import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.PipelineRun;
+import org.nunatak.query.execution.RowBuffer;
 import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.DistinctStep;
@@ -20,7 +21,6 @@ import org.nunatak.query.operator.ResultEmitter;
 import org.nunatak.query.operator.SortCutoff;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
-import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.SlotSet;
 
 /** Sorts the output of a pipeline, if there are sort keys, and applies OFFSET and LIMIT. */
@@ -115,23 +115,11 @@ public final class SliceStep extends Step {
   }
 
   private void sliceRows(PipelineDriver driver, Batch seed, RowWindow.RowConsumer consumer) {
-    try (RowStore rows = new RowStore(driver.getExecution().getMemory(), rowSlots.length)) {
-      RowWindow.RowConsumer collector =
-          (columns, count) -> {
-            rows.appendRows(columns, Batch.ALL_ROWS, count);
-            return true;
-          };
+    try (RowBuffer rows = new RowBuffer(driver.getExecution().getMemory(), rowSlots.length)) {
       Operator terminal =
-          new RowWindow(slice.offset(), slice.limit(), collector).createTerminal(rowSlots);
+          new RowWindow(slice.offset(), slice.limit(), rows).createTerminal(rowSlots);
       PipelineRun.runPipeline(pipeline, seed, driver.getWorker(), getEndIndex(), _ -> terminal);
-      long[][] columns = new long[rowSlots.length][];
-      for (int start = 0; start < rows.getRowCount(); start += Batch.MAX_ROW_COUNT) {
-        int count = Math.min(Batch.MAX_ROW_COUNT, rows.getRowCount() - start);
-        rows.readRows(start, count, columns);
-        if (!consumer.acceptRows(columns, count)) {
-          return;
-        }
-      }
+      rows.replayRows(consumer);
     }
   }
 
