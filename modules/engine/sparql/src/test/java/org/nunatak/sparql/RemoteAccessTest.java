@@ -89,6 +89,16 @@ class RemoteAccessTest {
               "{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}");
         });
     allowed.createContext(
+        "/latin1",
+        exchange ->
+            sendBytes(
+                exchange,
+                200,
+                ResultFormat.JSON.getMediaType(),
+                "{'head':{'vars':['o']},'results':{'bindings':[{'o':{'type':'literal','value':'5 µg'}}]}}"
+                    .replace('\'', '"')
+                    .getBytes(StandardCharsets.ISO_8859_1)));
+    allowed.createContext(
         "/term",
         exchange ->
             sendText(
@@ -169,6 +179,34 @@ class RemoteAccessTest {
     String query =
         "SELECT * { SERVICE <%s/cut?%s> { ?s ?p ?o } }".formatted(getUrl(allowed), header);
     assertThatThrownBy(() -> cluster.selectLines(query)).hasMessageContaining("is partial");
+    assertThatThrownBy(
+            () -> cluster.runUpdate("LOAD <%s/cut?%s>".formatted(getUrl(allowed), header)))
+        .hasMessageContaining("is partial");
+  }
+
+  @Test
+  void serviceFailsForInvalidUtf8() {
+    String query = "SELECT ?o { SERVICE <%s/latin1> { ?s ?p ?o } }".formatted(getUrl(allowed));
+
+    assertThatThrownBy(() -> cluster.selectLines(query)).hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void serviceInAnAggregateOrSortKeyKeepsTheLocalPattern() {
+    cluster.runUpdate(
+        "INSERT DATA { :d1 a :Draft ; :reviewed 1 . :d2 a :Draft . :final :reviewed 1, 2 }");
+    String test = "EXISTS { SERVICE <%s/sparql> { ?s :reviewed ?r } }".formatted(getUrl(allowed));
+    String extensionTest =
+        "EXISTS { SERVICE SILENT <%s/sparql> { FILTER(<urn:unknown>(1)) } }"
+            .formatted(getUrl(allowed));
+
+    assertThat(cluster.selectLines("SELECT ?s { ?s a :Draft } ORDER BY (" + test + ")"))
+        .containsExactly(":d2", ":d1");
+    assertThat(
+            cluster.selectLines(
+                "SELECT (SUM(IF(%s, 1, 0)) AS ?m) (SUM(IF(%s, 1, 0)) AS ?n) { ?s a :Draft }"
+                    .formatted(test, extensionTest)))
+        .containsExactly("1 2");
   }
 
   @Test
@@ -320,9 +358,9 @@ class RemoteAccessTest {
           } }
           %3$s
         }
-        """;
-    assertThat(cluster.selectLines(query.formatted(numbers, getUrl(allowed), pattern)))
-        .containsExactly("2 20000");
+        """
+            .formatted(numbers, getUrl(allowed), pattern);
+    assertThat(cluster.selectLines(query)).containsExactly("2 20000");
   }
 
   private static String removeBlankLabels(String line) {
@@ -362,10 +400,15 @@ class RemoteAccessTest {
 
   private static void sendText(HttpExchange exchange, int status, String mediaType, String text)
       throws IOException {
+    sendBytes(exchange, status, mediaType, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void sendBytes(HttpExchange exchange, int status, String mediaType, byte[] body)
+      throws IOException {
     try (exchange) {
       exchange.getResponseHeaders().add("Content-Type", mediaType);
       exchange.sendResponseHeaders(status, 0);
-      exchange.getResponseBody().write(text.getBytes(StandardCharsets.UTF_8));
+      exchange.getResponseBody().write(body);
     }
   }
 }

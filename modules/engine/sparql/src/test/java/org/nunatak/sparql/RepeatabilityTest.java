@@ -130,11 +130,11 @@ class RepeatabilityTest {
           SELECT ?gene { ?gene :dose ?dose OPTIONAL { { %s } FILTER(?dose > 0) } }
           GROUP BY ?gene HAVING(COUNT(DISTINCT ?x) = 1)
         } }
-        """;
+        """
+            .formatted(pattern);
     for (DistributionMode mode : List.of(DistributionMode.NEVER, DistributionMode.ALWAYS)) {
       cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
-      assertThat(cluster.selectLines(query.formatted(pattern)))
-          .containsExactly(String.valueOf(TRIAL_COUNT));
+      assertThat(cluster.selectLines(query)).containsExactly(String.valueOf(TRIAL_COUNT));
     }
   }
 

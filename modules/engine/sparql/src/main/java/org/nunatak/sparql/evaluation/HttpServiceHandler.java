@@ -1,14 +1,16 @@
 package org.nunatak.sparql.evaluation;
 
+import com.google.common.io.CharStreams;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.riot.Lang;
@@ -19,7 +21,6 @@ import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.HeapReservation;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.sparql.syntax.ServiceSource;
 
@@ -53,11 +54,13 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
                   bytes -> bytes.ifPresent(file::appendBytes)),
               RESPONSE_BYTE_LIMIT,
               deadline);
-      checkComplete(url, response.headers());
       Lang format =
           RemoteClient.getMediaType(response).endsWith("xml")
               ? ResultSetLang.RS_XML
               : ResultSetLang.RS_JSON;
+      if (format.equals(ResultSetLang.RS_JSON)) {
+        file.readContent(content -> checkEncoding(url, content));
+      }
       file.readContent(content -> {
         try (HeapReservation reservation = new HeapReservation(deadline)) {
           new SolutionReader(url, content, reservation)
@@ -74,18 +77,12 @@ record HttpServiceHandler(RemoteClient client, Deadline deadline) implements Ser
     }
   }
 
-  /** Virtuoso answers 200 also if its row limit or its timeout has cut the result. */
-  private static void checkComplete(String url, HttpHeaders headers) {
-    Optional<String> rowLimit = headers.firstValue("X-SPARQL-MaxRows");
-    if (rowLimit.isPresent()) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "the result of <%s> is partial: it has reached the endpoint's limit of %s rows"
-              .formatted(url, rowLimit.get()));
-    }
-    if (headers.allValues("X-SQL-State").contains("S1TAT")) {
-      throw RemoteClient.createFailure(
-          url, "the result is partial, because the endpoint timed out");
+  /** Jena's JSON reader would replace invalid bytes by U+FFFD. */
+  private static void checkEncoding(String url, InputStream content) throws IOException {
+    try {
+      CharStreams.exhaust(new InputStreamReader(content, StandardCharsets.UTF_8.newDecoder()));
+    } catch (CharacterCodingException _) {
+      throw RemoteClient.createFailure(url, "invalid result: the JSON text is not UTF-8");
     }
   }
 }

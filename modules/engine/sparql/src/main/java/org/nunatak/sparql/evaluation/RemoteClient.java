@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
@@ -84,6 +85,7 @@ public final class RemoteClient {
                         BodyHandlers.limiting(successHandler, byteLimit)),
                 deadline);
         if (hasWholeDocument(response.statusCode())) {
+          checkComplete(url, response.headers());
           return response;
         }
         Optional<String> location = response.headers().firstValue("Location");
@@ -109,6 +111,20 @@ public final class RemoteClient {
   /** The other successful statuses, such as 202 and 206, have no document or only a part of it. */
   private static boolean hasWholeDocument(int status) {
     return status == 200 || status == 203;
+  }
+
+  /** Virtuoso answers 200 also if its row limit or its timeout has cut the result. */
+  private static void checkComplete(String url, HttpHeaders headers) {
+    Optional<String> rowLimit = headers.firstValue("X-SPARQL-MaxRows");
+    if (rowLimit.isPresent()) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the result of <%s> is partial: it has reached the endpoint's limit of %s rows"
+              .formatted(url, rowLimit.get()));
+    }
+    if (headers.allValues("X-SQL-State").contains("S1TAT")) {
+      throw createFailure(url, "the result is partial, because the endpoint timed out");
+    }
   }
 
   public static StoreException createFailure(String url, String reason) {

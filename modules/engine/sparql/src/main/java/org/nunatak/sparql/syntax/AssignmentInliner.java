@@ -2,7 +2,6 @@ package org.nunatak.sparql.syntax;
 
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.TransformCopy;
-import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.core.Var;
@@ -30,7 +29,7 @@ final class AssignmentInliner extends TransformCopy {
   private AssignmentInliner() {}
 
   static Op inlineAssignments(Op pattern) {
-    return Transformer.transformSkipService(new AssignmentInliner(), pattern);
+    return LocalTransformer.transformPattern(new AssignmentInliner(), pattern);
   }
 
   @Override

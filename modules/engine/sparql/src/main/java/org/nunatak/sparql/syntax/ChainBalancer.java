@@ -4,7 +4,6 @@ import java.util.IdentityHashMap;
 import java.util.function.BinaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.TransformCopy;
-import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalOr;
@@ -63,7 +62,7 @@ final class ChainBalancer extends TransformCopy {
 
   static Op balanceChains(Op pattern) {
     ChainBalancer balancer = new ChainBalancer();
-    return Transformer.transformSkipService(balancer, balancer.new ExpressionBalancer(), pattern);
+    return LocalTransformer.transformPattern(balancer, balancer.new ExpressionBalancer(), pattern);
   }
 
   @Override

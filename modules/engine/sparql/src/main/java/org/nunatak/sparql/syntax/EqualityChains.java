@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.TransformCopy;
-import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalOr;
@@ -38,7 +37,7 @@ final class EqualityChains extends ExprTransformCopy {
   private EqualityChains() {}
 
   static Op mergeChains(Op pattern) {
-    return Transformer.transformSkipService(new TransformCopy(), new EqualityChains(), pattern);
+    return LocalTransformer.transformPattern(new TransformCopy(), new EqualityChains(), pattern);
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.nunatak.sparql.syntax;
 import java.util.List;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.TransformCopy;
-import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.core.VarExprList;
@@ -35,7 +34,7 @@ final class SolutionKeys extends TransformCopy {
 
   static Op compilePattern(Op pattern) {
     SolutionKeys transform = new SolutionKeys();
-    Op rewritten = Transformer.transformSkipService(transform, pattern);
+    Op rewritten = LocalTransformer.transformPattern(transform, pattern);
     return transform.keyCount == 0 ? pattern : rewritten;
   }
 

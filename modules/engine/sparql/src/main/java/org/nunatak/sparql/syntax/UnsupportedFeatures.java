@@ -4,7 +4,6 @@ import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.TransformCopy;
-import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpPath;
 import org.apache.jena.sparql.expr.E_Function;
@@ -68,7 +67,7 @@ final class UnsupportedFeatures extends TransformCopy {
 
   /** Throws an {@code INVALID_INPUT} exception that names the first unsupported IRI. */
   static void checkPattern(Op pattern) {
-    Transformer.transformSkipService(new UnsupportedFeatures(), new CallChecker(), pattern);
+    LocalTransformer.transformPattern(new UnsupportedFeatures(), new CallChecker(), pattern);
   }
 
   @Override
