@@ -241,6 +241,23 @@ class FunctionsTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?gene a :NamedGene OPTIONAL { ?gene :geneName ?n } ?gene :geneAlias ?n",
+        "?gene :geneAlias ?n { ?gene :geneName 'C' FILTER(!BOUND(?n)) }"
+      })
+  void existsDoesNotSubstituteAnUnboundOuterVariable(String pattern) throws Exception {
+    insertData(
+        ":renamed a :NamedGene; :geneAlias 'A'; :geneName 'B' . :kept a :NamedGene; :geneAlias 'C'; :geneName 'C'");
+    assertThat(
+            selectRows(
+                "SELECT ?gene { ?gene a :NamedGene OPTIONAL { ?gene :absent ?n } FILTER EXISTS { "
+                    + pattern
+                    + " } }"))
+        .containsExactly("http://example.org/kept");
+  }
+
   @Test
   void existsSubstitutesAVariableOfBothOperandsOfMinusIntoAnOptional() throws Exception {
     insertData(":d1 :treats :flu; :trial :t1 . :t1 :status :closed . :r1 :about :flu; :drug :d2");
