@@ -10,7 +10,7 @@
 tested, since its inputs pass the same test. Evaluating groupings alone was rejected, because a `GROUP_CONCAT` for one gene would then
 aggregate all genes: `FirstAggregatesStep` keeps the first aggregates of each group instead, and a fragment of stages ends before it.
 `EXISTS` of such a pattern counts as a random condition, and a `SERVICE` with one gets no bindings. `MIN` and `MAX` became repeatable with
-bug 34. Not covered: a pattern whose `SERVICE` takes its endpoint from the outer rows must receive them.
+bug 34. Patterns that depend on the outer rows were [fixed later](new-pattern-per-outer-value.md).
 
 **Cost.** A group with a random function is evaluated whole, however selective the rest of the query is. So is `GRAPH ?g { SELECT ... LIMIT
 n }`, for all graphs. Planning visits each subpattern once more. Not measured.
