@@ -14,3 +14,8 @@ blocked for a minute by too few reachable nodes or by a range without a reachabl
 **Test.** All four cases of `DecommissionTest` failed without the fixes. `NodeCommandTest` covers the reasons for a blocked move, but not the minute's wait.
 
 **Scenario.** `operator-decommission-third-node`, `-counts-dead-node` and `-partly-refused` failed on 0.2.0. They pass, with their controls.
+
+**Two more cases.** An independent tester of the operator's tools (a model) showed that the command still waited for good if a remaining node
+lacked disk space. It now also fails after a minute in which a replica has to move and none is being copied, and names the fullest node. The tester also
+read that a repeated command could pick the replacement that had taken a dead node's address. An address now names the node that is already leaving it.
+Both cases of `NodeCommandTest` failed before the fix, and the tester's scenario passes.

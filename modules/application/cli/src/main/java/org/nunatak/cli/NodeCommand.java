@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.monitoring.StatusReport;
 import org.nunatak.server.monitoring.StatusReport.NodeReport;
+import org.nunatak.server.settings.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,13 +53,16 @@ final class NodeCommand {
     System.out.println((noWait ? "Decommissioning " : "Decommissioned ") + String.join(" ", names));
   }
 
-  private static NodeReport findNode(List<NodeReport> members, String name) {
+  static NodeReport findNode(List<NodeReport> members, String name) {
     String address = name.replaceFirst("^(https?://)?localhost:", "127.0.0.1:");
     return members.stream()
         .filter(node ->
             List.of(node.id(), node.address(), node.url()).contains(name)
                 || node.address().equals(address))
-        .min(Comparator.comparing(node -> node.state().equals("lost")))
+        // A repeated command must not remove the node that has since taken the address.
+        .max(
+            Comparator.comparing(
+                node -> List.of("active", "decommissioning").indexOf(node.state())))
         .orElseThrow(() ->
             new CommandException(
                 "no node is named "
@@ -111,26 +115,35 @@ final class NodeCommand {
   static Optional<String> findBlocker(StatusReport status, Set<String> nodeIds) {
     List<NodeReport> reachableNodes =
         status.nodes().stream().filter(NodeReport::reachable).toList();
-    long targetCount =
-        reachableNodes.stream().filter(node -> node.state().equals("active")).count();
-    if (targetCount < status.replicationFactor()) {
+    List<NodeReport> targets =
+        reachableNodes.stream().filter(node -> node.state().equals("active")).toList();
+    if (targets.size() < status.replicationFactor()) {
       return Optional.of(
           "%d remaining nodes are reachable, fewer than the replication factor %d"
-              .formatted(targetCount, status.replicationFactor()));
+              .formatted(targets.size(), status.replicationFactor()));
     }
     Set<String> reachableAddresses =
         reachableNodes.stream().map(NodeReport::address).collect(Collectors.toSet());
-    return status.nodes().stream()
-        .filter(node -> nodeIds.contains(node.id()))
-        .map(NodeReport::address)
-        .filter(address ->
-            status.ranges().stream()
-                .map(StatusReport.RangeReport::voters)
-                .anyMatch(voters ->
-                    voters.contains(address)
-                        && voters.stream().noneMatch(reachableAddresses::contains)))
-        .findFirst()
-        .map("a range of %s has no reachable replica"::formatted);
+    boolean hasWaitingRange = false;
+    for (NodeReport node : status.nodes()) {
+      for (StatusReport.RangeReport range : status.ranges()) {
+        if (nodeIds.contains(node.id()) && range.voters().contains(node.address())) {
+          if (range.voters().stream().noneMatch(reachableAddresses::contains)) {
+            return Optional.of("a range of %s has no reachable replica".formatted(node.address()));
+          }
+          hasWaitingRange |= range.readReplicas().isEmpty();
+        }
+      }
+    }
+    if (!hasWaitingRange
+        || status.ranges().stream().anyMatch(range -> !range.learners().isEmpty())) {
+      return Optional.empty();
+    }
+    return targets.stream()
+        .min(Comparator.comparingLong(NodeReport::usableDiskBytes))
+        .map(node ->
+            "no replica is being copied (%s has the least free disk space: %s)"
+                .formatted(node.address(), Units.formatSize(node.usableDiskBytes())));
   }
 
   private static StatusReport fetchStatus(NodeClient client) throws IOException {

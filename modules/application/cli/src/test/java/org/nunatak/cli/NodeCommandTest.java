@@ -20,13 +20,34 @@ class NodeCommandTest {
     assertThat(findBlocker(false, true)).contains("a range of leaving has no reachable replica");
   }
 
+  @Test
+  void findsThatNoNodeTakesAReplica() {
+    assertThat(findBlocker(true, true, List.of()).orElseThrow())
+        .contains("no replica is being copied", "remaining has the least free disk space");
+  }
+
+  @Test
+  void anAddressNamesTheNodeThatIsAlreadyLeavingIt() {
+    NodeReport leaving = createNode("host:1", "decommissioning", false);
+    List<NodeReport> members =
+        List.of(createNode("host:1", "lost", false), createNode("host:1", "active", true), leaving);
+
+    assertThat(NodeCommand.findNode(members, "host:1")).isEqualTo(leaving);
+    assertThat(NodeCommand.findNode(members.subList(0, 2), "host:1").state()).isEqualTo("active");
+  }
+
   private static Optional<String> findBlocker(
       boolean isSourceReachable, boolean isTargetReachable) {
+    return findBlocker(isSourceReachable, isTargetReachable, List.of("remaining"));
+  }
+
+  private static Optional<String> findBlocker(
+      boolean isSourceReachable, boolean isTargetReachable, List<String> learners) {
     List<NodeReport> nodes =
         List.of(
             createNode("leaving", "decommissioning", isSourceReachable),
             createNode("remaining", "active", isTargetReachable));
-    RangeReport range = new RangeReport("spo", "", List.of("leaving"), List.of(), List.of(), 0, 0);
+    RangeReport range = new RangeReport("spo", "", List.of("leaving"), List.of(), learners, 0, 0);
     return NodeCommand.findBlocker(
         new StatusReport(
             null, false, 0, 0, 1, 0, null, nodes, List.of(range), List.of(), List.of(), Map.of()),
