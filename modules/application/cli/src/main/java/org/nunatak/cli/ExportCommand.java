@@ -59,15 +59,20 @@ final class ExportCommand implements Callable<Integer> {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new CommandException("--output " + file + " is not a regular file");
     }
-    Path partialFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    boolean isReplacement = Files.exists(file);
+    Path target = isReplacement ? file.toRealPath() : file;
+    Path partialFile = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
     boolean isCompressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
     try {
       try (OutputStream fileOutput = Files.newOutputStream(partialFile);
           OutputStream output =
               isCompressed ? new GZIPOutputStream(fileOutput, 1 << 16) : fileOutput) {
+        if (isReplacement) {
+          Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(target));
+        }
         response.getBody().transferTo(output);
       }
-      DurableFiles.replaceFile(partialFile, file);
+      DurableFiles.replaceFile(partialFile, target);
     } finally {
       Files.deleteIfExists(partialFile);
     }

@@ -40,10 +40,8 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     BackupDirectory directory = BackupCommand.openExistingDirectory(directoryPath);
-    int number =
-        directory
-            .readBackup(backupNumber == null ? directory.getBackupCount() : backupNumber)
-            .number();
+    int number = backupNumber == null ? directory.getBackupCount() : backupNumber;
+    directory.checkPresent(number);
     NodeClient client = endpoint.createClient();
     // A refusal during the upload would surface only as a broken connection.
     graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();

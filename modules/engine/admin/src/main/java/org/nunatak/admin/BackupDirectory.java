@@ -83,6 +83,11 @@ public final class BackupDirectory {
     return MANIFEST_CODEC.decode(payload);
   }
 
+  /** Fails unless backup {@code number} has a valid manifest and a data file. */
+  public void checkPresent(int number) {
+    readManifest(number);
+  }
+
   public Backup readBackup(int number) throws IOException {
     BackupManifest manifest = readManifest(number);
     byte[] attribution = ATTRIBUTION_FORMAT.readFile(disk, number + ATTRIBUTION_SUFFIX);

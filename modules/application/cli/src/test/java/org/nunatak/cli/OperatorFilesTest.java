@@ -1,0 +1,53 @@
+package org.nunatak.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** How commands treat the files that exist on the operator's machine. */
+@Timeout(600)
+class OperatorFilesTest {
+  @RegisterExtension final ProgramExtension program = new ProgramExtension();
+
+  @BeforeEach
+  void startNode() throws Exception {
+    program.runSuccessfully(
+        """
+        bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m
+        bin/nunatak update 'INSERT DATA { <urn:s> <urn:p> <urn:o> }'
+        """);
+  }
+
+  @Test
+  void anExportKeepsTheLinkAndTheModeOfItsOutput() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                """
+                touch private.nq
+                chmod 640 private.nq
+                ln -s private.nq link.nq
+                bin/nunatak export --output link.nq
+                readlink link.nq
+                stat -c %a private.nq
+                cat private.nq
+                """))
+        .endsWith("private.nq\n640\n<urn:s> <urn:p> <urn:o> .\n");
+  }
+
+  @Test
+  void aRestoreNeedsNoAttribution() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                """
+                bin/nunatak backup backups
+                truncate -s -1 backups/1.attribution
+                bin/nunatak update 'DROP ALL'
+                bin/nunatak restore backups --default-graph
+                bin/nunatak export
+                """))
+        .contains("<urn:s> <urn:p> <urn:o> .\n");
+  }
+}
