@@ -61,7 +61,7 @@ final class NodeCommand {
                 || node.address().equals(address))
         // A repeated command must not remove the node that has since taken the address.
         .max(
-            Comparator.comparing(
+            Comparator.comparingInt(
                 node -> List.of("active", "decommissioning").indexOf(node.state())))
         .orElseThrow(() ->
             new CommandException(
