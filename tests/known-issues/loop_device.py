@@ -1,9 +1,8 @@
 """A file system that a test can change below the page cache."""
 
-import re
 from pathlib import Path
 
-from preconditions import SetupError, run_command
+from preconditions import run_command
 
 BLOCK_SIZE = 4096
 
@@ -34,18 +33,3 @@ class LoopDevice:
     def restore_snapshot(self) -> None:
         """Requires that the image is not mounted."""
         self._snapshot_path.replace(self.image_path)
-
-    def find_image_offset(self, path: Path) -> int:
-        """Returns the offset in the image of the first byte of the file at path."""
-        match = re.search(r"(?m)^\s*0:\s+0\.\.\s*\d+:\s+(\d+)", run_command("filefrag", "-v", path))
-        if match is None:
-            raise SetupError(f"{path} has no extent")
-        return int(match.group(1)) * BLOCK_SIZE
-
-
-def flip_bit(path: Path, offset: int) -> None:
-    with path.open("r+b") as file:
-        file.seek(offset)
-        value = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([value ^ 4]))

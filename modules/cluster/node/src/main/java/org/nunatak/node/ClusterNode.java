@@ -174,6 +174,8 @@ final class ClusterNode implements Node {
             joinList,
             identity,
             initialReplication);
+    replica.addScrubbedFiles(sequencer.getLogFiles());
+    replica.addScrubbedFiles(membership.getIdentityFile());
     loop.execute(membership::tick);
   }
 
@@ -220,7 +222,12 @@ final class ClusterNode implements Node {
 
   @Override
   public DamageStatistics getDamageStatistics() {
-    return replica.getDamageStatistics();
+    DamageStatistics statistics = replica.getDamageStatistics();
+    return new DamageStatistics(
+        statistics.scrubbedByteCount(),
+        statistics.scrubPassCount(),
+        statistics.repairCount(),
+        statistics.hasUnrepairedDamage() || sequencer.hasDamagedLog());
   }
 
   @Override
@@ -275,6 +282,7 @@ final class ClusterNode implements Node {
 
   @Override
   public void close() {
+    membership.getIdentityFile().stopRepairs();
     sequencer.close();
     StoredLog.recordStop(logDirectory);
     gateway.getReadCopies().close();

@@ -16,6 +16,7 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.JoinGuard;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ final class MembershipClient {
   private final JoinRequest joinRequest;
   private final CompletableFuture<Void> decommissionFuture = new CompletableFuture<>();
   private final AtomicBoolean hasReportedOtherCluster = new AtomicBoolean();
+  private final ScrubbedFile identityFile;
   private volatile NodeIdentity identity;
   private volatile String joinRefusal = "";
   private long lastWarningNanos;
@@ -77,6 +79,7 @@ final class MembershipClient {
     this.initialReplication = initialReplication;
     lastWarningNanos = loop.getNanoTime();
     this.identity = identity;
+    identityFile = NodeIdentity.openFile(environment.getDisk());
     isMarkedUnreplicated = UnreplicatedMarker.isPresent(environment.getDisk());
     joinRequest = new JoinRequest(self, NodeIdentity.listStoredNodeIds(environment.getDisk()));
     discovery.setRequestListener(this::checkSender);
@@ -93,6 +96,10 @@ final class MembershipClient {
 
   CompletableFuture<Void> getDecommissionFuture() {
     return decommissionFuture;
+  }
+
+  ScrubbedFile getIdentityFile() {
+    return identityFile;
   }
 
   void tick() {
@@ -269,7 +276,7 @@ final class MembershipClient {
                 UnreplicatedMarker.deleteMarker(disk);
               }
               if (isChanged) {
-                updated.write(disk);
+                updated.write(identityFile);
                 recordPeers(updated.knownPeers());
               }
               for (String name : NodeIdentity.listStoreDirectories(disk)) {

@@ -14,7 +14,7 @@ public interface Node extends AutoCloseable {
 
   StoreMaintenance getStoreMaintenance();
 
-  /** Verifies all statement and lexicon files once per {@code interval}. */
+  /** Verifies the node's files once per {@code interval}. */
   void setScrubInterval(Duration interval);
 
   DamageStatistics getDamageStatistics();

@@ -15,6 +15,7 @@ import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.runtime.UnsupportedFormatException;
 
 /**
@@ -94,6 +95,17 @@ record NodeIdentity(
 
   void write(Disk disk) {
     FORMAT.writeFile(disk, FILE_NAME, CODEC.encode(this));
+  }
+
+  /** Returns the file in {@code disk}, through which a running node writes its identity. */
+  static ScrubbedFile openFile(Disk disk) {
+    ScrubbedFile file = new ScrubbedFile(disk, FILE_NAME, FORMAT);
+    file.recoverPayload();
+    return file;
+  }
+
+  void write(ScrubbedFile file) {
+    file.writePayload(CODEC.encode(this));
   }
 
   String getStoreDirectoryName() {

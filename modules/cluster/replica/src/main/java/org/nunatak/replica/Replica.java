@@ -23,6 +23,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.storage.StoreMaintenance;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -138,6 +139,11 @@ public final class Replica {
   /** Verifies all files once per {@code interval} from now on. */
   public void setScrubInterval(Duration interval) {
     scrubber.setInterval(interval);
+  }
+
+  /** Includes files of the node's other roles in the scrub. */
+  public void addScrubbedFiles(VerifiableFiles files) {
+    scrubber.addFiles(files);
   }
 
   public DamageStatistics getDamageStatistics() {

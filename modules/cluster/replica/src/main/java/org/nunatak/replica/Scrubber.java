@@ -43,10 +43,9 @@ final class Scrubber {
     loop.execute(() -> startPass(interval));
   }
 
-  /** Starts a new pass, which like all later ones includes {@code files}. */
+  /** Includes {@code files} from the next pass on. */
   void addFiles(VerifiableFiles files) {
     fileSets.add(files);
-    loop.execute(() -> startPass(currentPass.interval()));
   }
 
   long getVerifiedByteCount() {

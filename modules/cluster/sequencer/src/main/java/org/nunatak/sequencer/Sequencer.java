@@ -35,6 +35,7 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.committed.HistoryServer;
 import org.nunatak.sequencer.coordination.SnapshotHistory;
@@ -137,6 +138,15 @@ public final class Sequencer implements AutoCloseable {
     hasSeenServingLeader |= heartbeat.snapshot() > 0;
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
     committedLog.getOutcomes().expireThrough(history.getExpiredSnapshot());
+  }
+
+  public VerifiableFiles getLogFiles() {
+    return log;
+  }
+
+  /** Thread-safe. */
+  public boolean hasDamagedLog() {
+    return log.hasDamagedSegment();
   }
 
   /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */
