@@ -43,3 +43,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A backup that is taken just as the templates pass 2^18 may restore an unused IRI that `check` reports.
 - A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
+- `FailoverLatencyTest` misses its p99 limit for a slow leader with `-Dseed=3`, one of ten seeds; see [the scrub](bugs/new-scrub-skips-identity.md). Probably every gateway tries the slow node again too often (`PeerState`).

@@ -7,7 +7,7 @@
 **Cause.** A read of the log for a request failed only that request, so the leader kept leading and nothing replaced its log.
 
 **Fix.** `LogStore.readEntries` halts the node, as a read for a follower already did, and fails the request so that it goes to the next leader. The next start
-replaces the log. A sole voter keeps running, because its log would not open again. The scrub still does not read the log.
+replaces the log. A sole voter keeps running, because its log would not open again.
 
 **Cost.** An election, and a restart of that node.
 

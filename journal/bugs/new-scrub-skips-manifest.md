@@ -6,7 +6,6 @@
 
 **Cause.** The scrub listed only segments, and the manifest is written only when its contents change.
 
-**Fix.** Each pass reads the manifest, and writes it again from the heap if it is damaged, outdated or missing. The statement
-manifest is written at every checkpoint anyway. The identity and the files of the log are still not scrubbed.
+**Fix.** Each pass reads the manifest, and writes it again from the heap if it is damaged, outdated or missing. The [other small files](new-scrub-skips-identity.md) followed.
 
 **Test.** `ReplicaRepairTest.theScrubWritesADamagedLexiconManifestAgain` fails without the fix. The tester's scenario passes now.

@@ -4,7 +4,6 @@ Each is in the README's known issues. No fix was attempted beyond what the linke
 
 | Bug | Found by (a model) | Cause | Test in `tests/known-issues` |
 |---|---|---|---|
-| The scrub skips `identity` and the log | An independent tester of the core | [Only segments and the lexicon's manifest are verified](new-scrub-skips-manifest.md) | `test_scrub_skips_identity`; none for the log |
 | A voter with a gap collects no old versions | An independent tester of liveness | [Bug 86](86-gap-stops-collection.md) | `test_voter_gap_keeps_history` |
 | All listed nodes are emptied | The author of the fix of [bug 09](09-second-cluster.md) | Their state is that of a first start | `test_second_cluster` |
 
