@@ -13,6 +13,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -182,6 +187,58 @@ class SmallHeapTest {
         .contains("\"120000\"");
   }
 
+  @Test
+  void storesConcurrentUploadsOfLiteralsAtTheTermLimit() throws Exception {
+    program.runSuccessfully(
+        "bin/nunatak cluster start --nodes 3 --data-dir my-cluster --base-port $PORT --memory 256m --cores 2");
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+        int port = program.getBasePort() + nodeIndex;
+        String line = "<urn:s> <urn:p> \"%d " + nodeIndex + "acgt".repeat(925_000) + "\" .";
+        responses.add(
+            clients.submit(() ->
+                post(
+                    port, "/data?default", "application/n-triples", repeatFormat(line, "\n", 12))));
+      }
+      for (Future<HttpResponse<String>> response : responses) {
+        assertThat(response.get().statusCode()).as(response.get().body()).isEqualTo(204);
+      }
+    }
+
+    assertThat(program.runSuccessfully("bin/nunatak check")).contains("36 statements");
+  }
+
+  @Test
+  void refusesLongBasesAndWideSortsThatExceedTheHeap() throws Exception {
+    startCluster(1);
+    String base = "http://example.org/%s/".formatted("v".repeat(30_000));
+    assertRefused(
+        "/sparql",
+        "application/sparql-query",
+        "BASE <%s> ASK { ?s <urn:p> 1 FILTER(?s IN (%s)) }"
+            .formatted(base, repeatFormat("IRI('%d')", ",", 3000)));
+    assertRefused(
+        "/data?default",
+        "text/turtle",
+        "BASE <%s> %s".formatted(base, repeatFormat("PREFIX p%1$d: <%1$d>", "\n", 20_000)));
+    assertRefused(
+        "/data?default",
+        "text/turtle",
+        "BASE <%s> <s> <p> %s 1 %s ."
+            .formatted(base.repeat(40), "[ <p> ".repeat(200), "]".repeat(200)));
+    assertRefused(
+        "/sparql",
+        "application/sparql-query",
+        "SELECT * { VALUES ?a { %1$s } VALUES ?b { %1$s } VALUES (%2$s) { (%3$s) } } ORDER BY ?a LIMIT 16000"
+            .formatted(
+                repeatFormat("%d", " ", 200), repeatFormat("?v%d", " ", 1500), "1 ".repeat(1500)));
+
+    String query =
+        "BASE <http://example.org/%s> ASK { <../s> ?p ?o }".formatted("a/".repeat(2_000_000));
+    assertThat(post("/sparql", "application/sparql-query", query).statusCode()).isEqualTo(200);
+  }
+
   private static String repeatFormat(String format, String separator, int count) {
     return IntStream.range(0, count)
         .mapToObj(format::formatted)
@@ -194,9 +251,14 @@ class SmallHeapTest {
   }
 
   private HttpResponse<String> post(String path, String mediaType, String body) throws Exception {
+    return post(program.getBasePort(), path, mediaType, body);
+  }
+
+  private static HttpResponse<String> post(int port, String path, String mediaType, String body)
+      throws Exception {
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return client.send(
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + program.getBasePort() + path))
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
               .header("Content-Type", mediaType)
               .POST(HttpRequest.BodyPublishers.ofString(body))
               .build(),

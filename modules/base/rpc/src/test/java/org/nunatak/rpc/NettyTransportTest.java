@@ -56,8 +56,9 @@ class NettyTransportTest {
           Random random = new Random(seed);
           byte[] payload = new byte[random.nextInt(seed % 100 == 0 ? 3_000_000 : 300)];
           random.nextBytes(payload);
-          byte[] response =
-              client.call(serverPeer, seed % 3 == 0 ? BULK_ECHO : ECHO, payload, TIMEOUT).join();
+          RpcMethod<byte[], byte[]> method =
+              List.of(BULK_ECHO, ECHO, BULK_ECHO.withLongTerms()).get(seed % 3);
+          byte[] response = client.call(serverPeer, method, payload, TIMEOUT).join();
           assertThat(Arrays.equals(response, payload)).as("seed %d", seed).isTrue();
         });
   }

@@ -39,6 +39,7 @@ public final class RecordFile implements AutoCloseable {
   }
 
   private static final int WRITE_BATCH_BYTES = 1 << 20;
+  private static final int MAX_WRITE_BYTES = WRITE_BATCH_BYTES + RecordFrame.HEADER_BYTES;
 
   /**
    * Zeros are written ahead of small batches. Their syncs then change no file metadata, which makes
@@ -55,7 +56,7 @@ public final class RecordFile implements AutoCloseable {
   // Lock order: syncLock, writeLock, this. The lock on this is never held during I/O.
   private final Object syncLock = new Object();
   private final Object writeLock = new Object();
-  private final ArrayDeque<byte[]> pendingPayloads = new ArrayDeque<>();
+  private final ArrayDeque<ByteChunks> pendingPayloads = new ArrayDeque<>();
   private volatile long appendedSize;
   private volatile long writtenSize;
   private volatile long syncedSize;
@@ -115,11 +116,15 @@ public final class RecordFile implements AutoCloseable {
    * Queues {@code payload}, without I/O or a copy, and returns the offset of its record. The caller
    * bounds the queue by calling {@link #flush} or {@link #sync}.
    */
-  public synchronized long append(byte[] payload) {
+  public synchronized long append(ByteChunks payload) {
     long offset = appendedSize;
     pendingPayloads.add(payload);
-    appendedSize = offset + RecordFrame.HEADER_BYTES + payload.length;
+    appendedSize = offset + RecordFrame.HEADER_BYTES + payload.getByteCount();
     return offset;
+  }
+
+  public long append(byte[] payload) {
+    return append(ByteChunks.of(payload));
   }
 
   /** Writes all records appended before this call, without making them durable. */
@@ -244,24 +249,34 @@ public final class RecordFile implements AutoCloseable {
   }
 
   private void writeBatch() {
-    List<byte[]> payloads = new ArrayList<>();
+    List<ByteChunks> payloads = new ArrayList<>();
     int batchBytes = 0;
     synchronized (this) {
       while (batchBytes < WRITE_BATCH_BYTES && !pendingPayloads.isEmpty()) {
         payloads.add(pendingPayloads.remove());
-        batchBytes += RecordFrame.HEADER_BYTES + payloads.getLast().length;
+        batchBytes += RecordFrame.HEADER_BYTES + payloads.getLast().getByteCount();
       }
     }
     long batchOffset = writtenSize;
-    ByteBuffer batch = ByteBuffer.allocate(batchBytes);
-    for (byte[] payload : payloads) {
-      long offset = batchOffset + batch.position();
-      int checksum = Checksums.computeChecksum(payload, 0, payload.length);
-      new RecordFrame(payload.length, checksum, Ints.saturatedCast(offset - syncedSize))
+    // Only the last payload can exceed this buffer, so every frame fits.
+    ByteBuffer batch = ByteBuffer.allocate(Math.min(batchBytes, MAX_WRITE_BYTES));
+    long writeOffset = batchOffset;
+    for (ByteChunks payload : payloads) {
+      long offset = writeOffset + batch.position();
+      int checksum = Checksums.computeChecksum(payload);
+      new RecordFrame(payload.getByteCount(), checksum, Ints.saturatedCast(offset - syncedSize))
           .writeHeader(batch, offset);
-      batch.put(payload);
+      for (byte[] chunk : payload.chunks()) {
+        if (chunk.length <= batch.remaining()) {
+          batch.put(chunk);
+        } else {
+          writeOffset = writeBuffer(writeOffset, batch.flip());
+          writeOffset = writeBuffer(writeOffset, ByteBuffer.wrap(chunk));
+          batch.clear();
+        }
+      }
     }
-    file.write(batchOffset, batch.flip());
+    writeBuffer(writeOffset, batch.flip());
     long endOffset = batchOffset + batchBytes;
     if (endOffset > paddedSize && batchBytes <= MAX_PADDED_BATCH_BYTES) {
       int paddingBytes = (int) Math.min(endOffset / 2, ZEROS.length);
@@ -269,6 +284,13 @@ public final class RecordFile implements AutoCloseable {
       paddedSize = endOffset + paddingBytes;
     }
     writtenSize = endOffset;
+  }
+
+  /** Returns the offset that follows the written bytes. */
+  private long writeBuffer(long offset, ByteBuffer buffer) {
+    long endOffset = offset + buffer.remaining();
+    file.write(offset, buffer);
+    return endOffset;
   }
 
   private void runIo(Runnable operation) {

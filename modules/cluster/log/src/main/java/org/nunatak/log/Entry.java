@@ -14,6 +14,7 @@ record Entry(long position, long term, long hash, byte[] payload, @Nullable Vote
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
   private static final int OVERHEAD_BYTES = 80;
+  private static final int LARGE_PAYLOAD_BYTES = 1 << 20;
 
   static Entry create(
       long position, long term, long previousHash, byte[] payload, @Nullable Voters voters) {
@@ -28,6 +29,15 @@ record Entry(long position, long term, long hash, byte[] payload, @Nullable Vote
   /** Returns the approximate size on the heap, which bounds the encoded size too. */
   int getSizeInBytes() {
     return OVERHEAD_BYTES + payload.length;
+  }
+
+  /** Returns whether this entry exceeds any batch, and so is stored and sent by itself. */
+  boolean isLarge() {
+    return payload.length > LARGE_PAYLOAD_BYTES;
+  }
+
+  Entry withPayload(byte[] newPayload) {
+    return new Entry(position, term, hash, newPayload, voters);
   }
 
   LogEntry toLogEntry() {

@@ -14,12 +14,16 @@ final class EntryBatch {
 
   /** Adds {@code entry} and returns true, or returns false if it does not fit. */
   boolean tryAdd(Entry entry) {
-    if (!entries.isEmpty() && entry.getSizeInBytes() > remainingBytes) {
+    if (!hasCapacity(entry.getSizeInBytes())) {
       return false;
     }
     remainingBytes -= entry.getSizeInBytes();
     entries.add(entry);
     return true;
+  }
+
+  boolean hasCapacity(int entryBytes) {
+    return entries.isEmpty() || entryBytes <= remainingBytes;
   }
 
   List<Entry> getEntries() {

@@ -53,6 +53,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
   private final Executor deletionExecutor;
   private final LogOptions options;
   private final RecordIndex index = new RecordIndex();
+  private final LargeEntries largeEntries = new LargeEntries();
   private final NavigableMap<Long, RecordFile> segments = new ConcurrentSkipListMap<>();
   private final Set<Long> damagedSegmentNumbers = new ConcurrentSkipListSet<>();
   private final ScrubbedFile storedState;
@@ -182,8 +183,8 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
         nextIndex++;
       }
       Entry[] run = batch.getEntries().toArray(Entry[]::new);
-      long offset = segment.getValue().append(RECORD_CODEC.encode(run));
-      index.addRecord(run[0].position(), run.length, segment.getKey(), offset);
+      long offset = segment.getValue().append(RECORD_CODEC.encodeChunks(run));
+      indexRecord(run, segment.getKey(), offset);
     }
     segment.getValue().sync();
   }
@@ -200,6 +201,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     hasStateChanged = true;
     voteRank = state.getVoteRank();
     index.removeSegmentsBefore(firstSegmentNumber);
+    largeEntries.removeSegmentsBefore(firstSegmentNumber);
     for (long number : List.copyOf(segments.headMap(firstSegmentNumber).keySet())) {
       RecordFile segment = requireNonNull(segments.remove(number));
       deletionExecutor.execute(() -> {
@@ -215,7 +217,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     long nextPosition = position;
     while (nextPosition <= lastPosition) {
       RecordIndex.Location location = index.findRecord(nextPosition);
-      Entry[] run = location == null ? null : readRecord(location);
+      Entry[] run = location == null ? null : readRecordFor(batch, location);
       if (location == null || run == null) {
         break;
       }
@@ -291,7 +293,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     RecordFile.Visitor recordVisitor =
         (offset, payload) -> {
           Entry[] entries = RECORD_CODEC.decode(payload);
-          index.addRecord(entries[0].position(), entries.length, number, offset);
+          indexRecord(entries, number, offset);
           Arrays.asList(entries).forEach(visitor);
         };
     RecordFile.TailCheck tailCheck =
@@ -308,6 +310,22 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
         };
     segments.put(
         number, RecordFile.open(directory, name, SEGMENT_FORMAT, recordVisitor, tailCheck));
+  }
+
+  private void indexRecord(Entry[] run, long segmentNumber, long offset) {
+    largeEntries.addRecord(run, segmentNumber, offset);
+    index.addRecord(run[0].position(), run.length, segmentNumber, offset);
+  }
+
+  /** Returns null if the record is released, or is a large entry that {@code batch} cannot take. */
+  private Entry @Nullable [] readRecordFor(EntryBatch batch, RecordIndex.Location location) {
+    LargeEntries.Handle handle = largeEntries.findHandle(location);
+    if (handle == null) {
+      return readRecord(location);
+    }
+    return batch.hasCapacity(handle.getSizeInBytes())
+        ? handle.readRecord(() -> readRecord(location))
+        : null;
   }
 
   private Entry @Nullable [] readRecord(RecordIndex.Location location) {

@@ -1,5 +1,7 @@
 package org.nunatak.log;
 
+import org.nunatak.runtime.MemoryBudget;
+
 /**
  * The size limits of a log.
  *
@@ -8,5 +10,6 @@ package org.nunatak.log;
  * @param batchBytes the size of one message or stored record, unless a single entry is larger
  */
 public record LogOptions(int segmentBytes, int cacheBytes, int batchBytes) {
-  public static final LogOptions DEFAULT = new LogOptions(32 << 20, 16 << 20, 1 << 20);
+  public static final LogOptions DEFAULT =
+      new LogOptions(32 << 20, MemoryBudget.divideHeap(30, 16 << 20), 1 << 20);
 }

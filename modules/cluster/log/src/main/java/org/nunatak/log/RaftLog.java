@@ -60,7 +60,7 @@ public final class RaftLog implements ReplicatedLog {
             environment.getIoExecutor(),
             event -> loop.execute(() -> runEvent(event)),
             self.nodeId());
-    raftTransport = new RaftTransport(transport, self, store, versions);
+    raftTransport = new RaftTransport(transport, loop, self, store, versions);
     member = new RaftMember(store, versions, raftTransport, loop, random, this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);
   }
@@ -100,7 +100,7 @@ public final class RaftLog implements ReplicatedLog {
         new RaftLog(
             environment, loop, directory, transport, self, initialVoters, listener, options);
     loop.execute(() -> log.runEvent(log.member::start));
-    log.raftTransport.registerHandler(loop, log::handleEnvelope, environment::halt);
+    log.raftTransport.registerHandler(log::handleEnvelope, environment::halt);
     return log;
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.log;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,21 +20,26 @@ final class RaftTransport {
   private static final CompletableFuture<Empty> NO_RESPONSE =
       CompletableFuture.completedFuture(Empty.INSTANCE);
 
+  /** A slower transfer of a large entry times out. */
+  private static final long MIN_BYTES_PER_SECOND = 128 << 10;
+
   private final Transport transport;
+  private final EventLoop loop;
   private final Peer self;
   private final LogStore store;
   private final VersionTable versions;
 
-  RaftTransport(Transport transport, Peer self, LogStore store, VersionTable versions) {
+  RaftTransport(
+      Transport transport, EventLoop loop, Peer self, LogStore store, VersionTable versions) {
     this.versions = versions;
     this.transport = transport;
+    this.loop = loop;
     this.self = self;
     this.store = store;
   }
 
-  /** Passes received messages to {@code handler} on {@code loop}. */
-  void registerHandler(
-      EventLoop loop, Consumer<Message.Envelope> handler, Consumer<Throwable> failureHandler) {
+  /** Passes received messages to {@code handler} on the loop. */
+  void registerHandler(Consumer<Message.Envelope> handler, Consumer<Throwable> failureHandler) {
     for (RpcMethod<Message.Envelope, Empty> method : List.of(MESSAGE, BULK_MESSAGE)) {
       transport.register(
           method,
@@ -61,6 +67,17 @@ final class RaftTransport {
   /** Sends {@code message} without delaying latency-sensitive traffic. */
   void sendBulk(Peer receiver, Message message) {
     transport.send(receiver, BULK_MESSAGE, createEnvelope(receiver, message));
+  }
+
+  /**
+   * Like {@link #sendBulk}, and runs {@code callback} on the loop when that has ended or failed.
+   */
+  void transferAppend(Peer receiver, Message.Append append, Runnable callback) {
+    long byteCount = append.entries().stream().mapToLong(Entry::getSizeInBytes).sum();
+    Duration timeout = Duration.ofSeconds(Math.ceilDiv(byteCount, MIN_BYTES_PER_SECOND));
+    transport
+        .call(receiver, BULK_MESSAGE, createEnvelope(receiver, append), timeout)
+        .whenComplete((_, _) -> loop.execute(callback));
   }
 
   void sendToOthers(Voters voters, Message message) {

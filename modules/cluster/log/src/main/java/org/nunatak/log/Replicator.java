@@ -7,7 +7,9 @@ import org.nunatak.rpc.Peer;
 
 /**
  * The leader's side of replication to one follower or learner. Appends are pipelined once the
- * follower's log is known to attach; until then, one is in flight at a time.
+ * follower's log is known to attach; until then, one is in flight at a time. A {@linkplain
+ * Entry#isLarge large} entry is always in flight by itself, and travels on the bulk channel, where
+ * it delays no heartbeat.
  */
 final class Replicator {
   private static final int MAX_IN_FLIGHT_APPENDS = 8;
@@ -36,6 +38,8 @@ final class Replicator {
 
   private boolean isAttached;
   private boolean isLoading;
+  private boolean isLastAppendLarge;
+  private boolean isTransferring;
   private boolean isReplaying;
   private boolean isStopped;
   private int silentTicks;
@@ -88,8 +92,13 @@ final class Replicator {
       List<Entry> entries = store.readCachedBatch(nextPosition, getLastPosition());
       if (entries == null) {
         loadAndSendBatch();
-      } else {
+      } else if (!entries.getFirst().isLarge()) {
         raftTransport.send(peer, recordAppend(entries));
+      } else if (inFlightPositions.isEmpty()) {
+        sendBulkAppend(entries);
+      } else {
+        // On its own channel, the entry could overtake the appends in flight.
+        return;
       }
     }
   }
@@ -110,7 +119,9 @@ final class Replicator {
   void handleTick() {
     silentTicks = Math.min(silentTicks + 1, Timing.QUORUM_TICKS);
     boolean isWaiting =
-        !inFlightPositions.isEmpty() && receivedPosition < inFlightPositions.getLast();
+        !isTransferring
+            && !inFlightPositions.isEmpty()
+            && receivedPosition < inFlightPositions.getLast();
     stalledTicks = isWaiting ? Math.min(stalledTicks + 1, Timing.MAX_RETRY_TICKS) : 0;
   }
 
@@ -184,7 +195,10 @@ final class Replicator {
   }
 
   private boolean canSendAppend() {
-    return !isLoading && inFlightPositions.size() < (isAttached ? MAX_IN_FLIGHT_APPENDS : 1);
+    return !isLoading
+        && !isTransferring
+        && !(isLastAppendLarge && !inFlightPositions.isEmpty())
+        && inFlightPositions.size() < (isAttached ? MAX_IN_FLIGHT_APPENDS : 1);
   }
 
   /**
@@ -202,10 +216,29 @@ final class Replicator {
             return;
           }
           if (position == nextPosition && position > store.getOutline().getBasePosition()) {
-            raftTransport.sendBulk(peer, recordAppend(entries));
+            sendBulkAppend(entries);
           }
           sendAppends();
           sendCommitPosition();
+        });
+  }
+
+  /** A large entry can take longer than any resend interval, so its transfer is awaited. */
+  private void sendBulkAppend(List<Entry> entries) {
+    Message.Append append = recordAppend(entries);
+    if (!isLastAppendLarge) {
+      raftTransport.sendBulk(peer, append);
+      return;
+    }
+    isTransferring = true;
+    raftTransport.transferAppend(
+        peer,
+        append,
+        () -> {
+          isTransferring = false;
+          if (!isStopped) {
+            sendAppends();
+          }
         });
   }
 
@@ -215,6 +248,7 @@ final class Replicator {
     LogBase base =
         previousId.position() == outline.getBasePosition() ? store.getState().base() : null;
     nextPosition += entries.size();
+    isLastAppendLarge = !entries.isEmpty() && entries.getFirst().isLarge();
     inFlightPositions.add(nextPosition - 1);
     sentCommitPosition = store.getCommitPosition();
     return new Message.Append(epoch, previousId, base, entries, sentCommitPosition);

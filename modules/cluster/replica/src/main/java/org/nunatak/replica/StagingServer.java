@@ -98,10 +98,14 @@ final class StagingServer {
       throw new StoreException(
           StoreException.Code.CANCELLED, "the batch %s was discarded".formatted(staged.id()));
     }
-    if (context.storage().applier.getStagedBatches().getByteCount() > stagedTermByteLimit) {
+    long stagedBytes = context.storage().applier.getStagedBatches().getByteCount();
+    // A long term must fit, unless it is the only batch.
+    long requiredBytes =
+        stagedBytes > 0 && staged.terms().hasLongTerm() ? staged.terms().getByteCount() : 0;
+    if (stagedBytes + requiredBytes > stagedTermByteLimit) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "more than %d bytes of terms are staged".formatted(stagedTermByteLimit));
+          "the staged terms exceed the limit of %d bytes".formatted(stagedTermByteLimit));
     }
     return context.writer().stageTerms(staged, starts).thenApply(_ -> Empty.INSTANCE);
   }

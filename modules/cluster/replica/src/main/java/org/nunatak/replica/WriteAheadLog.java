@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.RecordFile;
@@ -21,7 +22,7 @@ import org.nunatak.runtime.RecordFile;
 final class WriteAheadLog implements AutoCloseable {
   private static final FileFormat FORMAT = new FileFormat("replica-wal", 2, 1);
 
-  private record Write(long fileNumber, byte[] payload, CompletableFuture<Void> future) {}
+  private record Write(long fileNumber, ByteChunks payload, CompletableFuture<Void> future) {}
 
   private final Disk directory;
   private final Executor syncExecutor;
@@ -75,9 +76,10 @@ final class WriteAheadLog implements AutoCloseable {
    * Queues a record. The future completes, on an I/O thread, once a {@link #flush} has fsynced it.
    */
   CompletableFuture<Void> append(WalRecord record) {
-    Write write = new Write(fileNumber, WalRecord.CODEC.encode(record), new CompletableFuture<>());
-    bytesSinceRoll += write.payload().length;
-    unsyncedBytes.addAndGet(write.payload().length);
+    Write write =
+        new Write(fileNumber, WalRecord.CODEC.encodeChunks(record), new CompletableFuture<>());
+    bytesSinceRoll += write.payload().getByteCount();
+    unsyncedBytes.addAndGet(write.payload().getByteCount());
     synchronized (this) {
       queue.add(write);
     }
@@ -140,7 +142,7 @@ final class WriteAheadLog implements AutoCloseable {
     writes.forEach(write -> getFile(write.fileNumber()).append(write.payload()));
     requireNonNull(openFile).sync();
     for (Write write : writes) {
-      unsyncedBytes.addAndGet(-write.payload().length);
+      unsyncedBytes.addAndGet(-write.payload().getByteCount());
       write.future().complete(null);
     }
     synchronized (this) {

@@ -22,7 +22,7 @@ import org.nunatak.term.TermIds;
 final class TermCheck {
   private static final int SAMPLE_SIZE = 5;
   private static final int LOOKUP_BYTE_LIMIT = 256 << 10;
-  private static final int READ_BYTE_LIMIT = 4 << 20;
+  private static final int READ_BYTE_LIMIT = 1 << 20;
 
   /** Selects terms of a shard. */
   record Request(long firstIndex, long endIndex) {}

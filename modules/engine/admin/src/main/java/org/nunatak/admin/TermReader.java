@@ -131,6 +131,9 @@ final class TermReader {
   }
 
   private static TermBatch copyPrefix(TermBatch terms, int count) {
+    if (count == terms.getCount()) {
+      return terms;
+    }
     return new TermBatch(
         Arrays.copyOf(terms.data(), terms.getStart(count)),
         Arrays.copyOf(terms.offsets(), count + 1));

@@ -251,6 +251,8 @@ final class TermLookup {
         ends.add(data.length);
       }
     }
-    return new TermBatch(Arrays.copyOf(data.bytes, data.length), ends.toIntArray());
+    byte[] bytes =
+        data.length == data.bytes.length ? data.bytes : Arrays.copyOf(data.bytes, data.length);
+    return new TermBatch(bytes, ends.toIntArray());
   }
 }

@@ -24,7 +24,8 @@ public final class RdfParser {
   /** Turtle holds several times as many statements per byte. */
   private static final int TURTLE_PIECE_BYTES = 256 << 10;
 
-  private static final int OVERSIZED_PIECE_BYTES = 3 << 20;
+  private static final int OVERSIZED_PIECE_BYTES =
+      Math.min(3 << 20, ParseLimits.MAX_TERM_BYTES / 3);
 
   private record UnparsedText(DocumentPart part) implements DocumentPiece {
     @Override
@@ -95,6 +96,10 @@ public final class RdfParser {
   }
 
   private static ParsedQuads copyQuads(TermBatch batch) {
+    if (batch.getByteCount() > OVERSIZED_PIECE_BYTES) {
+      // An oversized piece is parsed before the parser reuses its buffer.
+      return new ParsedQuads(batch);
+    }
     return new ParsedQuads(
         new TermBatch(
             Arrays.copyOf(batch.data(), batch.getStart(batch.getCount())), batch.offsets()));

@@ -346,6 +346,9 @@ final class RdfXmlParser extends DefaultHandler2 {
     public void endContent() {
       if (!hasNode) {
         String text = lexicalForm.toString();
+        // The buffer of a long literal would otherwise stay on the heap while that is interned.
+        lexicalForm.setLength(0);
+        lexicalForm.trimToSize();
         addStatement(
             property,
             datatype == null
