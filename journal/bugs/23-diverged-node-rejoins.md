@@ -22,6 +22,16 @@ without a check, the node kept its lexicon, and the copy continued each shard fr
   is ahead and the cluster has committed nothing since the fork. Otherwise it tells the node, which stops.
 - A lexicon shard is continued from a peer only after the digests of their common prefix agree.
 
+## Reads by other nodes
+
+At first, other nodes only avoided an unconfirmed node. In the simulation they read its lost commits when no other replica answered.
+Now each routed read, copy of a gap, listing of lexicon files and stage names the leadership that its sender follows. A node answers only if that is
+the last one that it has applied, or one of the two in the last heartbeat that it has accepted.
+
+Refusing reads until the first accepted heartbeat would miss a node that was cut off and never restarted. Reading only from nodes that have reported to the
+current leader would delay all reads after each election. The chosen check costs 8 bytes per request, and a replica that has heard of the current leadership from nobody no longer serves even old snapshots to nodes that have.
+`DivergedNodeTest.answersNoReadOfAnotherNodeBeforeItIsChecked` failed without it.
+
 ## Options that were rejected
 
 - Digests alone, as the note suggested: they miss lost commits without new terms, and a node that copies no shard.
@@ -34,7 +44,6 @@ without a check, the node kept its lexicon, and the copy continued each shard fr
 
 - The lineage has the last 1,024 leaderships, and begins with this release. A node whose position is before it, or that has
   joined since the last checkpoint, is checked only by the log hash and by the digests.
-- Other nodes avoid an unconfirmed node, but may still read from it if no other replica of a range answers.
 - A wrongly predicted term ID from any other cause still halts the replicas: applying it would give wrong answers.
 
 ## Cost

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
@@ -16,6 +17,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 
 /** Follows the leader's heartbeats. Thread-safe. */
 public final class LeaderTracker {
@@ -43,6 +45,7 @@ public final class LeaderTracker {
   private volatile @Nullable Heartbeat lastHeartbeat;
   private volatile long lastHeartbeatNanos;
   private volatile Predicate<Heartbeat> heartbeatFilter = _ -> true;
+  private volatile LongSupplier appliedLeadershipId = () -> Lineage.NO_LEADERSHIP;
 
   public LeaderTracker(EventLoop loop, Transport transport) {
     this(loop, transport, new PeerHealth(loop::getNanoTime));
@@ -64,6 +67,39 @@ public final class LeaderTracker {
   /** Ignores the heartbeats that {@code filter}, which runs on the event loop, rejects. */
   public void setHeartbeatFilter(Predicate<Heartbeat> filter) {
     heartbeatFilter = filter;
+  }
+
+  /** Sets the thread-safe source of the last leadership in the log that this node has applied. */
+  public void setAppliedLeadershipId(LongSupplier supplier) {
+    appliedLeadershipId = supplier;
+  }
+
+  /** Returns the leadership that this node has followed last, which its requests for data name. */
+  public long getLeadershipId() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null
+        ? appliedLeadershipId.getAsLong()
+        : heartbeat.lineage().getLastLeadershipId();
+  }
+
+  /**
+   * Refuses a request for data unless this node is known to share the history of its sender. A node
+   * with commits that the cluster has lost neither follows nor applies a later leadership.
+   *
+   * @param leadershipId the sender's {@link #getLeadershipId}
+   */
+  public void checkSharedHistory(long leadershipId) {
+    Heartbeat heartbeat = lastHeartbeat;
+    boolean isShared =
+        (leadershipId > Lineage.NO_LEADERSHIP && leadershipId == appliedLeadershipId.getAsLong())
+            || (heartbeat != null
+                && heartbeat.lineage().marks().stream()
+                    .anyMatch(mark -> mark.leadershipId() == leadershipId));
+    if (!isShared) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE,
+          "the node has not followed leadership %d of the requesting node".formatted(leadershipId));
+    }
   }
 
   /** Returns the leader, or null if none has been heard from recently. */

@@ -15,7 +15,6 @@ import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -43,8 +42,11 @@ final class CopySources {
 
   static final RpcMethod<LoadRowRequest, TransferChunk> READ_LOAD_ROWS =
       RpcMethod.ofBulk("copy.readLoadRows", LoadRowRequest.class, TransferChunk.class);
-  static final RpcMethod<Empty, TermFiles> LIST_TERM_FILES =
-      RpcMethod.ofBulk("copy.listTermFiles", Empty.class, TermFiles.class);
+
+  /** Takes the leadership that the requesting node follows. */
+  static final RpcMethod<Long, TermFiles> LIST_TERM_FILES =
+      RpcMethod.ofBulk("copy.listTermFiles", Long.class, TermFiles.class);
+
   static final RpcMethod<TermFileRequest, byte[]> READ_TERM_FILE =
       RpcMethod.ofBulk("copy.readTermFile", TermFileRequest.class, byte[].class);
 
@@ -83,7 +85,9 @@ final class CopySources {
         executor,
         request -> CompletableFuture.completedFuture(readLoadRows(request)));
     transport.register(
-        LIST_TERM_FILES, executor, _ -> CompletableFuture.completedFuture(listTermFiles()));
+        LIST_TERM_FILES,
+        executor,
+        leadershipId -> CompletableFuture.completedFuture(listTermFiles(leadershipId)));
     transport.register(
         READ_TERM_FILE,
         executor,
@@ -134,7 +138,8 @@ final class CopySources {
   }
 
   /** A load has minted its terms when it stages, and copies get them only from files. */
-  private TermFiles listTermFiles() {
+  private TermFiles listTermFiles(long leadershipId) {
+    context.leaderTracker().checkSharedHistory(leadershipId);
     for (OpenLoad load : context.getState().getLoads()) {
       if (load.isStaging()
           && flushedLoadId.getAndAccumulate(load.loadId(), Math::max) < load.loadId()) {

@@ -16,7 +16,6 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.Empty;
 
 /**
  * Copies the lexicon files of the planned shards from their replicas, one file at a time. A term's
@@ -108,7 +107,11 @@ final class TermFileFetcher {
     Futures.onCompletion(
         context
             .transport()
-            .call(source, CopySources.LIST_TERM_FILES, Empty.INSTANCE, CopyContext.CALL_TIMEOUT),
+            .call(
+                source,
+                CopySources.LIST_TERM_FILES,
+                context.leaderTracker().getLeadershipId(),
+                CopyContext.CALL_TIMEOUT),
         context.loop(),
         listing -> {
           isListing = false;

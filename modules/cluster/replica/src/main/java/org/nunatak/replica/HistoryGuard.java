@@ -21,6 +21,7 @@ final class HistoryGuard {
 
   HistoryGuard(ReplicaContext context) {
     this.context = context;
+    context.leaderTracker().setAppliedLeadershipId(() -> context.getState().leadershipId());
   }
 
   /** Returns whether to follow the sender. If the heartbeat does not show that, asks the sender. */

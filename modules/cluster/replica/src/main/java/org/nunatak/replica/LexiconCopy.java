@@ -54,7 +54,12 @@ final class LexiconCopy extends RangeCopy {
     callSource(
         ReplicaMethods.COPY_TERMS,
         new ReplicaMethods.TermCopy(
-            part.span(), nextIndexes, !isPrefixChecked, applier.getState().position(), limit),
+            context.leaderTracker().getLeadershipId(),
+            part.span(),
+            nextIndexes,
+            !isPrefixChecked,
+            applier.getState().position(),
+            limit),
         limit,
         isPrefixChecked ? this::addTerms : this::checkPrefix);
   }

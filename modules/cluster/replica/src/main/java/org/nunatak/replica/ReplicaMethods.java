@@ -55,7 +55,7 @@ public final class ReplicaMethods {
    *
    * @param lastMissingPosition the position through which a full copy must be complete
    */
-  record VersionCopy(Gap gap, long lastMissingPosition, ChunkLimit limit) {}
+  record VersionCopy(long leadershipId, Gap gap, long lastMissingPosition, ChunkLimit limit) {}
 
   /**
    * The versions that fill the start of a gap, which are exact from {@code watermark} on.
@@ -76,6 +76,7 @@ public final class ReplicaMethods {
    * @param needsDigests whether the receiver has yet to check the terms before those indexes
    */
   record TermCopy(
+      long leadershipId,
       Span span,
       long[] firstIndexes,
       boolean needsDigests,

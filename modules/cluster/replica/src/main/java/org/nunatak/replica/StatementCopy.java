@@ -58,7 +58,10 @@ final class StatementCopy extends RangeCopy {
     callSource(
             ReplicaMethods.COPY_VERSIONS,
             new ReplicaMethods.VersionCopy(
-                part.withSpan(remainder), Math.max(lastMissingPosition, pin), limit),
+                context.leaderTracker().getLeadershipId(),
+                part.withSpan(remainder),
+                Math.max(lastMissingPosition, pin),
+                limit),
             limit,
             copied -> imports.add(importVersions(copied, minimumSnapshot)))
         .thenCompose(_ -> Futures.collect(imports))

@@ -9,10 +9,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Span;
 import org.nunatak.runtime.DivergenceException;
+import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -47,38 +52,16 @@ final class DivergedNodeTest {
   private final List<Member> haltedMembers = new ArrayList<>();
   private final List<Throwable> haltCauses = new ArrayList<>();
   private long commitCount;
+  private Member diverged;
+  private List<Member> others;
 
   /** The cluster's log then ends before the node's position, includes it, or starts after it. */
   @ParameterizedTest
   @CsvSource({"5, false", "5, true", "400, false", "400, true", "4000, false"})
   void stopsWithoutAnsweringOrDisturbingTheOthers(int laterCommitCount, boolean isPartitioned) {
-    Checkers checkers = Checkers.create(context);
-    cluster.start();
-    ClusterStatus status =
-        new Recovery(context, checkers, new Workload(context, checkers)).awaitSettled();
-    cluster.setHaltListener((member, cause) -> {
-      haltedMembers.add(member);
-      haltCauses.add(cause);
-    });
-    Member diverged = cluster.findMember(status.leaderId());
-    List<Member> others =
-        cluster.listMembers().stream().filter(member -> member != diverged).toList();
-    List<Runnable> rollbacks =
-        others.stream().map(member -> member.getMachine().getDisk().takeDeviceSnapshot()).toList();
     Key lostQuad = createQuad(commitCount);
-    commitQuads(diverged, LOST_COMMIT_COUNT);
-    simulation.runFor(Duration.ofSeconds(1));
+    divergeNode(laterCommitCount, isPartitioned);
 
-    if (isPartitioned) {
-      simulation.getNetwork().partition(List.of(diverged.getMachine()));
-    } else {
-      diverged.getMachine().kill();
-    }
-    others.forEach(member -> member.getMachine().crash());
-    rollbacks.forEach(Runnable::run);
-    others.forEach(cluster::startMember);
-    simulation.runFor(TIMEOUT);
-    commitQuads(others.getFirst(), laterCommitCount);
     simulation.getNetwork().heal();
     if (!isPartitioned) {
       cluster.startMember(diverged);
@@ -102,6 +85,71 @@ final class DivergedNodeTest {
       assertThat(disk.read().getView().getLastChange(IndexOrder.SPO, lostQuad, Long.MAX_VALUE))
           .isPositive();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersNoReadOfAnotherNodeBeforeItIsChecked(boolean isPartitioned) {
+    divergeNode(5, isPartitioned);
+    Session reader = others.getFirst().getSession();
+    long snapshot = simulation.await(commitQuad(others.getFirst()));
+    if (!isPartitioned) {
+      simulation.getNetwork().partition(List.of(diverged.getMachine()));
+      cluster.startMember(diverged);
+      simulation.runUntil(() -> diverged.getSession() != null, TIMEOUT);
+    }
+    diverged
+        .getSession()
+        .getTransport()
+        .setCallDelay(LeaderMethods.CHECK_HISTORY.name(), CompletableFuture::new);
+    others.getLast().getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().heal();
+
+    // The reader's own replica has not reached this position, so only the diverged one can answer.
+    var read =
+        reader.call(
+            "read",
+            _ ->
+                reader
+                    .getScan()
+                    .read(
+                        snapshot + 100,
+                        List.of(Span.ofAll(Keyspace.SPO)),
+                        _ -> Empty.INSTANCE,
+                        TIMEOUT));
+    simulation.runFor(TIMEOUT);
+
+    assertThat(read).isCompletedExceptionally();
+  }
+
+  private void divergeNode(int laterCommitCount, boolean isPartitioned) {
+    Checkers checkers = Checkers.create(context);
+    cluster.start();
+    ClusterStatus status =
+        new Recovery(context, checkers, new Workload(context, checkers)).awaitSettled();
+    cluster.setHaltListener((member, cause) -> {
+      haltedMembers.add(member);
+      haltCauses.add(cause);
+    });
+    diverged = cluster.findMember(status.leaderId());
+    others = cluster.listMembers().stream().filter(member -> member != diverged).toList();
+    List<Runnable> rollbacks =
+        others.stream().map(member -> member.getMachine().getDisk().takeDeviceSnapshot()).toList();
+
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    if (isPartitioned) {
+      simulation.getNetwork().partition(List.of(diverged.getMachine()));
+    } else {
+      diverged.getMachine().kill();
+    }
+    others.forEach(member -> member.getMachine().crash());
+    rollbacks.forEach(Runnable::run);
+    others.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+    commitQuads(others.getFirst(), laterCommitCount);
   }
 
   private void commitQuads(Member member, int count) {

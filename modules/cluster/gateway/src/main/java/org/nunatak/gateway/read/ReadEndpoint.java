@@ -73,7 +73,10 @@ final class ReadEndpoint<Q, R> {
     }
     ReadEnvelope envelope =
         new ReadEnvelope(
-            snapshot, ReadEnvelope.packSpans(spans), method.requestCodec().encode(request));
+            context.leaderTracker().getLeadershipId(),
+            snapshot,
+            ReadEnvelope.packSpans(spans),
+            method.requestCodec().encode(request));
     return context
         .transport()
         .call(peer, wireMethod, envelope, timeout)
@@ -88,6 +91,7 @@ final class ReadEndpoint<Q, R> {
   }
 
   private CompletableFuture<ReadEnvelope> handleRequest(ReadEnvelope request) {
+    context.leaderTracker().checkSharedHistory(request.leadershipId());
     List<Span> spans = request.unpackSpans();
     return serve(
         request.snapshot(),
@@ -95,7 +99,10 @@ final class ReadEndpoint<Q, R> {
         read -> {
           R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
           return new ReadEnvelope(
-              request.snapshot(), request.packedSpans(), method.responseCodec().encode(response));
+              request.leadershipId(),
+              request.snapshot(),
+              request.packedSpans(),
+              method.responseCodec().encode(response));
         });
   }
 

@@ -11,9 +11,10 @@ import org.nunatak.storage.key.Key;
 /**
  * A routed read or its reply on the wire. The spans travel as one array, which is cheap to compare.
  *
+ * @param leadershipId the leadership that the reading node follows
  * @param packedSpans the spans that the request asks for, or that the reply covers
  */
-record ReadEnvelope(long snapshot, long[] packedSpans, byte[] payload) {
+record ReadEnvelope(long leadershipId, long snapshot, long[] packedSpans, byte[] payload) {
   private static final Keyspace[] KEYSPACES = Keyspace.values();
   private static final int LONGS_PER_SPAN = 1 + 2 * IndexOrder.COLUMN_COUNT;
 

@@ -276,13 +276,14 @@ public final class StageCoordinator {
   }
 
   /** Each attempt sets its own session ID. */
-  private static SessionContext createContext(
+  private SessionContext createContext(
       StagedPlan plan, int fragmentIndex, long snapshot, Execution execution) {
     Bindings bindings = execution.getBindings();
     return new SessionContext(
         0,
         plan.description(),
         fragmentIndex,
+        gateway.getLeaderTracker().getLeadershipId(),
         snapshot,
         bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
         decodeGraphs(bindings.terms(), bindings.defaultGraphs()),

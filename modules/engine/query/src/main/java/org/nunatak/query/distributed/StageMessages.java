@@ -40,6 +40,7 @@ final class StageMessages {
    * One attempt at one fragment of a query.
    *
    * @param plan an encoded {@link PlanDescription}
+   * @param leadershipId the leadership that the coordinator follows
    * @param constants the terms of the constant operands, since nodes can disagree on their IDs
    * @param defaultGraphs the names of the dataset's graphs, or null for all
    * @param isDelegated whether the receiver coordinates the fragment and returns its rows
@@ -48,6 +49,7 @@ final class StageMessages {
       long sessionId,
       byte[] plan,
       int fragmentIndex,
+      long leadershipId,
       long snapshot,
       TermBatch constants,
       @Nullable TermBatch defaultGraphs,
@@ -60,6 +62,7 @@ final class StageMessages {
           newSessionId,
           plan,
           fragmentIndex,
+          leadershipId,
           snapshot,
           constants,
           defaultGraphs,

@@ -53,12 +53,7 @@ public final class StageServer implements AutoCloseable {
   public StageServer(NodeServices services) {
     this.services = services;
     Transport transport = services.gateway().getTransport();
-    sessions =
-        new SessionTable(
-            transport,
-            services.pacer(),
-            System::nanoTime,
-            request -> new StageSession(services, taskThreads, this::getPlan, request.timeout()));
+    sessions = new SessionTable(transport, services.pacer(), System::nanoTime, this::createSession);
     transport.register(StageMessages.POLL_NODE, taskThreads, _ -> handlePoll());
     timer.scheduleWithFixedDelay(sessions::closeExpiredSessions, 1, 1, TimeUnit.SECONDS);
   }
@@ -77,6 +72,11 @@ public final class StageServer implements AutoCloseable {
     boolean isHolder =
         gateway.getReadCopies().getStatistics().budgetBytes() > 0 && hasAllStatements();
     return CompletableFuture.completedFuture(new NodeStatus(isHolder, isReserved()));
+  }
+
+  private StageSession createSession(StageMessages.TaskRequest request) {
+    services.gateway().getLeaderTracker().checkSharedHistory(request.context().leadershipId());
+    return new StageSession(services, taskThreads, this::getPlan, request.timeout());
   }
 
   private boolean hasAllStatements() {

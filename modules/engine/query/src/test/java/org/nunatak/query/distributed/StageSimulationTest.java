@@ -277,6 +277,7 @@ class StageSimulationTest {
               new byte[0],
               0,
               0,
+              0,
               TermBatch.fromNodes(List.of()),
               null,
               null,
