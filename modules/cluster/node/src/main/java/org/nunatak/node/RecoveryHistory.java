@@ -153,8 +153,10 @@ record RecoveryHistory(
       case LogSummary.Publication publication ->
           publication.spans().stream()
               .filter(staged -> staged.span().overlaps(span))
-              .map(LogRecord.StagedSpan::nodeIds)
-              .allMatch(nodeIds -> !isRewound && nodeIds.contains(nodeId));
+              .allMatch(staged ->
+                  !isRewound
+                      && staged.nodeIds().contains(nodeId)
+                      && report.replica().hasSealedRows(publication.loadId(), staged.span()));
       case LogSummary.StagedInterning interning -> {
         List<Span> neededSpans = SpanSet.of(interning.spans()).intersect(span);
         yield neededSpans.isEmpty()

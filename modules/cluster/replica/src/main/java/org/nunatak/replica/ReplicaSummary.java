@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClusterMetadata;
@@ -12,6 +13,7 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.OverlayDisk;
 import org.nunatak.storage.read.StoreView;
+import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.term.TermIds;
 
 /**
@@ -28,10 +30,17 @@ public record ReplicaSummary(
     List<Gap> gaps,
     long oldestTimestamp,
     List<ShardDigest> shardDigests,
-    List<StagedBatch> stagedBatches) {
+    List<StagedBatch> stagedBatches,
+    Map<Long, SealCoverage> sealsByLoadId) {
 
   /** The terms of {@code spans} that a load has staged under {@code id}. */
   public record StagedBatch(TransactionId id, List<Span> spans, long[] fingerprints) {}
+
+  /** Returns whether an unpublished load has all its rows of {@code span} in the node's files. */
+  public boolean hasSealedRows(long loadId, Span span) {
+    SealCoverage coverage = sealsByLoadId.get(loadId);
+    return coverage != null && coverage.encloses(span.keyspace().getOrder(), span.interval());
+  }
 
   /**
    * Reads and verifies all files in {@code directory}, and changes none. Blocking.
@@ -61,7 +70,8 @@ public record ReplicaSummary(
               .map(staged ->
                   new StagedBatch(
                       staged.id(), staged.spans(), TermShards.computeFingerprints(staged.terms())))
-              .toList());
+              .toList(),
+          storage.store.listSeals());
     }
   }
 

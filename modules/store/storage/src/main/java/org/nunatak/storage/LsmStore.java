@@ -342,6 +342,11 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public Map<Long, SealCoverage> listSeals() {
+    return loads.listSeals();
+  }
+
+  @Override
   public TransferChunk exportLoadRows(
       long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
     List<SegmentFile> files =

@@ -1,6 +1,7 @@
 package org.nunatak.storage;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,9 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    * interval}.
    */
   boolean hasPublishedRows(long loadId, IndexOrder order, KeyInterval interval);
+
+  /** Returns the coverage of each sealed and unpublished load, by its ID. */
+  Map<Long, SealCoverage> listSeals();
 
   /**
    * Encodes the rows that a sealed load has in a prefix of {@code interval}. Fails with {@code

@@ -230,6 +230,26 @@ final class SurvivorHistoryTest {
   }
 
   @Test
+  void keepsWhatPrecedesALoadWhoseSealTheSurvivorHasLost() {
+    startCluster(3);
+    Member survivor = findLeader();
+    List<Key> expected = readStatements(survivor, commitChanges(survivor, 1));
+    partitionAtNextSubmission(survivor);
+    var _ = publishLoad(survivor, null);
+    simulation.runFor(Duration.ofSeconds(5));
+    stopCluster(List.of(survivor));
+    assertThat(Survivors.openRecovery(List.of(survivor)).getPlan().replayedLoadIds()).hasSize(1);
+    SimulatedDisk disk = survivor.getMachine().getDisk();
+    disk.getFileSizes().keySet().stream()
+        .filter(path -> path.endsWith(".load"))
+        .forEach(disk::deletePath);
+
+    recoverCluster(List.of(survivor));
+
+    checkStatements(expected);
+  }
+
+  @Test
   void removesLaterTermsBeforeAnUnconfirmedStagedBatch() {
     startCluster(3);
     Member survivor = findLeader();

@@ -238,6 +238,17 @@ public final class LoadStager {
     }
   }
 
+  /** Returns the coverage of each sealed and unpublished load, by its ID. */
+  public synchronized Map<Long, SealCoverage> listSeals() {
+    Map<Long, SealCoverage> sealsByLoadId = new TreeMap<>();
+    loads.forEach((loadId, load) -> {
+      if (load.sealed != null) {
+        sealsByLoadId.put(loadId, load.sealed.coverage());
+      }
+    });
+    return sealsByLoadId;
+  }
+
   /** Returns whether a published load has all its rows in {@code interval} here. */
   public synchronized boolean hasPublishedRows(
       long loadId, IndexOrder order, KeyInterval interval) {
