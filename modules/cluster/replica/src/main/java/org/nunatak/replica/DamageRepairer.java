@@ -8,10 +8,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DamagedReplicaException;
+import org.nunatak.runtime.Empty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class DamageRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepairer.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
 
   private final ReplicaContext context;
   private final GapFiller filler;
@@ -58,11 +62,18 @@ final class DamageRepairer {
     ReplicaStorage storage = context.storage();
     ReplicaDamage damage = findDamage();
     hasUnrepairedDamage = !damage.isEmpty();
-    if (hasUnrepairedDamage
+    Coverage coverage = context.getState().coverage();
+    if (!storage.unconfirmedSpans.getSpans().isEmpty()) {
+      storage.unconfirmedSpans =
+          SpanSet.of(storage.unconfirmedSpans.intersect(coverage.stored()))
+              .subtract(coverage.served());
+    }
+    Peer leader = context.leaderTracker().getLeader();
+    if ((hasUnrepairedDamage || !storage.unconfirmedSpans.getSpans().isEmpty())
         && !isProbing
-        && context.leaderTracker().getLeader() != null
+        && leader != null
         && isReplicated()) {
-      probePeers(damage);
+      probePeers(leader, storage.unconfirmedSpans.add(findStoredSpans(damage)).getSpans());
     }
     if (hasUnusedFiles && isComplete()) {
       hasUnusedFiles = false;
@@ -72,16 +83,22 @@ final class DamageRepairer {
           .execute(() -> {
             storage.directory.deleteQuarantinedFiles();
             storage.store.deleteUnusedFiles();
+            storage.lexicon.deleteUnusedFiles();
           });
     }
   }
 
-  /** The log cannot be applied to {@code damage}, so this does not wait for a reachable peer. */
+  /**
+   * The log cannot be applied to {@code damage}, so this drops it in memory before any peer has
+   * answered.
+   */
   private boolean repairAtOnce(ReplicaDamage damage) {
     if (damage.isEmpty()
         || !context.getState().hasOtherReplicas(damage.getSpans(), context.self().nodeId())) {
       return false;
     }
+    ReplicaStorage storage = context.storage();
+    storage.unconfirmedSpans = storage.unconfirmedSpans.add(findStoredSpans(damage));
     repairDamage(damage);
     return true;
   }
@@ -116,29 +133,52 @@ final class DamageRepairer {
    * Repairs the damage if peers have all of its keys. Until then, the intact rows around a damaged
    * block remain readable, also for peers that lack them.
    */
-  private void probePeers(ReplicaDamage damage) {
+  private void probePeers(Peer leader, List<Span> spans) {
     long position = context.getState().position();
     isProbing = true;
-    List<CompletableFuture<List<Span>>> answers =
-        filler.listSources(findStoredSpans(damage)).stream()
-            .map(peer ->
-                context
-                    .transport()
-                    .call(peer, ReplicaMethods.LIST_INTACT_SPANS, position, PROBE_TIMEOUT)
-                    .handle((answer, _) -> answer == null ? List.<Span>of() : answer.spans()))
-            .toList();
     Futures.onCompletion(
-        Futures.collect(answers),
+        findClusterState(leader)
+            .thenCompose(cluster ->
+                Futures.collect(
+                    filler.listSources(cluster, spans).stream()
+                        .map(peer -> requestIntactSpans(peer, position))
+                        .toList())),
         context.loop(),
         spansByPeer -> {
           isProbing = false;
           SpanSet intact = SpanSet.of(spansByPeer.stream().flatMap(List::stream).toList());
+          if (intact.containsAll(context.storage().unconfirmedSpans.getSpans())) {
+            context.storage().unconfirmedSpans = SpanSet.EMPTY;
+          }
           ReplicaDamage current = findDamage();
           if (!current.isEmpty() && intact.containsAll(findStoredSpans(current))) {
             repairDamage(current);
           }
         },
         context.environment()::halt);
+  }
+
+  /**
+   * A node that waits for a checkpoint applies no log, and so would miss the moves of its ranges.
+   */
+  private CompletableFuture<ClusterState> findClusterState(Peer leader) {
+    ClusterState applied = context.getState().cluster();
+    if (!context.writer().isFull()) {
+      return CompletableFuture.completedFuture(applied);
+    }
+    return Futures.delay(context.loop(), STATUS_INTERVAL)
+        .thenCompose(_ ->
+            context
+                .transport()
+                .call(leader, LeaderMethods.GET_STATUS, Empty.INSTANCE, PROBE_TIMEOUT))
+        .handle((status, _) -> status == null ? applied : ClusterState.of(status.metadata()));
+  }
+
+  private CompletableFuture<List<Span>> requestIntactSpans(Peer peer, long position) {
+    return context
+        .transport()
+        .call(peer, ReplicaMethods.LIST_INTACT_SPANS, position, PROBE_TIMEOUT)
+        .handle((answer, _) -> answer == null ? List.<Span>of() : answer.spans());
   }
 
   private ReplicaMethods.IntactSpans listIntactSpans(long position) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
@@ -55,10 +56,10 @@ final class GapFiller {
   }
 
   /** Returns the reachable peers that store a part of {@code spans}. */
-  List<Peer> listSources(List<Span> spans) {
+  List<Peer> listSources(ClusterState cluster, List<Span> spans) {
     return spans.stream()
-        .flatMap(span -> context.getState().cluster().getRangeMap().findRanges(span).stream())
-        .flatMap(range -> listSources(range).stream())
+        .flatMap(span -> cluster.getRangeMap().findRanges(span).stream())
+        .flatMap(range -> listSources(cluster, range).stream())
         .distinct()
         .toList();
   }
@@ -142,16 +143,16 @@ final class GapFiller {
   }
 
   private @Nullable Peer chooseSource(Range range) {
-    List<Peer> sources = listSources(range);
+    List<Peer> sources = listSources(context.getState().cluster(), range);
     return sources.isEmpty()
         ? null
         : sources.get(context.environment().getRandom().nextInt(sources.size()));
   }
 
-  private List<Peer> listSources(Range range) {
+  private List<Peer> listSources(ClusterState cluster, Range range) {
     List<Peer> sources = new ArrayList<>();
     for (long nodeId : range.getFilledReplicas()) {
-      NodeInfo node = context.getState().cluster().findNode(nodeId);
+      NodeInfo node = cluster.findNode(nodeId);
       if (node != null
           && nodeId != context.self().nodeId()
           && !context.leaderTracker().isSuspected(nodeId)) {

@@ -44,6 +44,7 @@ final class ReplicaRecovery {
   private final boolean isReplicated;
   private boolean hasSingleReplicas;
   private boolean verifiesAllFiles;
+  private boolean hasLostData;
 
   /** The subdirectories that are unusable if the current step finds damage. */
   private List<String> suspectNames = List.of();
@@ -142,10 +143,12 @@ final class ReplicaRecovery {
     applier.discardEndedLoads(applier.getState().position());
     wal.deleteFilesBefore(checkpoint.replica().walFileNumber());
     // Otherwise the files stay until the log has shown that no load needs them.
-    if (isReplicated && !hasSingleReplicas) {
+    if (isReplicated && !hasSingleReplicas && !hasLostData) {
       store.deleteUnusedFiles();
     }
-    lexicon.deleteUnusedFiles();
+    if (!hasLostData) {
+      lexicon.deleteUnusedFiles();
+    }
     if (verifiesAllFiles) {
       DamageMarker.deleteMarker(environment.getDisk());
     }
@@ -153,7 +156,12 @@ final class ReplicaRecovery {
         () -> applier.getState().hasOtherReplicas(applier.getState().coverage().stored(), nodeId);
     storeDirectory.setReplacementCheck(isReplaceable);
     lexiconDirectory.setReplacementCheck(isReplaceable);
-    return new ReplicaStorage(directory, nodeId, store, lexicon, applier, wal);
+    ReplicaStorage storage = new ReplicaStorage(directory, nodeId, store, lexicon, applier, wal);
+    if (hasLostData) {
+      Coverage coverage = applier.getState().coverage();
+      storage.unconfirmedSpans = coverage.stored().subtract(coverage.served());
+    }
+    return storage;
   }
 
   /**
@@ -246,6 +254,7 @@ final class ReplicaRecovery {
       suspectNames = ReplicaDirectory.ALL;
       throw new CorruptDataException("missing or damaged: " + lostData);
     }
+    hasLostData = true;
     LOGGER.error("copying from the other nodes what is missing or damaged: {}", lostData);
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.replica;
 
 import java.util.List;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -15,6 +16,13 @@ public final class ReplicaStorage implements AutoCloseable {
   final Lexicon lexicon;
   final RecordApplier applier;
   final WriteAheadLog wal;
+
+  /**
+   * The keys that damage has turned into gaps, and of which no intact copy is known yet. While
+   * there are any, no checkpoint replaces the files that hold their remaining data. Confined to the
+   * apply loop.
+   */
+  SpanSet unconfirmedSpans = SpanSet.EMPTY;
 
   ReplicaStorage(
       ReplicaDirectory directory,

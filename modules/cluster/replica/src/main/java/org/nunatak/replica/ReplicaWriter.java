@@ -148,7 +148,10 @@ final class ReplicaWriter {
     startCheckpointIfNeeded();
   }
 
-  /** Completes when a checkpoint includes everything applied so far. */
+  /**
+   * Completes when a checkpoint includes everything applied so far, or at once if damage rules one
+   * out.
+   */
   CompletableFuture<Void> requestCheckpoint() {
     CompletableFuture<Void> future = new CompletableFuture<>();
     checkpointRequests.add(future);
@@ -220,6 +223,12 @@ final class ReplicaWriter {
   }
 
   private void startCheckpointIfNeeded() {
+    if (!storage.unconfirmedSpans.getSpans().isEmpty()) {
+      while (!checkpointRequests.isEmpty()) {
+        checkpointRequests.removeFirst().complete(null);
+      }
+      return;
+    }
     long walBytes = storage.wal.getBytesSinceRoll();
     boolean isOld = loop.getNanoTime() - lastCheckpointNanos > CHECKPOINT_INTERVAL.toNanos();
     if (!isCheckpointRunning

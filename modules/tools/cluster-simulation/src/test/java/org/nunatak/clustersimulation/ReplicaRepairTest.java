@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,12 +23,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /** Damages the files of a replica, which must repair them under the same node ID. */
@@ -155,6 +159,54 @@ final class ReplicaRepairTest {
         .rename("moved", names.get(2));
     context.cluster().startMember(member);
     recovery.checkRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".terms"})
+  void losesNothingIfFilesThatAllNodesLackedAtTheirStartArePutBack(String suffix) {
+    List<Member> members = startCluster(3, 3);
+    members.forEach(member -> member.getMachine().crash());
+    List<Runnable> restorations =
+        damageAllFiles(members, suffix, (disk, path) -> disk.truncateFile(path, 1));
+    members.forEach(context.cluster()::startMember);
+    simulation.runFor(Duration.ofMinutes(2));
+
+    restartWithIntactFiles(members, restorations);
+  }
+
+  @Test
+  void losesNothingIfABlockThatStoppedTheLogIsPutBackBeforeAPeerAnswers() {
+    List<Member> members = startCluster(3, 3);
+    Session session = members.getFirst().getSession();
+    Member victim = members.getLast();
+    session.getTransport().setSubmissionDelay(() -> context.delay(Duration.ofSeconds(5)));
+    CompletableFuture<long[]> stagedIds = internLiterals(session, "staged");
+    simulation.runFor(Duration.ofMillis(200));
+    simulation.await(victim.getSession().getNode().prepareShutdown());
+    // The staged terms are looked up among these later ones when they are minted.
+    simulation.await(internLiterals(victim.getSession(), "later"));
+    simulation.await(victim.getSession().getNode().prepareShutdown());
+    victim.getMachine().crash();
+    victim.markCorrupt();
+    SimulatedDisk disk = victim.getMachine().getDisk();
+    String path = findLargestFile(victim, ".terms");
+    byte[] contents = disk.readFile(path);
+    // The slot table of the last shard, which a start does not read, precedes the footer.
+    IntStream.range(contents.length - 20_000, contents.length - 12_000)
+        .forEach(offset -> disk.corruptByte(path, offset));
+    context.cluster().startMember(victim);
+    simulation.runUntil(() -> victim.getSession() != null, Duration.ofSeconds(1));
+    victim.getSession().getTransport().setCallDelay("replica.", CompletableFuture::new);
+    simulation.await(stagedIds);
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(victim.getSession().getNode().getDamageStatistics().repairCount()).isPositive();
+
+    victim.getMachine().crash();
+    disk.overwriteFile(path, contents);
+
+    try (RecoveredReplica replica = RecoveredReplica.recoverReplica(victim, context.scenario())) {
+      assertThat(replica.read().getServedSpans().isComplete()).isTrue();
+    }
   }
 
   @Test
@@ -392,6 +444,47 @@ final class ReplicaRepairTest {
     SimulatedDisk intactDisk = disk.copy();
     replaceFiles(olderLog, disk.openDirectory(member.getStorePath()).openDirectory("wal"));
     return intactDisk;
+  }
+
+  /** Interns enough terms of the last shard for some false positives of the lexicon's filters. */
+  private static CompletableFuture<long[]> internLiterals(Session session, String prefix) {
+    TermBatch terms =
+        TermBatch.fromNodes(
+            IntStream.range(0, 1_000_000)
+                .mapToObj(index -> NodeFactory.createLiteralString(prefix + index))
+                .toList());
+    return session.call(
+        "intern",
+        gateway ->
+            gateway
+                .getTermResolver()
+                .internTerms(TermShards.filter(terms, shard -> shard == TermIds.SHARD_COUNT - 1)));
+  }
+
+  /** Returns the actions that put the intact files back. */
+  private static List<Runnable> damageAllFiles(
+      List<Member> members, String suffix, BiConsumer<SimulatedDisk, String> damage) {
+    List<Runnable> restorations = new ArrayList<>();
+    for (Member member : members) {
+      member.markCorrupt();
+      SimulatedDisk disk = member.getMachine().getDisk();
+      for (String path : disk.getFileSizes().keySet()) {
+        if (path.endsWith(suffix)) {
+          byte[] contents = disk.readFile(path);
+          restorations.add(() -> disk.overwriteFile(path, contents));
+          damage.accept(disk, path);
+        }
+      }
+    }
+    return restorations;
+  }
+
+  private void restartWithIntactFiles(List<Member> members, List<Runnable> restorations) {
+    members.forEach(member -> simulation.await(member.getSession().getNode().prepareShutdown()));
+    members.forEach(member -> member.getMachine().crash());
+    restorations.forEach(Runnable::run);
+    members.forEach(context.cluster()::startMember);
+    recovery.checkRecovery();
   }
 
   private void runTransactions(Session session) {
