@@ -25,6 +25,12 @@ What was reproduced has a [bug file](bugs/README.md).
 | Differences from other stores | Not reproduced; the three queries were not compared with another store again |
 | A failed `renew` leaves a mismatched key | Reproduced. A node now refuses to start with it, and `renew` leaves none |
 | `MembershipClient` swallows a failed write | Reproduced; fixed |
+| Keys and replacements do not survive `recover` | Reproduced; [fixed](bugs/new-recover-forgets-keys.md) |
+| The plan of `recover` trusts a publication's list of nodes | Reproduced in the simulation; [fixed](bugs/new-recover-lost-seal.md) |
+| Damage at the start, or in the way of the log, drops keys without asking the peers | Reproduced as a loss; [fixed](bugs/new-damage-dropped-unconfirmed.md) |
+| The remaining cases of bugs 22, 23 and 24 | Reproduced, the last two in the simulation; fixed with those bugs |
+| Overlapping large retractions starve a load | Reproduced in the simulation; fixed with bug 73 |
+| A backup at the limit of templates restores an unused IRI that `check` reports | The race was not tried, but such an IRI did fail `check`. No lookup reaches it, so `check` now reports it only if a statement uses it, which covers existing backups too (`ConsistencyCheckerTest`) |
 | A new cluster with five replicas writes on three log voters | Reproduced in the simulation; fixed |
 | A decommission leaves two log voters, and a restart then refuses writes | Not reproduced in 90 simulated runs; the same fix rules out the refusal |
 | Three of five log voters are in one zone | Reproduced in the placement model; fixed |
@@ -37,10 +43,6 @@ What was reproduced has a [bug file](bugs/README.md).
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, all from reading the code:
 
-- Large retractions that overlap in time may starve a load (bug 73).
-- Records of keys and replacements may not survive `recover`. Its plan trusts a publication's list of nodes.
-- Damage that is found at the start, or that blocks the log, drops its keys without asking the peers.
-- A backup that is taken just as the templates pass 2^18 may restore an unused IRI that `check` reports.
 - A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
 - `FailoverLatencyTest` misses its p99 limit for a slow leader with `-Dseed=3`, one of ten seeds; see [the scrub](bugs/new-scrub-skips-identity.md). Probably every gateway tries the slow node again too often (`PeerState`).
