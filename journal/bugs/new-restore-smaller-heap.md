@@ -1,16 +1,40 @@
-# `restore` into a cluster with less memory ended a node
+# `restore` of long terms ended a node, or refused a backup of an earlier release
 
 A remainder of [bug 58](58-restore-large-terms.md), found by an independent tester of that fix (a model): literals of 18 MB from a node of 1 GiB, restored into nodes of 256 MiB.
-
-## Cause
-
 The node read and inflated a frame whole, up to 256 MiB, whatever its heap.
+
+## A first fix, wrong in both directions
+
+A frame above an eighth of the heap got 413, in the belief that no release had accepted a term above a sixteenth. An independent tester of the operator's tools (a model) showed:
+
+- 0.1.0 and 0.2.0 stored computed strings of up to 64 MiB with any heap. Their backup of a 54 MiB literal was refused with the `800m` that wrote it, and so was every later backup.
+  `export` failed too, because `TermPartReader` reserves three times a term, within a quarter of the heap.
+- 24 incompressible literals of 12 MiB, below the limit, still ended one of three nodes of `300m`. The next frame was read, in four copies, while the last one was being minted.
+
+One computed literal on 0.2.0:
+
+| Nodes | Stored, exported, backed up and restored | The update lost its connection |
+|---|---|---|
+| 1 of `400m` | 32 MiB, 1/5.7 of the heap | 40 MiB, 1/4.5 |
+| 3 of `800m` | 54 MiB, 1/7.6 | 63 MiB, 1/6.5 |
 
 ## Fix
 
-A frame above an eighth of the heap gets 413 before it is held. A frame has about 1 MiB and one more term, and no release accepted a term above a sixteenth of the heap, so a backup still restores with the memory that wrote it.
-The term limit of loads, a thirty-second, would have refused some of those.
+- The limit is a fifth of the heap on one node, and a sixth on several.
+- The restore reads on only once a large frame is minted. It no longer copies a frame's stored form, or the terms of a frame that is one batch.
+- `TermPartReader` reads a lone term up to the whole limit of a thread. Its temporary copy is then outside the reservation, in one thread at a time.
+  A long compressed term is measured before it is decoded, and a lone remote term is not copied.
+
+Raising the limit alone was not enough: the endpoint of three nodes ran out of heap at a sixth, until messages [shared the bytes of a term](new-long-literal-writes.md).
+A fifth for several nodes was tried too: with four incompressible terms of that size, nodes still ended in some runs.
+
+**Cost.** Reading and minting no longer overlap for frames above 1/64 of the heap. Decoding a term of more than 128 KiB of codes takes one more pass.
+
+**Little slack.** With four incompressible terms of 30 MiB, just below a sixth, the endpoint of five nodes of `400m` without read copies ended in two of three restores,
+once while it decoded a lookup and once while it read a frame. Later runs, with read copies and with log entries stored without copies, passed.
+
+**Not changed.** A query that returns such a term can still get 413; `export` returns it.
 
 ## Tests
 
-`BackupStreamTest`, which uses the new parameter and so cannot run on the old code, and the tester's scenario.
+`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, and the testers' scenarios.

@@ -103,6 +103,27 @@ class AdminCommandsTest {
         .contains("Restored backup 1: 40 statements");
   }
 
+  /** Earlier releases stored such terms with the memory that restores them here. */
+  @Test
+  void restoresAndExportsTermsAboveAnEighthOfTheHeap() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                """
+                for index in 1 2 3 4; do
+                  echo "<urn:s:$index> <urn:p>" '"'"$(seq -s ' ' $index 2150000)"'" .'
+                done > long.nt
+                bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 1g
+                bin/nunatak load long.nt
+                bin/nunatak backup backups
+                bin/nunatak cluster stop --data-dir my-cluster
+                rm -r my-cluster
+                bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 256m --cores 2
+                bin/nunatak restore backups
+                bin/nunatak export | LC_ALL=C sort | cmp - long.nt
+                """))
+        .contains("Restored backup 1: 4 statements");
+  }
+
   @Test
   void syncsEachFileThatItReportsAsWritten() throws Exception {
     program.runSuccessfully(

@@ -57,6 +57,7 @@ public final class TermPartReader {
   /** Reads at least one term, and adds its bytes to the reservation. */
   private TermBatch readPrefix(long[] ids, int start, int end) {
     long heldBytes = reservedBytes;
+    long availableBytes = reservation.getRemainingBytes();
     int count = Math.min(end - start, idLimit);
     long[] prefixIds = start == 0 ? ids : Arrays.copyOfRange(ids, start, start + count);
     int byteLimit =
@@ -64,7 +65,13 @@ public final class TermPartReader {
             ? PART_BYTES
             : Math.clamp(count * INITIAL_BYTES_PER_TERM, MIN_BYTE_LIMIT, PART_BYTES);
     while (true) {
-      resizeReservation(heldBytes + READ_COPY_COUNT * byteLimit);
+      long readBytes = READ_COPY_COUNT * byteLimit;
+      if (byteLimit > PART_BYTES) {
+        // Earlier releases stored terms of up to a fifth of the heap. The temporary copy of such a
+        // term exceeds the reservation, but only in the one thread that has the whole overdraft.
+        readBytes = Math.clamp(availableBytes, byteLimit, readBytes);
+      }
+      resizeReservation(heldBytes + readBytes);
       TermBatch terms = source.getTerms(prefixIds, count, byteLimit);
       if (terms.getCount() > 0) {
         idLimit =
@@ -78,8 +85,7 @@ public final class TermPartReader {
         byteLimit = PART_BYTES;
       } else {
         // A longer term is read alone. The step beyond the last possible limit fails the request.
-        long possibleLimit = byteLimit + reservation.getRemainingBytes() / READ_COPY_COUNT;
-        byteLimit = Math.toIntExact(Math.clamp(possibleLimit, byteLimit + 1L, 2L * byteLimit));
+        byteLimit = Math.toIntExact(Math.clamp(availableBytes, byteLimit + 1L, 2L * byteLimit));
         count = 1;
       }
     }

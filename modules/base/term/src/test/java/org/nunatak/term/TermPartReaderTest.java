@@ -1,9 +1,11 @@
 package org.nunatak.term;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
@@ -46,5 +48,23 @@ class TermPartReaderTest {
       }
     }
     assertThat(heap.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void readsOneTermOfUpToTheThreadLimit() {
+    int heapBytes = 64 << 20;
+    TermBatchBuilder builder = new TermBatchBuilder();
+    builder.appendByte(TermBytes.STRING).appendDigits(1, heapBytes / 5).finishTerm();
+    builder.appendByte(TermBytes.STRING).appendDigits(2, heapBytes / 4).finishTerm();
+    TermBatch expected = builder.buildView();
+    MemoryDictionary dictionary = new MemoryDictionary();
+    long[] ids = dictionary.internTerms(expected);
+    try (HeapReservation reservation =
+        new HeapReservation(new TermHeap(heapBytes), Deadline.createUnlimited(), Duration.ZERO)) {
+      TermPartReader reader = new TermPartReader(dictionary, reservation);
+      assertThat(reader.readPart(ids, 0, 2, 1).isEqual(0, expected, 0)).isTrue();
+      assertThatThrownBy(() -> reader.readPart(ids, 1, 2, 1))
+          .hasMessageContaining("exceed the limit");
+    }
   }
 }

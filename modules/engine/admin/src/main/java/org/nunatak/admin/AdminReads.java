@@ -70,7 +70,11 @@ final class AdminReads implements AutoCloseable {
 
   /** Returns the number of concurrent reads that keeps all nodes busy. */
   int getParallelism() {
-    return Math.min(gateway.getClusterState().getNodes().size() + 1, MAX_PARALLELISM);
+    return Math.min(getNodeCount() + 1, MAX_PARALLELISM);
+  }
+
+  int getNodeCount() {
+    return gateway.getClusterState().getNodes().size();
   }
 
   List<Span> getRangeSpans(Keyspace keyspace) {

@@ -200,7 +200,7 @@ public final class BackupDirectory {
                   case BackupFrame.End _ -> false;
                 };
             if (isNeeded) {
-              countedOutput.write(encoded.bytes());
+              encoded.writeBytes(countedOutput);
               byteCountListener.accept(countedOutput.getCount());
             }
           });
@@ -242,7 +242,7 @@ public final class BackupDirectory {
               encoded -> {
                 verifier.verifyFrame(encoded.frame(), name);
                 rollbackCheck.checkFrame(encoded.frame());
-                output.write(encoded.bytes());
+                encoded.writeBytes(output);
                 byteCountListener.accept(file.position());
               });
       file.force(true);

@@ -9,15 +9,17 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /**
@@ -58,7 +60,14 @@ final class BackupRestorer {
     long baseSnapshot = checkEmpty();
     BackupContents contents =
         RestoreStream.readContents(
-            input,
+            new ProxyInputStream(input) {
+              // The next frame may be as large as a pending one.
+              @Override
+              protected void beforeRead(int byteCount) {
+                awaitMintCapacity(0);
+              }
+            },
+            reads.getNodeCount(),
             this::mintTerms,
             quads -> {
               writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
@@ -92,23 +101,16 @@ final class BackupRestorer {
 
     TermBatch terms = frame.terms();
     int byteCount = terms.getStart(terms.getCount());
-    while (!pendingMints.isEmpty()
-        && (pendingMints.size() >= PENDING_FRAME_LIMIT
-            || pendingByteCount + byteCount > PENDING_BYTE_LIMIT)) {
-      PendingMint oldest = pendingMints.remove();
-      AdminReads.waitFor(oldest.result());
-      pendingByteCount -= oldest.byteCount();
-    }
+    awaitMintCapacity(byteCount);
     CompletableFuture<Void> result = lastMintByShard.get(shard);
-    TermBatchBuilder builder = new TermBatchBuilder();
-    for (int i = 0; i < terms.getCount(); i++) {
-      builder.addTerm(terms, i);
-      if (i + 1 == terms.getCount()
-          || builder.getCount() == BATCH_TERM_LIMIT
-          || builder.getSizeInBytes() >= BATCH_BYTE_LIMIT) {
-        TermBatch batch = builder.build();
-        builder.clear();
-        long firstIndex = frame.firstIndex() + i + 1 - batch.getCount();
+    int start = 0;
+    for (int end = 1; end <= terms.getCount(); end++) {
+      if (end == terms.getCount()
+          || end - start == BATCH_TERM_LIMIT
+          || terms.getStart(end) - terms.getStart(start) >= BATCH_BYTE_LIMIT) {
+        TermBatch batch = TermShards.select(terms, IntStream.range(start, end).toArray());
+        long firstIndex = frame.firstIndex() + start;
+        start = end;
         result =
             result.thenRunAsync(
                 () -> mintBatch(shard, firstIndex, batch), Thread::startVirtualThread);
@@ -117,6 +119,17 @@ final class BackupRestorer {
     lastMintByShard.set(shard, result);
     pendingMints.add(new PendingMint(result, byteCount));
     pendingByteCount += byteCount;
+  }
+
+  /** Waits until a frame of {@code byteCount} fits the limits, or no frame is pending. */
+  private void awaitMintCapacity(int byteCount) {
+    while (!pendingMints.isEmpty()
+        && (pendingMints.size() >= PENDING_FRAME_LIMIT
+            || pendingByteCount + byteCount > PENDING_BYTE_LIMIT)) {
+      PendingMint oldest = pendingMints.remove();
+      AdminReads.waitFor(oldest.result());
+      pendingByteCount -= oldest.byteCount();
+    }
   }
 
   private void mintBatch(int shard, long firstIndex, TermBatch terms) {

@@ -29,7 +29,12 @@ final class BackupStream {
   static final int FRAME_BYTE_LIMIT = 256 << 20;
 
   /** A frame and its stored form. */
-  record EncodedFrame(BackupFrame frame, byte[] bytes) {}
+  record EncodedFrame(BackupFrame frame, byte[] header, byte[] payload) {
+    void writeBytes(OutputStream output) throws IOException {
+      output.write(header);
+      output.write(payload);
+    }
+  }
 
   /** Receives the frames of a stream in order. */
   @FunctionalInterface
@@ -70,7 +75,9 @@ final class BackupStream {
         frame instanceof BackupFrame.Statements ? Deflater.NO_COMPRESSION : Deflater.BEST_SPEED;
     try (Deflater deflater = new Deflater(level);
         OutputStream output = new DeflaterOutputStream(buffer, deflater, 1 << 16)) {
-      output.write(CODEC.encode(frame));
+      for (byte[] chunk : CODEC.encodeChunks(frame).chunks()) {
+        output.write(chunk);
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -102,9 +109,7 @@ final class BackupStream {
     try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(payload))) {
       byte[] encoding = inflated.readNBytes(byteLimit + 1);
       checkFrameSize(encoding.length, byteLimit, name);
-      return new EncodedFrame(
-          CODEC.decode(encoding),
-          ByteBuffer.allocate(FRAME_HEADER_BYTES + length).put(header).put(payload).array());
+      return new EncodedFrame(CODEC.decode(encoding), header.array(), payload);
     } catch (ZipException failure) {
       throw new CorruptDataException("a frame of %s is not zlib data".formatted(name), failure);
     }
@@ -114,8 +119,7 @@ final class BackupStream {
     if (byteCount > byteLimit) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
-          ("%s has a frame above the limit of %d bytes; restore it on nodes with at least the"
-                  + " memory of the cluster that wrote it")
+          "%s has a frame above the limit of %d bytes; restore it on nodes with more memory"
               .formatted(name, byteLimit));
     }
   }

@@ -42,7 +42,8 @@ final class GraphRestorer {
 
   RestoreReport restoreGraphs(
       InputStream input, GraphScanner scanner, String user, Deadline deadline) throws IOException {
-    BackupContents contents = RestoreStream.readContents(input, _ -> {}, this::addQuads);
+    BackupContents contents =
+        RestoreStream.readContents(input, reads.getNodeCount(), _ -> {}, this::addQuads);
     if (!termReader.hasPrefixes(contents.termDigests())) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,

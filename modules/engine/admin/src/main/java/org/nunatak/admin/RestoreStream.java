@@ -4,27 +4,35 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Consumer;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.MemoryBudget;
 
 /** Reads the stream of {@link BackupDirectory#writeRestoreStream}. */
 final class RestoreStream {
   private static final String STREAM_NAME = "the backup";
 
-  /** Twice what a node with this heap puts in a frame. A restore holds several copies of one. */
-  private static final int FRAME_BYTE_LIMIT =
-      (int) Math.min(BackupStream.FRAME_BYTE_LIMIT, Runtime.getRuntime().maxMemory() / 8);
-
   private RestoreStream() {}
+
+  /**
+   * Earlier releases stored computed terms until the heap ran out, just below this size. A term
+   * that is sent between nodes takes one more copy.
+   */
+  private static int getFrameByteLimit(int nodeCount) {
+    return MemoryBudget.divideHeap(nodeCount == 1 ? 5 : 6, BackupStream.FRAME_BYTE_LIMIT);
+  }
 
   /** Throws {@link CorruptDataException} if the contents differ from the manifest. */
   static BackupContents readContents(
-      InputStream input, Consumer<BackupFrame.Terms> termConsumer, Consumer<long[]> quadConsumer)
+      InputStream input,
+      int nodeCount,
+      Consumer<BackupFrame.Terms> termConsumer,
+      Consumer<long[]> quadConsumer)
       throws IOException {
     BackupVerifier verifier = new BackupVerifier();
     BackupManifest manifest =
         BackupStream.readFrames(
             input,
             STREAM_NAME,
-            FRAME_BYTE_LIMIT,
+            getFrameByteLimit(nodeCount),
             encoded -> {
               verifier.verifyFrame(encoded.frame(), STREAM_NAME);
               switch (encoded.frame()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -278,7 +279,7 @@ class BackupTest {
                                 timestamp,
                                 manifest.termCounts(),
                                 manifest.segmentHashes())))
-                    : encoded.bytes()));
+                    : Bytes.concat(encoded.header(), encoded.payload())));
     return output.toByteArray();
   }
 

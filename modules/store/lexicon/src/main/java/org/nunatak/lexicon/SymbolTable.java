@@ -18,6 +18,9 @@ final class SymbolTable {
   private static final int BUCKET_BITS = 11;
   private static final int DECODE_SLICE_LENGTH = 64;
 
+  /** A term that may be longer is measured first, so that its buffer does not grow by doubling. */
+  private static final int MAX_UNMEASURED_BYTES = 1 << 20;
+
   private final int symbolCount;
   private final long[] symbols;
   private final byte[] lengths;
@@ -90,7 +93,7 @@ final class SymbolTable {
 
   /** Like {@link #decode}, but returns false if the decoded form exceeds {@code byteLimit}. */
   boolean tryDecode(byte[] codes, int codeCount, int byteLimit, ByteSink target) {
-    if ((long) MAX_SYMBOL_LENGTH * codeCount > byteLimit) {
+    if ((long) MAX_SYMBOL_LENGTH * codeCount > Math.min(byteLimit, MAX_UNMEASURED_BYTES)) {
       long byteCount = 0;
       for (int index = 0; index < codeCount; ) {
         int code = codes[index] & 0xff;

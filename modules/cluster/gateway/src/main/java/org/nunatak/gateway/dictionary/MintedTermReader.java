@@ -323,6 +323,9 @@ final class MintedTermReader {
       byteCount += term.terms.getLength(term.index);
       prefix.add(term);
     }
+    if (prefix.size() == 1 && prefix.getFirst().terms.getCount() == 1) {
+      return prefix.getFirst().terms;
+    }
     TermBatchBuilder merged = new TermBatchBuilder(prefix.size(), byteCount);
     prefix.forEach(term -> merged.addTerm(term.terms, term.index));
     return merged.buildView();
