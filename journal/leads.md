@@ -46,3 +46,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
 - `FailoverLatencyTest` misses its p99 limit for a slow leader with `-Dseed=3`, one of ten seeds; see [the scrub](bugs/new-scrub-skips-identity.md). Probably every gateway tries the slow node again too often (`PeerState`).
+- Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
+  This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
+- Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.

@@ -30,8 +30,9 @@ A fifth for several nodes was tried too: with four incompressible terms of that 
 
 **Cost.** Reading and minting no longer overlap for frames above 1/64 of the heap. Decoding a term of more than 128 KiB of codes takes one more pass.
 
-**Little slack.** With four incompressible terms of 30 MiB, just below a sixth, the endpoint of five nodes of `400m` without read copies ended in two of three restores,
-once while it decoded a lookup and once while it read a frame. Later runs, with read copies and with log entries stored without copies, passed.
+**Still open.** With four incompressible terms of 30 MiB, just below a sixth, the endpoint of five nodes of `400m` without read copies ended in two of three restores,
+once while it decoded a lookup and once while it read a frame. Once log entries were stored without copies, one of four restores failed, and none of three with read copies.
+Terms of 23 MiB passed three of three. A lower limit would again refuse backups of earlier releases.
 
 **Not changed.** A query that returns such a term can still get 413; `export` returns it.
 
