@@ -28,3 +28,12 @@ Cost: one more hash and two map operations per keyed request, and one call to th
 ## Tests
 
 `KeyExpiryTest.aRetryThatOutlastsTheRetentionGetsTheFirstOutcome`. Scenario `core-slow-retry-commits-twice`.
+
+## A publication that outlived its request
+
+An independent tester of the core (a model) retried a keyed update of 51,000 statements with `timeout=5`, after `max-log-size` had released its outcome.
+The request got 504, and the update committed again 35 s later. The end of the request had closed the watch, while `BulkCommit` went on repeating the publication,
+each time with a new watch, until the key expired. Without the timeout, the same repetitions ended after 60 s with 503 in place of 504.
+
+Every keyed commit now holds the watch itself until it ends, and a lost outcome ends a load at once, as unknown. The first version still repeated the lookup that
+follows the abort, for 55 s. Both cases of `UncertainOutcomeTest.aLoadWithAReleasedKeyEndsAsUnknown` failed before the fix, and the tester's two scenarios pass.

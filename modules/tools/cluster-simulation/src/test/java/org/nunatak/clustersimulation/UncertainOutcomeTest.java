@@ -8,10 +8,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Submission;
+import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
@@ -92,6 +98,38 @@ final class UncertainOutcomeTest {
     Change other = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
     settled.context().history().registerCommit(other);
     assertThat(commitWithKey(other)).isInstanceOf(Long.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadWithAReleasedKeyEndsAsUnknown(boolean outlivesRequestAndKey) {
+    startCluster(LOG_BYTE_LIMIT);
+    Writers writers = settled.workload().getWriters();
+    Change change = simulation.await(writers.createChange(client, 1, 0));
+    settled.context().history().registerCommit(change);
+    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+    for (int count = 0; count < 300; count++) {
+      simulation.await(writers.runPlainTransaction(client));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    Gateway gateway = client.getNode().getGateway();
+    IdempotencyKey key = change.createKey();
+    Cancellable requestWatch = gateway.watchKey(key.value());
+    if (outlivesRequestAndKey) {
+      simulation.runFor(ClusterSettings.DEFAULTS.retention().plusMinutes(2));
+    }
+    BulkCommit load = gateway.getBulkCommits().beginLoad(List.of(), Duration.ZERO);
+    simulation.await(load.getLoadId());
+
+    CompletableFuture<Long> outcome = load.publishLoad(List.of(), null, key, "user");
+    if (outlivesRequestAndKey) {
+      requestWatch.cancel();
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(outcome).isDone();
+    assertThat(awaitResult(outcome)).isEqualTo(StoreException.Code.TIMEOUT);
+    assertThat(gateway.getClusterState().getLoads()).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
@@ -42,11 +43,12 @@ public final class BulkCommit {
 
   private final GatewayContext context;
   private final LoadRequests requests;
+  private final Committer committer;
   private final CompletableFuture<Long> preparedLoadId = new CompletableFuture<>();
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private Phase phase = Phase.BEGINNING;
   private long loadId;
-  private @Nullable IdempotencyKey idempotencyKey;
+  private volatile @Nullable IdempotencyKey idempotencyKey;
 
   /** A position at which the load was open, and so precedes its publication. */
   private long openPosition;
@@ -55,7 +57,8 @@ public final class BulkCommit {
   private boolean isKeepAlivePending;
   private volatile boolean isReleased;
 
-  BulkCommit(GatewayContext context, LoadRequests requests) {
+  BulkCommit(GatewayContext context, LoadRequests requests, Committer committer) {
+    this.committer = committer;
     this.context = context;
     this.requests = requests;
   }
@@ -95,8 +98,14 @@ public final class BulkCommit {
       @Nullable RetractionCheck check,
       @Nullable IdempotencyKey key,
       String user) {
-    context.loop().execute(() -> startPublication(receipts, check, key, user));
-    return getOutcome();
+    return committer
+        .runWithKeyWatch(
+            key,
+            () -> {
+              context.loop().execute(() -> startPublication(receipts, check, key, user));
+              return outcome;
+            })
+        .copy();
   }
 
   /** Makes {@code cause} the outcome, unless a publication has begun here or succeeded anywhere. */
@@ -146,7 +155,11 @@ public final class BulkCommit {
                 isReleased
                     ? CompletableFuture.failedFuture(
                         new StoreException(StoreException.Code.CANCELLED, "the load was released"))
-                    : attempt.get());
+                    : attempt
+                        .get()
+                        .exceptionally(error -> {
+                          throw makeFinalIfOutcomeLost(StoreException.from(error));
+                        }));
   }
 
   private void openLoad(long newLoadId) {
@@ -278,12 +291,24 @@ public final class BulkCommit {
   }
 
   private StoreException interpretFailure(StoreException lookupFailure, StoreException refusal) {
-    if (lookupFailure.isTransient() || isReleased) {
+    if (lookupFailure.isTransient() || isReleased || isKeyOutcomeLost()) {
       return new StoreException(
           StoreException.Code.TIMEOUT,
           "the outcome of load %d is unknown: %s".formatted(loadId, refusal.getMessage()));
     }
     return lookupFailure.getCode() == StoreException.Code.CANCELLED ? refusal : lookupFailure;
+  }
+
+  /** No repetition can find an outcome that the log has released. */
+  private StoreException makeFinalIfOutcomeLost(StoreException failure) {
+    return isKeyOutcomeLost()
+        ? new StoreException(StoreException.Code.CANCELLED, String.valueOf(failure.getMessage()))
+        : failure;
+  }
+
+  private boolean isKeyOutcomeLost() {
+    IdempotencyKey key = idempotencyKey;
+    return key != null && committer.isOutcomeLost(key);
   }
 
   private void succeed(long timestamp) {

@@ -21,23 +21,25 @@ public final class BulkCommitService implements BulkCommits {
   private final GatewayContext context;
   private final StagingClient staging;
   private final LoadRequests requests;
+  private final Committer committer;
 
   public BulkCommitService(GatewayContext context, RangeReader reader, Committer committer) {
     this.context = context;
+    this.committer = committer;
     staging = new StagingClient(context);
     requests = new LoadRequests(context, reader, committer, staging);
   }
 
   @Override
   public BulkCommit beginLoad(List<KeySample> samples, Duration outageTimeout) {
-    BulkCommit commit = new BulkCommit(context, requests);
+    BulkCommit commit = new BulkCommit(context, requests, committer);
     commit.beginLoad(samples, outageTimeout);
     return commit;
   }
 
   @Override
   public BulkCommit resumeLoad(long loadId) {
-    BulkCommit commit = new BulkCommit(context, requests);
+    BulkCommit commit = new BulkCommit(context, requests, committer);
     commit.resumeLoad(loadId);
     return commit;
   }

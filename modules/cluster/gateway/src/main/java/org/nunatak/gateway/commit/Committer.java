@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.riot.out.NodeFmtLib;
@@ -94,6 +95,23 @@ public final class Committer {
 
   public Cancellable watchKey(String keyValue) {
     return keyWatches.openWatch(TransactionId.ofIdempotencyKey(keyValue));
+  }
+
+  /**
+   * Keeps the watch of {@code key} open until {@code commit} ends, which may be after its request.
+   */
+  public <T> CompletableFuture<T> runWithKeyWatch(
+      @Nullable IdempotencyKey key, Supplier<CompletableFuture<T>> commit) {
+    if (key == null) {
+      return commit.get();
+    }
+    Cancellable watch = watchKey(key.value());
+    return commit.get().whenComplete((_, _) -> watch.cancel());
+  }
+
+  /** Returns whether the leader has said that it no longer knows if the watched key was used. */
+  public boolean isOutcomeLost(IdempotencyKey key) {
+    return keyWatches.getWatch(context.createTransactionId(key)).isOutcomeLost();
   }
 
   public CompletableFuture<Optional<Submission.Committed>> findOutcome(

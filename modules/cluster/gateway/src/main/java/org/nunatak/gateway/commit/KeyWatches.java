@@ -74,6 +74,7 @@ final class KeyWatches {
     private long nextLookupNanos = startNanos + FIRST_LOOKUP_DELAY.toNanos();
     private int referenceCount;
     private boolean isLookupRunning;
+    private boolean isOutcomeLost;
     private Submission.@Nullable Outcome outcome;
 
     /** Empty until this node has heard from a leader. */
@@ -115,11 +116,19 @@ final class KeyWatches {
     Submission.Outcome getKeptOutcome() {
       synchronized (KeyWatches.this) {
         if (outcome == null) {
+          isOutcomeLost = true;
           throw SubmissionAttempts.createUnknownOutcomeException(
               "its idempotency key may have been used, in a part of the log that is no longer"
                   + " retained; this attempt applied nothing");
         }
         return outcome;
+      }
+    }
+
+    /** Returns whether {@link #getKeptOutcome} has thrown, and would again. */
+    boolean isOutcomeLost() {
+      synchronized (KeyWatches.this) {
+        return isOutcomeLost && outcome == null;
       }
     }
 

@@ -74,9 +74,12 @@ public final class TransactionService {
     // A later grant comes on the control thread, which must not read the lexicon.
     Executor executor =
         permit.grant.isDone() ? Runnable::run : context.environment().getIoExecutor();
-    return permit
-        .grant
-        .thenComposeAsync(_ -> startCommit(transaction, startNanos, deadline), executor)
+    return committer
+        .runWithKeyWatch(
+            transaction.idempotencyKey(),
+            () ->
+                permit.grant.thenComposeAsync(
+                    _ -> startCommit(transaction, startNanos, deadline), executor))
         .whenComplete((_, failure) -> window.releasePermit(permit, failure == null));
   }
 
