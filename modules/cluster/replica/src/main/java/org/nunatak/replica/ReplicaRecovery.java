@@ -267,6 +267,7 @@ final class ReplicaRecovery {
     switch (record) {
       case WalRecord.Staging(ReplicaMethods.StagedTerms terms) ->
           applier.getStagedBatches().addBatch(terms, SearchStarts.NONE);
+      case WalRecord.Discard discard -> applier.getStagedBatches().removeBatch(discard.batchId());
       case WalRecord.Delivery(long afterPosition, LogFetch.Advance advance) -> {
         long position = applier.getState().position();
         long latestStart =

@@ -48,6 +48,13 @@ final class StagedBatches {
     return batch;
   }
 
+  /** Removes a batch to which no record will refer, and records that in {@code wal}. */
+  void discardBatch(TransactionId id, WriteAheadLog wal) {
+    if (removeBatch(id) != null) {
+      wal.append(new WalRecord.Discard(id));
+    }
+  }
+
   /** Removes the terms that {@code skip} names from their batch, if this node has it. */
   void removeTerms(LogRecord.SkipStagedTerms skip) {
     Batch batch = removeBatch(skip.batchId());

@@ -47,7 +47,7 @@ final class StagingServer {
         ReplicaMethods.DISCARD_TERMS,
         context.loop(),
         id -> {
-          context.storage().applier.getStagedBatches().removeBatch(id);
+          context.storage().applier.getStagedBatches().discardBatch(id, context.storage().wal);
           discardedIds.add(id);
           if (discardedIds.size() > DISCARDED_ID_LIMIT) {
             discardedIds.removeFirst();

@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 
@@ -12,4 +13,7 @@ sealed interface WalRecord {
   record Delivery(long afterPosition, LogFetch.Advance advance) implements WalRecord {}
 
   record Staging(ReplicaMethods.StagedTerms terms) implements WalRecord {}
+
+  /** Frees a staged batch, so that a replay holds no more batches at once than the node did. */
+  record Discard(TransactionId batchId) implements WalRecord {}
 }

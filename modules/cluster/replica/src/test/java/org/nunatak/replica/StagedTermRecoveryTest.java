@@ -41,6 +41,14 @@ final class StagedTermRecoveryTest {
         .isLessThan(TERM_BYTES / 10);
   }
 
+  @Test
+  void doesNotRecoverDiscardedTerms() {
+    storage.applier.getStagedBatches().discardBatch(stageTerm(1).id(), storage.wal);
+    TransactionId keptId = stageTerm(2).id();
+
+    assertThat(recoverStagedTerms()).map(ReplicaMethods.StagedTerms::id).containsExactly(keptId);
+  }
+
   private ReplicaMethods.StagedTerms stageTerm(int seed) {
     Random random = new Random(seed);
     byte[] data = new byte[TERM_BYTES];
