@@ -38,12 +38,18 @@ What was reproduced has a [bug file](bugs/README.md).
 | `CopySelector` throws before its first measurement | Seen once, and not reproduced. It now waits for that measurement; no test shows it |
 | `WriteAdmission.startPause` is renewed past 10 s | Refuted by the code: a renewal keeps the start, and the waiting commits are admitted before a new pause can begin |
 | Seed 1864 ends with an exception of the checker | The synced manifest still named a damaged file that the node no longer used. The checker now counts such a key as missing from that disk, and the seed passes |
+| `TopSorter` and a long `BASE` use heap in no account | Reproduced in five ways; [fixed](bugs/new-wide-sorts-and-long-bases.md) |
+| `XPathCall.selector` and `LexiconFilters.expressions` keep long strings | Fixed with bug 55. 150 XPath calls on a literal of 1.6 MB pass or get 413 with `--memory 256m`; the filters' cache was only read |
+| `FrameWriter` stays stuck after a failed allocation | Reproduced with a failing allocator in `FrameTransferTest`, not on a real process. The connection now closes |
+| A spill file fills the disk beside a flush; idle sockets on the internal port | By the code and its tests, fixed with bugs 62 and 49 |
+| Large entries delay heartbeats | Reproduced; [fixed](bugs/new-large-entries-delay-heartbeats.md) |
+| A node ran out of memory during its start | A replay revived discarded terms; [fixed](bugs/new-long-literal-writes.md) |
 
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, all from reading the code:
 
-- A node once ran out of memory during its start, after uploads of long literals. `LocalCluster.startNode` once timed out in about 230 starts.
+- `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
 - `FailoverLatencyTest` misses its p99 limit for a slow leader with `-Dseed=3`, one of ten seeds; see [the scrub](bugs/new-scrub-skips-identity.md). Probably every gateway tries the slow node again too often (`PeerState`).
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
