@@ -84,8 +84,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
 
   /** Creates a verified log without entries. */
   void createLog(DurableState state) {
-    integrity.markVerified();
-    saveMark();
+    integrity.markVerified(this::saveMark);
     writeState(state, true);
   }
 
@@ -115,7 +114,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     checkSegmentsExistBefore(mark.segmentNumber() + (mark.segmentSize() > 0 ? 1 : 0));
     // The position of an earlier mark may refer to entries that have been dropped since.
     commitPosition = segments.containsKey(mark.segmentNumber()) ? mark.commitPosition() : 0;
-    saveMark();
+    integrity.beginRun(this::saveMark);
   }
 
   /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
@@ -135,8 +134,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
 
   /** Durably records that the log has all that this member ever promised to keep. */
   void markVerified() {
-    integrity.markVerified();
-    saveMark();
+    integrity.markVerified(this::saveMark);
   }
 
   /** Returns the position through which the stored entries are known to be committed. */

@@ -3,10 +3,12 @@ package org.nunatak.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 
@@ -94,6 +96,35 @@ final class FileAttributesTest {
         .isFalse();
     leader.start(false);
     cluster.commitEntries(1, cluster.nodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aCopyFromBeforeAStartOrStopIsUnverifiedIfOnlyDifferingFilesAreOverwritten(
+      boolean isCopiedWhileStopped, boolean isStoppedCleanly) {
+    startCluster(1);
+    lagging.machine.crash();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    if (isCopiedWhileStopped) {
+      stopVictim(true);
+    }
+    SimulatedDisk backup = disk.copy();
+    if (isCopiedWhileStopped) {
+      victim.start(false);
+    }
+    cluster.commitEntries(3, List.of(leader, victim));
+    stopVictim(isStoppedCleanly);
+    leader.machine.crash();
+
+    for (String path : backup.getFileSizes().keySet()) {
+      byte[] contents = backup.readFile(path);
+      if (!disk.getFileSizes().containsKey(path) || !Arrays.equals(contents, disk.readFile(path))) {
+        disk.overwriteFile(path, contents);
+      }
+    }
+    victim.start(false);
+
+    assertThat(victim.log.hasBeenUnverified()).isTrue();
   }
 
   private void startCluster(long seed) {
