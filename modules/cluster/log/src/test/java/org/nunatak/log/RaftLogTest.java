@@ -165,7 +165,12 @@ final class RaftLogTest {
     assertThat(removed.log.getVoters()).isEmpty();
     assertThat(removed.machine.getDisk().getFileSizes())
         .containsOnlyKeys(
-            "log/origin", "log/state", "log/synced", "log/versions-0", "log/versions-1");
+            "log/origin",
+            "log/run-0",
+            "log/state",
+            "log/synced",
+            "log/versions-0",
+            "log/versions-1");
 
     cluster.changeVoters(List.of(removed));
     cluster.commitEntries(5, List.of(removed));
