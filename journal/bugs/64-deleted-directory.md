@@ -13,3 +13,8 @@ next write. A deletion can also take a file between its creation and its rename 
 that it needs when it is put back. A node whose whole `store-` directory is gone exits too, because its votes are lost.
 
 **Tests.** `ReplicaRepairTest.repairsADeletedDirectoryWhileItRuns` and `DeletedFileTest` fail without the fix. `liveness-j11-deleted-directory` passes.
+
+## A race in the repair
+
+An independent tester of this fix (a model) saw a node halt after one of 12 to 57 deletions. `SegmentVerifier.getDamagedNames` copied a concurrent sorted set, by its size,
+while the repair removed names. It now holds the lock of the writers. `SegmentVerifierTest` failed before that.

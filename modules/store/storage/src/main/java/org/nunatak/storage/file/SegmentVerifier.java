@@ -45,7 +45,7 @@ public final class SegmentVerifier implements VerifiableFiles {
     }
   }
 
-  public Set<String> getDamagedNames() {
+  public synchronized Set<String> getDamagedNames() {
     return damagedNames.isEmpty() ? Set.of() : new TreeSet<>(damagedNames);
   }
 
