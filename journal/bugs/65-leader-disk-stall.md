@@ -18,3 +18,9 @@ Cost: a lock and a clock reading per fsync and per report.
 ## Tests
 
 `StalledDiskTest`, which also checks that fsyncs of 2.5 s cause no election. Scenarios `core-leader-disk-stall` and `liveness-stalled-leader-disk`.
+
+## A disk that blocks writes
+
+An independent tester of this fix (a model) blocked the leader's `pwrite` too, as a frozen file system would. No thread then reached an fsync, so nothing
+counted as stalled. `SyncMonitor` now also times each write of up to 256 KiB, and each opening, truncation and renaming of a file. That costs two short locks per write.
+`ChannelFileTest` checks only that the calls are timed, and failed before the fix; the tester's scenario shows the handover.

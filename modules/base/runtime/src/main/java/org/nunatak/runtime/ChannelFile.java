@@ -32,8 +32,10 @@ final class ChannelFile implements DiskFile {
     this.syncMonitor = syncMonitor;
     this.path = path;
     channel =
-        IoOperation.run(() ->
-            AsynchronousFileChannel.open(path, options, MoreExecutors.newDirectExecutorService()));
+        syncMonitor.runWrite(() ->
+            IoOperation.run(() ->
+                AsynchronousFileChannel.open(
+                    path, options, MoreExecutors.newDirectExecutorService())));
   }
 
   static void syncDirectory(Path directory) {
@@ -53,7 +55,11 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void write(long offset, ByteBuffer source) {
-    transferBytes("write", offset, source, channel::write);
+    transferBytes(
+        "write",
+        offset,
+        source,
+        (chunk, chunkOffset) -> syncMonitor.runWrite(() -> channel.write(chunk, chunkOffset)));
   }
 
   @Override
@@ -63,7 +69,7 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void truncate(long size) {
-    IoOperation.run(() -> channel.truncate(size));
+    syncMonitor.runWrite(() -> IoOperation.run(() -> channel.truncate(size)));
   }
 
   @Override

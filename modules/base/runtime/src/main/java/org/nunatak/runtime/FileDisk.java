@@ -133,9 +133,10 @@ public final class FileDisk implements Disk {
 
   @Override
   public void rename(String sourceName, String targetName) {
-    IoOperation.run(() ->
-        Files.move(
-            resolveName(sourceName), resolveName(targetName), StandardCopyOption.ATOMIC_MOVE));
+    syncMonitor.runWrite(() ->
+        IoOperation.run(() ->
+            Files.move(
+                resolveName(sourceName), resolveName(targetName), StandardCopyOption.ATOMIC_MOVE)));
   }
 
   @Override

@@ -4,10 +4,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Notices that an fsync does not return, as on a detached volume. Thread-safe. */
+/** Notices that a write or an fsync does not return, as on a detached volume. Thread-safe. */
 public final class SyncMonitor {
   /** Far above the longest fsync of a busy disk. */
   public static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
@@ -37,9 +38,17 @@ public final class SyncMonitor {
 
   /** Runs {@code sync} on the calling thread. */
   void runSync(Runnable sync) {
+    runWrite(() -> {
+      sync.run();
+      return true;
+    });
+  }
+
+  /** Times {@code write} like an fsync, which a thread that it blocks would never reach. */
+  <T> T runWrite(Supplier<T> write) {
     long syncNumber = beginSync();
     try {
-      sync.run();
+      return write.get();
     } finally {
       endSync(syncNumber);
     }
@@ -60,7 +69,7 @@ public final class SyncMonitor {
     }
     if (isOverdue) {
       LOGGER.warn(
-          "an fsync has been pending for {} s; this node counts as failed until it returns",
+          "a write or an fsync has been pending for {} s; this node counts as failed until it returns",
           STALL_TIMEOUT.toSeconds());
     } else {
       LOGGER.info("the disk is no longer stalled");
