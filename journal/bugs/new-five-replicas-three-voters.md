@@ -14,4 +14,7 @@ look new. That also covers a suspected decommission that leaves two voters, whic
 **Cost.** One more write of the identity file per node.
 
 **Test.** `FoundingTest.withFiveReplicasTheFirstCommitHasFiveLogVoters` failed before the fix.
-`aClusterThatWasReplicatedOnceRestartsWithFewerLogVoters` guards the record.
+
+**The same exposure later.** An independent tester of this fix (a model) let one of five nodes stay down, and then emptied two of the three remaining voters, which stopped
+the cluster. I had seen that fallback and taken it for harmless. With this factor, a dead node without a replacement now stays one of five voters.
+`withFiveReplicasADeadNodeWithoutAReplacementStaysALogVoter` failed before that.

@@ -31,7 +31,10 @@ final class LogVoterPolicy {
         leavingVoters.add(node.getNodeId());
       }
     }
-    int voterCount = candidates.size() >= LARGE_VOTER_COUNT ? LARGE_VOTER_COUNT : SMALL_VOTER_COUNT;
+    // Five replicas promise to survive two lost disks, and three voters would not.
+    boolean needsFiveVoters = observation.getState().getReplicationFactor() >= LARGE_VOTER_COUNT;
+    int nodeCount = candidates.size() + (needsFiveVoters ? leavingVoters.size() : 0);
+    int voterCount = nodeCount >= LARGE_VOTER_COUNT ? LARGE_VOTER_COUNT : SMALL_VOTER_COUNT;
     Map<String, Integer> countsByZone = new HashMap<>();
     Comparator<NodeInfo> preference =
         Comparator.comparingInt((NodeInfo node) -> countsByZone.getOrDefault(node.zone(), 0))
@@ -48,7 +51,7 @@ final class LogVoterPolicy {
     // A majority in one of three zones would not survive that zone. The first three are spread.
     if (countsByZone.size() == SMALL_VOTER_COUNT
         && 2 * Collections.max(countsByZone.values()) > LARGE_VOTER_COUNT
-        && observation.getState().getReplicationFactor() < LARGE_VOTER_COUNT) {
+        && !needsFiveVoters) {
       return voters.stream().limit(SMALL_VOTER_COUNT).sorted().toList();
     }
     // Without a replacement, a failed voter stays: it may return, and fewer voters are no safer.

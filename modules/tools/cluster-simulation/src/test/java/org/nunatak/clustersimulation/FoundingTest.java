@@ -112,11 +112,12 @@ final class FoundingTest {
   }
 
   @Test
-  void aClusterThatWasReplicatedOnceRestartsWithFewerLogVoters() {
+  void withFiveReplicasADeadNodeWithoutAReplacementStaysALogVoter() {
     startNodes(Scenario.createLarge(1, 5, FIVE_REPLICAS));
     recovery.awaitSettled();
     cluster.listMembers().getLast().getMachine().crash();
-    simulation.runUntil(() -> listLogVoters().size() == 3, TIMEOUT.multipliedBy(2));
+    simulation.runFor(FIVE_REPLICAS.repairDelay().plusSeconds(20));
+    assertThat(listLogVoters()).hasSize(5);
 
     cluster.listMembers().subList(0, 4).forEach(cluster::startMember);
     simulation.runFor(Duration.ofSeconds(10));
