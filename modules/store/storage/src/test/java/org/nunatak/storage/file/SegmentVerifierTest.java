@@ -15,10 +15,11 @@ final class SegmentVerifierTest {
   @Test
   void listsDamagedFilesWhileARepairRemovesThem(@TempDir Path directory) {
     SegmentVerifier verifier = new SegmentVerifier(new FileDisk(directory));
-    List<String> names = IntStream.range(0, 20).mapToObj(Integer::toString).toList();
+    List<String> names = IntStream.range(0, 500).mapToObj(Integer::toString).toList();
+    assertThat(verifier.getDamagedNames().size()).isZero();
     CompletableFuture<Void> repairs =
         CompletableFuture.runAsync(() -> {
-          for (int round = 0; round < 30; round++) {
+          for (int round = 0; round < 10; round++) {
             for (String name : names) {
               verifier.addFile(name, 1);
               verifier.reportDamage(name, new CorruptDataException("injected damage"));
