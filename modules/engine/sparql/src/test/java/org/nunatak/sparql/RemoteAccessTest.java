@@ -49,6 +49,13 @@ class RemoteAccessTest {
             1,
             ClusterSettings.DEFAULTS,
             url -> url.getPort() == allowed.getAddress().getPort());
+    // Only the first and the last person have the same address.
+    cluster.runUpdate(
+        IntStream.range(0, 1200)
+            .mapToObj(index ->
+                "<urn:person:%d> a :Person ; :address _:a%d ; :country _:c . _:a%2$d :zip %2$d ."
+                    .formatted(index, index % 1199))
+            .collect(Collectors.joining(" ", "INSERT DATA { ", " }")));
     forbidden.createContext(
         "/",
         exchange -> {
@@ -115,6 +122,21 @@ class RemoteAccessTest {
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
           String query =
               URLDecoder.decode(form.substring("query=".length()), StandardCharsets.UTF_8);
+          String mode = String.valueOf(exchange.getRequestURI().getQuery());
+          int status =
+              switch (mode) {
+                case "small" -> query.lines().count() > 600 ? 400 : 200;
+                case "tiny" -> query.lines().count() > 100 || !query.contains("VALUES") ? 413 : 200;
+                case "only-values" -> query.contains("VALUES") ? 200 : 500;
+                case "no-values" -> query.contains("VALUES") ? 400 : 200;
+                case "one-block" -> query.contains("<urn:person:0>") ? 200 : 429;
+                case "rdflib" -> query.matches("(?s).*([>)a] [+*?] |FILTER\\(false).*") ? 400 : 200;
+                default -> 200;
+              };
+          if (status != 200) {
+            sendText(exchange, status, "text/plain", mode);
+            return;
+          }
           byte[] result = cluster.runQuery(query, ResultFormat.JSON, TestCluster.createOptions());
           sendText(
               exchange,
@@ -255,6 +277,11 @@ class RemoteAccessTest {
         "?g :kind 1 FILTER EXISTS { REMOTE { SELECT ?g { ?g :symbol ?n } GROUP BY (?g) STR(?g) LIMIT 1 } }",
         "?g :blank ?b FILTER NOT EXISTS { REMOTE { SELECT ?b { ?h :symbol ?b } LIMIT 1 } }",
         "?g :blank ?b FILTER EXISTS { REMOTE { SELECT DISTINCT ?g ?b { ?g :kind 1 OPTIONAL { ?g :symbol ?b } } } }",
+        "?g :blank ?b FILTER NOT EXISTS { REMOTE { SELECT ?b { ?b :symbol ?n FILTER(COALESCE(?b) = ?b) } LIMIT 9 } }",
+        "?g :blank ?b FILTER EXISTS { REMOTE { SELECT ?b { OPTIONAL { ?b :symbol ?n } } ORDER BY ?b DESC(?b) LIMIT 9 } }",
+        "?g :blank ?b FILTER NOT EXISTS { REMOTE { VALUES ?b { :g1 } FILTER(isIRI(?b)) } }",
+        "?g :blank ?b FILTER NOT EXISTS { REMOTE { ?h :kind 1 BIND(?h AS ?b) FILTER(isIRI(?b)) } }",
+        "?g :blank ?b FILTER EXISTS { REMOTE { ?h :kind 1 FILTER(isBlank(?b) && ?h != ?b && !sameTerm(?h, ?b) && ?b NOT IN (:g1)) } }",
         "?g :kind ?n REMOTE { ?g :kind 1 FILTER(!BOUND(?n)) }",
         "?g :blank ?b REMOTE { ?g :kind 1 OPTIONAL { ?g :symbol ?b } }"
       })
@@ -361,6 +388,86 @@ class RemoteAccessTest {
         """
             .formatted(numbers, getUrl(allowed), pattern);
     assertThat(cluster.selectLines(query)).containsExactly("2 20000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<ENDPOINT?small>", "SILENT <ENDPOINT?small>", "SILENT <ENDPOINT?tiny>"})
+  void combinedCallThatFailsIsSplitByBlankNode(String endpoint) {
+    assertThat(
+            selectRemotely(
+                "SELECT (COUNT(?z) AS ?m) (COUNT(DISTINCT ?a) AS ?n) (COUNT(DISTINCT ?b) AS ?o) { ?s a :Person SERVICE %s { ?s :address ?a, ?b ; :country _:c . ?a :zip ?z } }"
+                    .formatted(endpoint)))
+        .containsExactly("1200 1199 1199");
+  }
+
+  @Test
+  void silentDoesNotIgnoreTheFailureOfACombinedCall() {
+    assertThatThrownBy(() ->
+            selectRemotely(
+                "SELECT ?c { ?s a :Person SERVICE SILENT <ENDPOINT?small> { ?s :country ?c } }"))
+        .hasMessageContaining("one label each");
+  }
+
+  @Test
+  void combinedCallKeepsBindingsOfDifferentVariables() {
+    assertThat(
+            selectRemotely(
+                "SELECT (COUNT(*) AS ?m) (COUNT(DISTINCT ?a) AS ?n) { VALUES (?s ?z) { (<urn:person:0> UNDEF) (UNDEF 0) } SERVICE <ENDPOINT?tiny> { ?s :address ?a . ?a :zip ?z } }"))
+        .containsExactly("3 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no-values", "tiny"})
+  void silentDoesNotIgnoreAFailureThatBindingsCause(String mode) {
+    assertThat(
+            selectRemotely(
+                "SELECT (COUNT(?z) AS ?n) { ?s a :Person SERVICE SILENT <ENDPOINT?%s> { ?s :address/:zip ?z } }"
+                    .formatted(mode)))
+        .containsExactly("1200");
+  }
+
+  @Test
+  void silentDoesNotIgnoreTheFailureOfSomeBlocks() {
+    assertThatThrownBy(() ->
+            selectRemotely(
+                "SELECT ?z { ?s a :Person SERVICE SILENT <ENDPOINT?one-block> { ?s :address/:zip ?z } }"))
+        .hasMessageContaining("only some of its bindings");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FILTER(?a = ?a)", "FILTER(sameTerm(?a, ?a))", "BIND(?a AS ?b)"})
+  void silentDoesNotIgnoreABlankNodeThatCannotBeSent(String pattern) {
+    assertThatThrownBy(() ->
+            selectRemotely(
+                "SELECT * { <urn:person:0> :address ?a FILTER EXISTS { SERVICE SILENT <ENDPOINT> { %s } } }"
+                    .formatted(pattern)))
+        .hasMessageContaining("cannot be sent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SERVICE <ENDPOINT> { ?s :country ?c } FILTER EXISTS { SERVICE <ENDPOINT?only-values> { ?s :address ?a OPTIONAL { ?a :in ?c } } FILTER(isBlank(?a)) }",
+        "BIND(RAND() AS ?r) ?s a :Person FILTER EXISTS { SERVICE <ENDPOINT?only-values> { ?s :address ?a FILTER(?r < 2) } FILTER(isBlank(?a)) }"
+      })
+  void rerunsEndIfSubstitutedValuesDifferInEachRun(String pattern) {
+    assertThat(selectRemotely("SELECT (COUNT(*) AS ?n) { " + pattern + " }"))
+        .containsExactly("1200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"?s :address+ ?b", "?s (:address)* ?b", "?s a? ?b", "?s a ?t MINUS { ?a a ?t }"})
+  void serviceAvoidsTextThatRdflibMisreads(String pattern) {
+    assertThat(
+            selectRemotely(
+                "SELECT ?s { ?s :address ?a . ?a :zip 1 FILTER EXISTS { SERVICE <ENDPOINT?rdflib> { %s } } }"
+                    .formatted(pattern)))
+        .hasSize(1);
+  }
+
+  private static List<String> selectRemotely(String query) {
+    return cluster.selectLines(query.replace("ENDPOINT", getUrl(allowed) + "/sparql"));
   }
 
   private static String removeBlankLabels(String line) {

@@ -2,22 +2,20 @@ package org.nunatak.query.execution;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowTable;
-import org.nunatak.term.TermIds;
+import org.nunatak.runtime.StoreException;
 
 /**
  * The calls of the SERVICE patterns of one request. Blank node labels are scoped to a response, so
@@ -25,92 +23,99 @@ import org.nunatak.term.TermIds;
  * returned some, the plan runs again and combines their inputs in one call. Thread-safe.
  */
 public final class ServiceCallLog {
-  /** The heap of an entry or of a row of a combined call, apart from the IDs. */
+  /** The heap of an entry, apart from the IDs. */
   private static final long OBJECT_BYTES = 256;
 
-  /** The inputs can differ in each run. After more conflicts, a combined call has no bindings. */
-  private static final int MAX_CONFLICT_COUNT = 3;
-
   /**
-   * One call for the inputs of an earlier run.
-   *
-   * @param variableIndexes the indexes of the variables that all those inputs bind
-   * @param rows the distinct inputs, without their other values
+   * Inputs and substituted values can differ in each run. After more runs with a conflict, each
+   * evaluation of the pattern is one call without bindings, which bounds the number of runs.
    */
-  public record CombinedCall(IntList variableIndexes, Set<LongList> rows) {
-    /** Returns whether the response has every solution that matches {@code input}. */
-    public boolean coversInput(LongList input) {
-      return rows.contains(projectInput(input, variableIndexes));
-    }
-  }
+  private static final int MAX_CONFLICT_COUNT = 3;
 
   /** The calls that make up one evaluation of a pattern. */
   public final class Entry {
-    private final int variableCount;
-    private final RowTable inputs;
+    private final ServiceInputSet inputs;
+    private final BitSet blankIndexes = new BitSet();
     private int blankResponseCount;
-    private int conflictCount;
-    private @Nullable CombinedCall combinedCall;
+
+    /** The combined call has this many of the first {@code inputs}. */
+    private int combinedInputCount;
+
+    private boolean hasSucceeded;
+    private @Nullable StoreException silentFailure;
 
     private Entry(int variableCount) {
-      this.variableCount = variableCount;
-      this.inputs = new RowTable(memory, variableCount);
+      this.inputs = new ServiceInputSet(memory, variableCount);
     }
 
     /**
-     * Records a response with a blank node that the query reads. Each of {@code callInputs} has the
-     * sent value of each variable, or UNBOUND.
+     * Records a response with blank nodes that the query reads, at {@code variableIndexes}. Each of
+     * {@code callInputs} has the sent value of each variable, or UNBOUND.
      */
-    public synchronized void recordBlankResponse(List<LongList> callInputs) {
+    public synchronized void recordBlankResponse(
+        List<LongList> callInputs, IntList variableIndexes) {
       blankResponseCount++;
-      inputs.reserveRows(callInputs.size());
-      for (LongList input : callInputs) {
-        long[][] columns =
-            input.longStream().mapToObj(id -> new long[] {id}).toArray(long[][]::new);
-        inputs.addRow(columns, 0, input.longStream().reduce(0, RowTable::mixHash));
-      }
+      addInputs(callInputs, variableIndexes);
+    }
+
+    private synchronized void addCombinedInputs(
+        List<LongList> callInputs, IntList variableIndexes) {
+      addInputs(callInputs, variableIndexes);
+      combinedInputCount = inputs.listInputs().size();
+    }
+
+    private void addInputs(List<LongList> callInputs, IntList variableIndexes) {
+      variableIndexes.intStream().forEach(blankIndexes::set);
+      callInputs.forEach(inputs::addInput);
+    }
+
+    /** Returns the indexes of the variables in which the query has read a blank node. */
+    public synchronized IntList getBlankIndexes() {
+      return IntArrayList.toList(blankIndexes.stream());
+    }
+
+    /** Returns whether {@code input} is one of {@link #getCombinedInputs}. */
+    public synchronized boolean isCombined(LongList input) {
+      int index = inputs.findIndex(input);
+      return index != RowTable.ABSENT && index < combinedInputCount;
+    }
+
+    /** Returns a view of the inputs whose responses were in conflict in an earlier run. */
+    public synchronized List<LongList> getCombinedInputs() {
+      return inputs.listInputs().subList(0, combinedInputCount);
     }
 
     /**
-     * Returns the call that replaces those of earlier runs, or null if they need no replacement.
+     * Records a call of a SILENT pattern, which has succeeded if {@code failure} is null. An
+     * evaluation cannot fail in part, so both outcomes together fail the query.
      */
-    public synchronized @Nullable CombinedCall findCombinedCall() {
-      return combinedCall;
+    public synchronized void recordSilentCall(@Nullable StoreException failure) {
+      hasSucceeded |= failure == null;
+      silentFailure = failure == null ? silentFailure : failure;
+      if (hasSucceeded && silentFailure != null) {
+        throw new StoreException(
+            silentFailure.getCode(),
+            "SERVICE SILENT failed for only some of its bindings: " + silentFailure.getMessage());
+      }
     }
 
     private synchronized boolean prepareRerun() {
       boolean hasConflict = blankResponseCount > 1;
       blankResponseCount = 0;
       if (hasConflict) {
-        conflictCount++;
-        IntList indexes =
-            IntArrayList.toList(
-                IntStream.range(0, conflictCount <= MAX_CONFLICT_COUNT ? variableCount : 0)
-                    .filter(index ->
-                        streamInputs().allMatch(input -> input.getLong(index) != TermIds.UNBOUND)));
-        Set<LongList> rows = new LinkedHashSet<>();
-        streamInputs()
-            .forEach(input -> {
-              if (rows.add(projectInput(input, indexes))) {
-                reserveObject(input);
-              }
-            });
-        combinedCall = new CombinedCall(indexes, rows);
+        combinedInputCount = inputs.listInputs().size();
       }
       return hasConflict;
-    }
-
-    private Stream<LongList> streamInputs() {
-      return IntStream.range(0, inputs.getRowCount())
-          .mapToObj(row ->
-              LongArrayList.toList(
-                  IntStream.range(0, variableCount)
-                      .mapToLong(column -> inputs.getRows().getValue(row, column))));
     }
   }
 
   private final QueryMemory memory;
   private final IdentityHashMap<OpService, Map<LongList, Entry>> entries = new IdentityHashMap<>(1);
+  private final IdentityHashMap<OpService, Integer> conflictCounts = new IdentityHashMap<>(1);
+
+  /** The entries of the last run in which each pattern had a conflict. */
+  private final IdentityHashMap<OpService, List<Entry>> conflictingEntries =
+      new IdentityHashMap<>(1);
 
   public ServiceCallLog(QueryMemory memory) {
     this.memory = memory;
@@ -125,34 +130,51 @@ public final class ServiceCallLog {
         .computeIfAbsent(
             key,
             _ -> {
-              reserveObject(key);
+              memory.reserveBytes(OBJECT_BYTES + (long) Long.BYTES * key.size());
               return new Entry(service.slots().length);
             });
   }
 
-  /** Like {@link #getEntry}, but returns null instead of creating the entry. */
-  public synchronized @Nullable Entry findEntry(Pattern.Service service, LongList key) {
-    return entries.getOrDefault(service.op(), Map.of()).get(key);
+  /**
+   * Like {@link #getEntry}, but returns null instead of creating an empty entry. Repeated conflicts
+   * can mean that the keys differ in each run, so a new key then inherits the combined inputs of
+   * the entries that had one of {@code callInputs}.
+   */
+  public synchronized @Nullable Entry findEntry(
+      Pattern.Service service, LongList key, Collection<LongList> callInputs) {
+    Entry entry = entries.getOrDefault(service.op(), Map.of()).get(key);
+    if (entry == null && conflictCounts.getOrDefault(service.op(), 0) > 1) {
+      for (Entry previous : conflictingEntries.getOrDefault(service.op(), List.of())) {
+        if (callInputs.stream().anyMatch(previous::isCombined)) {
+          entry = getEntry(service, key);
+          entry.addCombinedInputs(previous.getCombinedInputs(), previous.getBlankIndexes());
+        }
+      }
+    }
+    return entry;
+  }
+
+  /** Returns whether calls of {@code service} may have bindings in this run. */
+  public synchronized boolean allowsBindings(Pattern.Service service) {
+    return conflictCounts.getOrDefault(service.op(), 0) <= MAX_CONFLICT_COUNT;
   }
 
   /** Ends a run of the plan, and returns whether its result must be replaced by that of another. */
   public synchronized boolean prepareRerun() {
     boolean needsRerun = false;
-    for (Map<LongList, Entry> serviceEntries : entries.values()) {
-      for (Entry entry : serviceEntries.values()) {
-        needsRerun |= entry.prepareRerun();
+    for (Map.Entry<OpService, Map<LongList, Entry>> service : entries.entrySet()) {
+      List<Entry> conflicts = new ArrayList<>();
+      for (Entry entry : service.getValue().values()) {
+        if (entry.prepareRerun()) {
+          conflicts.add(entry);
+        }
+      }
+      if (!conflicts.isEmpty()) {
+        conflictingEntries.put(service.getKey(), conflicts);
+        conflictCounts.merge(service.getKey(), 1, Integer::sum);
+        needsRerun = true;
       }
     }
     return needsRerun;
-  }
-
-  private void reserveObject(LongList ids) {
-    memory.reserveBytes(OBJECT_BYTES + (long) Long.BYTES * ids.size());
-  }
-
-  private static LongList projectInput(LongList input, IntList indexes) {
-    long[] ids = new long[input.size()];
-    indexes.intStream().forEach(index -> ids[index] = input.getLong(index));
-    return LongArrayList.wrap(ids);
   }
 }

@@ -1,22 +1,32 @@
 package org.nunatak.query.operator;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.ServiceInputs;
+import org.nunatak.query.execution.ServiceInputs.KeySearch;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.SlotSet;
@@ -24,13 +34,19 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
-/** One call of a SERVICE, from the IDs of its inputs to a table of its solutions. */
+/** Calls a SERVICE, from the IDs of its inputs to a table of its solutions. */
 final class ServiceCall {
+  /** The inputs of one block. */
+  static final int MAX_INPUT_ROW_COUNT = 512;
+
+  /** The heap of a value that is sent, apart from its text. */
+  private static final long SENT_VALUE_OBJECT_BYTES = 256;
+
   /** The copies of a value that is sent: its node, the query text, and its URL encoding. */
   private static final long SENT_VALUE_COPY_COUNT = 16;
 
   /**
-   * What the rows of one call have in common. All bind the same variables, so that each solution
+   * What the rows of one block have in common. All bind the same variables, so that each solution
    * matches one input.
    *
    * @param sentIndexes the indexes of the variables whose values are sent
@@ -48,6 +64,10 @@ final class ServiceCall {
     RemoteFailure(StoreException failure) {
       super(failure);
       this.failure = failure;
+    }
+
+    boolean exceedsLimit() {
+      return failure.getCode() == StoreException.Code.LIMIT_EXCEEDED;
     }
   }
 
@@ -70,12 +90,77 @@ final class ServiceCall {
   JoinTable fetchTable(List<LongList> inputs) {
     JoinTable table = createTable();
     try {
-      callWithInputs(inputs, part -> addSolutions(part, table));
+      fetchSolutions(inputs, table);
       return table;
     } catch (RemoteFailure failure) {
       table.close();
       throw failure;
     }
+  }
+
+  /** Adds the solutions for {@code inputs}, which all bind the same variables, to {@code table}. */
+  void fetchSolutions(List<LongList> inputs, JoinTable table) {
+    callWithInputs(inputs, null, null, part -> addSolutions(part, table));
+  }
+
+  /**
+   * Returns the solutions of one call by the indexes of the variables that their input binds. A
+   * solution can match several such inputs, so each input is sent with a tag that the solution
+   * keeps.
+   */
+  Map<IntList, JoinTable> fetchTables(List<LongList> inputs) {
+    List<IntList> indexLists =
+        inputs.stream().map(ServiceCall::getBoundIndexes).distinct().toList();
+    if (indexLists.size() == 1) {
+      return Map.of(indexLists.getFirst(), fetchTable(inputs));
+    }
+    Var tagVariable = createTagVariable();
+    Map<IntList, JoinTable> tables = Maps.toMap(indexLists, _ -> createTable());
+    try {
+      callWithInputs(
+          inputs,
+          tagVariable,
+          null,
+          part ->
+              tables.forEach((indexes, table) -> {
+                Node tag = createTag(indexes);
+                addSolutions(
+                    part.stream().filter(row -> tag.equals(row.get(tagVariable))).toList(), table);
+              }));
+      return tables;
+    } catch (RemoteFailure failure) {
+      tables.values().forEach(JoinTable::close);
+      throw failure;
+    }
+  }
+
+  /** Passes each key of a {@link KeySearch} to {@code consumer}, in the form of an input. */
+  void searchKeys(IntList keyIndexes, IntList nodeIndexes, Consumer<LongList> consumer) {
+    callWithInputs(
+        List.of(createEmptyInput()),
+        null,
+        new KeySearch(getVariables(keyIndexes), getVariables(nodeIndexes)),
+        part -> {
+          List<long[]> columns =
+              service.variables().stream().map(variable -> resolveColumn(part, variable)).toList();
+          IntStream.range(0, part.size())
+              .mapToObj(row -> LongArrayList.toList(columns.stream().mapToLong(ids -> ids[row])))
+              .forEach(consumer);
+        });
+  }
+
+  /** Returns the input that binds no variable. */
+  LongList createEmptyInput() {
+    return LongArrayList.wrap(new long[service.slots().length]);
+  }
+
+  static List<List<LongList>> halveInputs(List<LongList> inputs) {
+    return Lists.partition(inputs, Math.ceilDiv(inputs.size(), 2));
+  }
+
+  static IntList getBoundIndexes(LongList input) {
+    return IntArrayList.toList(
+        IntStream.range(0, input.size()).filter(index -> input.getLong(index) != TermIds.UNBOUND));
   }
 
   /** Returns the result of a SILENT failure: one solution that binds nothing. */
@@ -90,7 +175,7 @@ final class ServiceCall {
     return blankSlots;
   }
 
-  private JoinTable createTable() {
+  JoinTable createTable() {
     return new JoinTable(execution.getMemory(), service.slots(), service.slots().length, 0);
   }
 
@@ -99,27 +184,34 @@ final class ServiceCall {
     Batch results = execution.createBatch();
     for (List<Binding> part : Lists.partition(solutions, Batch.MAX_ROW_COUNT)) {
       for (int i = 0; i < slots.length; i++) {
-        int column = i;
-        List<Node> nodes =
-            part.stream().map(row -> row.get(service.variables().get(column))).toList();
-        if (nodes.stream().anyMatch(node -> node != null && node.isBlank())) {
+        Var variable = service.variables().get(i);
+        if (part.stream().anyMatch(row -> row.contains(variable) && row.get(variable).isBlank())) {
           blankSlots = blankSlots.add(slots[i]);
         }
-        long[] boundIds =
-            execution.getTerms().resolveNodes(nodes.stream().filter(Objects::nonNull).toList());
-        long[] ids = new long[nodes.size()];
-        for (int row = 0, index = 0; row < ids.length; row++) {
-          ids[row] = nodes.get(row) == null ? 0 : boundIds[index++];
-        }
-        results.setColumn(slots[i], ids);
+        results.setColumn(slots[i], resolveColumn(part, variable));
       }
       results.setRowCount(part.size());
       table.addRows(results);
     }
   }
 
+  private long[] resolveColumn(List<Binding> solutions, Var variable) {
+    List<Node> nodes = solutions.stream().map(row -> row.get(variable)).toList();
+    long[] boundIds =
+        execution.getTerms().resolveNodes(nodes.stream().filter(Objects::nonNull).toList());
+    long[] ids = new long[nodes.size()];
+    for (int row = 0, index = 0; row < ids.length; row++) {
+      ids[row] = nodes.get(row) == null ? 0 : boundIds[index++];
+    }
+    return ids;
+  }
+
   /** Makes one call. It throws a {@link RemoteFailure} unless this node itself has failed. */
-  private void callWithInputs(List<LongList> inputs, Consumer<List<Binding>> consumer) {
+  private void callWithInputs(
+      List<LongList> inputs,
+      @Nullable Var tagVariable,
+      @Nullable KeySearch keySearch,
+      Consumer<List<Binding>> consumer) {
     QueryMemory memory = execution.getMemory();
     long[] reservedBytes = {0};
     boolean[] isConsuming = {false};
@@ -127,17 +219,22 @@ final class ServiceCall {
       List<Binding> bindings =
           createBindings(
               inputs,
+              tagVariable,
               byteCount -> {
-                memory.reserveBytes(SENT_VALUE_COPY_COUNT * byteCount);
-                reservedBytes[0] += SENT_VALUE_COPY_COUNT * byteCount;
+                memory.reserveBytes(byteCount);
+                reservedBytes[0] += byteCount;
               });
       callService(
           bindings,
+          keySearch,
           part -> {
             isConsuming[0] = true;
             consumer.accept(part);
             isConsuming[0] = false;
           });
+    } catch (ServiceInputs.UnsupportedInputException failure) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, String.valueOf(failure.getMessage()));
     } catch (StoreException failure) {
       throw isConsuming[0] || failure.getCode() == StoreException.Code.UNAVAILABLE
           ? failure
@@ -147,7 +244,8 @@ final class ServiceCall {
     }
   }
 
-  private void callService(List<Binding> inputs, Consumer<List<Binding>> consumer) {
+  private void callService(
+      List<Binding> inputs, @Nullable KeySearch keySearch, Consumer<List<Binding>> consumer) {
     OpService op = service.op();
     if (!TermIds.isIri(target.endpoint)) {
       throw new StoreException(
@@ -155,14 +253,13 @@ final class ServiceCall {
           "the SERVICE endpoint " + op.getService() + " is not bound to an IRI");
     }
     // A blank node equals no remote term, so only solutions without its variable can match.
-    List<Var> unboundVariables =
-        target.blankIndexes.intStream().mapToObj(service.variables()::get).toList();
+    List<Var> unboundVariables = getVariables(target.blankIndexes);
     execution
         .getServiceCaller()
         .callService(
             execution.getTerms().getNode(target.endpoint),
             op,
-            new ServiceInputs(inputs, unboundVariables, createSubstitution()),
+            new ServiceInputs(inputs, unboundVariables, createSubstitution(), keySearch),
             consumer);
   }
 
@@ -178,16 +275,53 @@ final class ServiceCall {
     return substitution.build();
   }
 
-  private List<Binding> createBindings(List<LongList> inputs, LongConsumer byteReserver) {
-    List<BindingBuilder> builders = Stream.generate(Binding::builder).limit(inputs.size()).toList();
-    for (int index : target.sentIndexes.toIntArray()) {
+  private List<Binding> createBindings(
+      List<LongList> inputs, @Nullable Var tagVariable, LongConsumer byteReserver) {
+    List<Binding> bindings = new ArrayList<>();
+    for (List<LongList> part : Lists.partition(inputs, Batch.MAX_ROW_COUNT)) {
+      part.stream()
+          .collect(Collectors.groupingBy(ServiceCall::getBoundIndexes))
+          .forEach((indexes, rows) -> {
+            Binding tag =
+                tagVariable == null
+                    ? BindingFactory.empty()
+                    : BindingFactory.binding(tagVariable, createTag(indexes));
+            bindings.addAll(bindValues(tag, indexes, rows, byteReserver));
+          });
+    }
+    return bindings.stream().distinct().toList();
+  }
+
+  /** Extends {@code parent} by the values at {@code indexes} of each of {@code inputs}. */
+  private List<Binding> bindValues(
+      Binding parent, IntList indexes, List<LongList> inputs, LongConsumer byteReserver) {
+    List<BindingBuilder> builders =
+        Stream.generate(() -> Binding.builder(parent)).limit(inputs.size()).toList();
+    for (int index : indexes.toIntArray()) {
       long[] ids = inputs.stream().mapToLong(input -> input.getLong(index)).toArray();
       TermBatch values = execution.getTerms().getTerms(ids, ids.length);
-      byteReserver.accept(values.getByteCount());
+      byteReserver.accept(
+          SENT_VALUE_COPY_COUNT * values.getByteCount() + SENT_VALUE_OBJECT_BYTES * ids.length);
       for (int row = 0; row < ids.length; row++) {
         builders.get(row).add(service.variables().get(index), values.getNode(row));
       }
     }
-    return builders.stream().map(BindingBuilder::build).distinct().toList();
+    return builders.stream().map(BindingBuilder::build).toList();
+  }
+
+  private List<Var> getVariables(IntList indexes) {
+    return indexes.intStream().mapToObj(service.variables()::get).toList();
+  }
+
+  private Var createTagVariable() {
+    Var variable = Var.alloc("nunatak_tag");
+    while (service.variables().contains(variable)) {
+      variable = Var.alloc(variable.getName() + "_");
+    }
+    return variable;
+  }
+
+  private static Node createTag(IntList boundIndexes) {
+    return NodeFactory.createLiteralString(boundIndexes.toString());
   }
 }

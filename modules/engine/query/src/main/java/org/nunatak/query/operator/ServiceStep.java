@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -20,7 +21,6 @@ import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.ServiceCallLog;
-import org.nunatak.query.execution.ServiceCallLog.CombinedCall;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.ServiceCall.Target;
 import org.nunatak.query.table.Batch;
@@ -30,8 +30,6 @@ import org.nunatak.term.TermIds;
 
 /** Joins rows with the solutions of a remote endpoint, to which it sends their bound values. */
 public final class ServiceStep extends Step {
-  private static final int MAX_INPUT_ROW_COUNT = 512;
-
   private final Pattern.Service service;
 
   private final int[] substitutedSlots;
@@ -129,73 +127,133 @@ public final class ServiceStep extends Step {
     }
 
     boolean joinRows() {
-      ServiceCallLog.Entry entry = log.findEntry(service, logKey);
-      CombinedCall combined = entry == null ? null : entry.findCombinedCall();
-      List<LongList> coveredInputs = new ArrayList<>();
+      // A blank node equals no remote term, so no solution that binds its variable can match.
+      SlotSet certainSlots = service.scope().certain();
+      if (target
+          .blankIndexes()
+          .intStream()
+          .anyMatch(index -> certainSlots.contains(service.slots()[index]))) {
+        return true;
+      }
+      ServiceCallLog.Entry entry = log.findEntry(service, logKey, rowsByInput.keySet());
+      boolean allowsBindings = log.allowsBindings(service);
+      List<LongList> combinedInputs = new ArrayList<>();
       List<LongList> otherInputs = new ArrayList<>();
       for (LongList input : rowsByInput.keySet()) {
-        (combined != null && combined.coversInput(input) ? coveredInputs : otherInputs).add(input);
+        boolean isCombined = !allowsBindings || (entry != null && entry.isCombined(input));
+        (isCombined ? combinedInputs : otherInputs).add(input);
       }
-      if (combined != null
-          && !coveredInputs.isEmpty()
-          && !probeTable(coveredInputs, getCombinedTable(combined))) {
-        return false;
-      }
-      for (List<LongList> inputs : Lists.partition(otherInputs, MAX_INPUT_ROW_COUNT)) {
-        if (!joinInputs(inputs)) {
-          return false;
-        }
-      }
-      return true;
+      return (combinedInputs.isEmpty() || probeTable(combinedInputs, getCombinedTable()))
+          && Lists.partition(otherInputs, ServiceCall.MAX_INPUT_ROW_COUNT).stream()
+              .allMatch(this::joinInputs);
     }
 
-    /** Joins the rows of {@code inputs} with one reply, or in halves if that reply is too large. */
+    /** Joins the rows of {@code inputs} with one reply, or in halves if the call is too large. */
     private boolean joinInputs(List<LongList> inputs) {
-      try (JoinTable table = fetchTable(target, inputs, inputs.size() > 1)) {
+      try (JoinTable table = fetchTable(inputs)) {
         if (table != null) {
           return probeTable(inputs, table);
         }
       }
-      int half = inputs.size() / 2;
-      return joinInputs(inputs.subList(0, half)) && joinInputs(inputs.subList(half, inputs.size()));
+      return ServiceCall.halveInputs(inputs).stream().allMatch(this::joinInputs);
     }
 
-    private JoinTable getCombinedTable(CombinedCall combined) {
-      Target combinedTarget =
-          new Target(
-              target.endpoint(), combined.variableIndexes(), IntList.of(), target.substitutedIds());
+    private JoinTable getCombinedTable() {
+      ServiceCallLog.Entry entry = log.getEntry(service, logKey);
       return driver
           .getExecution()
           .getSharedValues()
           .computeValue(
-              log.getEntry(service, logKey),
-              JoinTable.class,
+              entry,
+              CombinedServiceResult.class,
               driver.getWorker(),
-              () ->
-                  requireNonNull(fetchTable(combinedTarget, List.copyOf(combined.rows()), false)));
+              () -> fetchCombinedResult(entry))
+          .getTable(target.sentIndexes());
     }
 
-    /** Returns the solutions of one call, or null if they are too large and {@code maySplit}. */
-    private @Nullable JoinTable fetchTable(
-        Target callTarget, List<LongList> inputs, boolean maySplit) {
-      ServiceCall call =
-          new ServiceCall(driver.getExecution(), service, substitutedSlots, callTarget);
+    private CombinedServiceResult fetchCombinedResult(ServiceCallLog.Entry entry) {
+      ServiceCall call = createUnrestrictedCall();
+      CombinedServiceResult result =
+          CombinedServiceResult.fetchResult(
+              call,
+              log.allowsBindings(service)
+                  ? entry.getCombinedInputs()
+                  : List.of(call.createEmptyInput()),
+              entry.getBlankIndexes(),
+              driver.getExecution().getMemory());
+      recordResponse(call, List.of());
+      return result;
+    }
+
+    /** Returns the solutions for {@code inputs}, or null if they must be halved. */
+    private @Nullable JoinTable fetchTable(List<LongList> inputs) {
+      ServiceCall call = new ServiceCall(driver.getExecution(), service, substitutedSlots, target);
       try {
         JoinTable table = call.fetchTable(inputs);
-        if (call.getBlankSlots().intersects(SlotSet.of(getLiveSlots()))) {
-          log.getEntry(service, logKey).recordBlankResponse(inputs);
-        }
+        recordResponse(call, inputs);
         return table;
       } catch (ServiceCall.RemoteFailure remote) {
         driver.getExecution().getTerms().getDeadline().checkActive();
-        if (remote.failure.getCode() == StoreException.Code.LIMIT_EXCEEDED && maySplit) {
+        if (remote.exceedsLimit() && inputs.size() > 1) {
           return null;
         }
         if (!service.op().getSilent()) {
           throw remote.failure;
         }
-        return call.createSilentTable();
+        return target.sentIndexes().isEmpty() && target.blankIndexes().isEmpty()
+            ? ignoreFailure(call, remote.failure)
+            : fetchWithoutBindings(inputs, remote.failure);
       }
+    }
+
+    /**
+     * SILENT applies to the pattern as written, whereas {@code inputs} may have caused {@code
+     * failure}. A result that is too large shows that the endpoint accepts the pattern.
+     */
+    private JoinTable fetchWithoutBindings(List<LongList> inputs, StoreException failure) {
+      ServiceCall call = createUnrestrictedCall();
+      try {
+        JoinTable table = call.fetchTable(List.of(call.createEmptyInput()));
+        recordResponse(call, inputs);
+        return table;
+      } catch (ServiceCall.RemoteFailure remote) {
+        driver.getExecution().getTerms().getDeadline().checkActive();
+        if (remote.exceedsLimit()) {
+          throw failure;
+        }
+        return ignoreFailure(call, failure);
+      }
+    }
+
+    private ServiceCall createUnrestrictedCall() {
+      return new ServiceCall(
+          driver.getExecution(),
+          service,
+          substitutedSlots,
+          new Target(target.endpoint(), IntList.of(), IntList.of(), target.substitutedIds()));
+    }
+
+    private JoinTable ignoreFailure(ServiceCall call, StoreException failure) {
+      recordSilentCall(failure);
+      return call.createSilentTable();
+    }
+
+    private void recordResponse(ServiceCall call, List<LongList> inputs) {
+      if (service.op().getSilent()) {
+        recordSilentCall(null);
+      }
+      SlotSet readSlots = call.getBlankSlots().intersect(SlotSet.of(getLiveSlots()));
+      if (!readSlots.isEmpty()) {
+        int[] slots = service.slots();
+        IntStream indexes =
+            IntStream.range(0, slots.length).filter(index -> readSlots.contains(slots[index]));
+        log.getEntry(service, logKey).recordBlankResponse(inputs, IntArrayList.toList(indexes));
+      }
+    }
+
+    /** The calls of one endpoint must have one outcome, whatever their substituted values. */
+    private void recordSilentCall(@Nullable StoreException failure) {
+      log.getEntry(service, LongList.of(target.endpoint())).recordSilentCall(failure);
     }
 
     private boolean probeTable(List<LongList> inputs, JoinTable table) {

@@ -58,8 +58,8 @@ public final class RemoteClient {
 
   /**
    * Sends {@code request} to {@code url} and returns the successful response, whose body has at
-   * most {@code byteLimit} bytes. A longer body is a {@code LIMIT_EXCEEDED} failure, and any other
-   * outcome an {@code INVALID_INPUT} failure.
+   * most {@code byteLimit} bytes. A longer body or status 413 is a {@code LIMIT_EXCEEDED} failure,
+   * and any other outcome an {@code INVALID_INPUT} failure.
    */
   public <T> HttpResponse<T> sendRequest(
       String url,
@@ -87,6 +87,11 @@ public final class RemoteClient {
         if (hasWholeDocument(response.statusCode())) {
           checkComplete(url, response.headers());
           return response;
+        }
+        if (response.statusCode() == 413) {
+          throw new StoreException(
+              StoreException.Code.LIMIT_EXCEEDED,
+              "the request to <%s> exceeds a limit of that server: HTTP status 413".formatted(url));
         }
         Optional<String> location = response.headers().firstValue("Location");
         if (response.statusCode() / 100 != 3 || location.isEmpty()) {

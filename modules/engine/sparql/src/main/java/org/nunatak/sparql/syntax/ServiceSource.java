@@ -13,11 +13,14 @@ import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constan
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.URI;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -25,6 +28,7 @@ import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueString;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.syntax.ElementFilter;
@@ -96,6 +100,10 @@ public final class ServiceSource extends NodeValueString {
         requireNonNull(
             Iterables.getOnlyElement(
                 Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class)));
+    ServiceInputs.KeySearch keySearch = inputs.keySearch();
+    if (keySearch != null) {
+      return source.prologue + source.formatKeySearch(keySearch, inputs.substitution());
+    }
     String pattern = ServiceSubstitution.substituteVariables(source.tokens, inputs.substitution());
     if (!inputs.unboundVariables().isEmpty()) {
       pattern =
@@ -103,18 +111,78 @@ public final class ServiceSource extends NodeValueString {
               .map(variable -> "FILTER(!BOUND(" + variable + "))")
               .collect(joining(" ", "{ " + pattern + " ", " }"));
     }
-    List<Var> variables = ImmutableList.copyOf(inputs.rows().getFirst().vars());
-    if (!variables.isEmpty()) {
-      String rows =
-          inputs.rows().stream()
-              .map(input ->
-                  formatRow(variables.stream().map(input::get).map(ServiceSource::formatTerm)))
-              .collect(joining("\n"));
-      pattern =
-          "{ VALUES %s {\n%s\n} %s }"
-              .formatted(formatRow(variables.stream().map(Var::toString)), rows, pattern);
+    if (!inputs.rows().getFirst().isEmpty()) {
+      pattern = "{ %s %s }".formatted(formatInputs(inputs.rows()), pattern);
     }
     return source.prologue + "SELECT * WHERE " + pattern;
+  }
+
+  /** Writes a VALUES block for each set of variables. */
+  private static String formatInputs(List<Binding> rows) {
+    List<String> blocks =
+        Multimaps.index(rows, row -> ImmutableSet.copyOf(row.vars())).asMap().entrySet().stream()
+            .map(group -> formatValues(group.getKey().asList(), group.getValue()))
+            .toList();
+    return blocks.size() == 1
+        ? blocks.getFirst()
+        : "{ " + String.join(" } UNION { ", blocks) + " }";
+  }
+
+  private static String formatValues(List<Var> variables, Collection<Binding> rows) {
+    return "VALUES %s {\n%s\n}"
+        .formatted(
+            formatRow(variables.stream().map(Var::toString)),
+            rows.stream()
+                .map(row ->
+                    formatRow(variables.stream().map(row::get).map(ServiceSource::formatTerm)))
+                .collect(joining("\n")));
+  }
+
+  /** An incomplete key counts twice, because it can match several inputs. */
+  private String formatKeySearch(ServiceInputs.KeySearch search, Binding substitution) {
+    String name = "nunatak_node";
+    while (asString().contains(name)) {
+      name += "_";
+    }
+    String node = "?" + name;
+    // Two basic graph patterns of a query must not have the same blank node label.
+    Function<String, String> formatCopy =
+        labelPrefix ->
+            formatBlankNodePattern(
+                ServiceSubstitution.substituteVariables(
+                    tokens.stream()
+                        .map(token ->
+                            token.startsWith("_:") ? labelPrefix + token.substring(2) : token)
+                        .toList(),
+                    substitution),
+                search.nodeVariables(),
+                node);
+    return """
+    SELECT DISTINCT %1$s WHERE {
+      { SELECT %2$s { SELECT DISTINCT %2$s %1$s %3$s } GROUP BY %2$s HAVING(SUM(IF(%4$s, 1, 2)) > 1) }
+      { SELECT DISTINCT %2$s %1$s %5$s }
+    }
+    """
+        .formatted(
+            search.keyVariables().stream().map(Var::toString).collect(joining(" ")),
+            node,
+            formatCopy.apply("_:a"),
+            search.keyVariables().stream()
+                .map(key -> "BOUND(" + key + ")")
+                .collect(joining(" && ")),
+            formatCopy.apply("_:b"));
+  }
+
+  /** Extends {@code pattern} to bind {@code node} to each blank node among {@code variables}. */
+  private static String formatBlankNodePattern(String pattern, List<Var> variables, String node) {
+    String value = variables.getFirst().toString();
+    for (int index = 1; index < variables.size(); index++) {
+      value = "IF(%s_index = %d, %s, %s)".formatted(node, index, variables.get(index), value);
+    }
+    String indexes =
+        IntStream.range(0, variables.size()).mapToObj(String::valueOf).collect(joining(" "));
+    return "{ %1$s VALUES %2$s_index { %3$s } BIND(%4$s AS %2$s) FILTER(isBlank(%2$s)) }"
+        .formatted(pattern, node, indexes, value);
   }
 
   private static String formatRow(Stream<String> cells) {

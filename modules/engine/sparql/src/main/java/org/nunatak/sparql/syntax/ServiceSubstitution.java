@@ -3,10 +3,11 @@ package org.nunatak.sparql.syntax;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.jena.sparql.engine.binding.Binding;
-import org.nunatak.runtime.StoreException;
+import org.nunatak.query.execution.ServiceInputs;
 
 /**
  * Substitutes the outer row of an EXISTS into the text of a SERVICE pattern.
@@ -16,6 +17,24 @@ import org.nunatak.runtime.StoreException;
  * subquery, only the variables that it projects are substituted.
  */
 final class ServiceSubstitution {
+  private static final Set<String> PATH_MODIFIERS = Set.of("+", "*", "?");
+  private static final Set<String> COMPARISONS =
+      Set.of("=", "!=", "<", "<=", ">", ">=", "IN", "NOT");
+
+  /** The keywords with one argument whose result is the same for all blank nodes. */
+  private static final Set<String> LABEL_INDEPENDENT_CALLS =
+      Set.of(
+          "ISBLANK",
+          "ISIRI",
+          "ISURI",
+          "ISLITERAL",
+          "ISNUMERIC",
+          "STR",
+          "LANG",
+          "DATATYPE",
+          "ASC",
+          "DESC");
+
   private final List<String> tokens;
   private final Binding outerRow;
 
@@ -38,7 +57,19 @@ final class ServiceSubstitution {
     if (!names.isEmpty()) {
       substitution.readGroup(names, new LinkedHashSet<>());
     }
-    return String.join(" ", substitution.output);
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < tokens.size(); index++) {
+      // rdflib accepts no space before a path modifier. An arithmetic operator needs none either.
+      boolean needsSpace =
+          index > 0
+              && !(PATH_MODIFIERS.contains(tokens.get(index)) && endsPath(tokens.get(index - 1)));
+      text.append(needsSpace ? " " : "").append(substitution.output[index]);
+    }
+    return text.toString();
+  }
+
+  private static boolean endsPath(String token) {
+    return token.equals(")") || token.equals("a") || (token.startsWith("<") && token.endsWith(">"));
   }
 
   /**
@@ -120,6 +151,9 @@ final class ServiceSubstitution {
       isInOrderClause |= isAt("ORDER");
       if (skipToken("VALUES")) {
         readValues(names, joinedNames);
+      } else if (isInOrderClause && isAtBlankVariable(names)) {
+        // No solution binds the variable, so it is a constant sort key as it stands.
+        index++;
       } else if (isInOrderClause) {
         readExpression(names, assignedNames);
       } else if (isInGroupClause && isAtParenthesizedKey()) {
@@ -192,10 +226,47 @@ final class ServiceSubstitution {
     } else if (tokens.get(index - 2).equalsIgnoreCase("BOUND")) {
       output[index - 2] = "COALESCE";
       output[index++] = "true";
+    } else if (isBlank(name) && ignoresIdentity(names)) {
+      output[index++] = "BNODE()";
     } else {
       // Unlike a term, a call is valid in ORDER BY, and no parser compiles it as a REGEX pattern.
       output[index++] = "COALESCE(" + formatValue(name) + ")";
     }
+  }
+
+  /**
+   * Returns whether a new blank node can replace the one at the current token: its operator neither
+   * returns it nor compares it with itself. No other operator accepts a blank node, so only a
+   * variable can be an equal operand.
+   */
+  private boolean ignoresIdentity(Set<String> names) {
+    if (COMPARISONS.contains(getKeyword(1))) {
+      return !hasSameValue(names, 2);
+    }
+    if (COMPARISONS.contains(getKeyword(-1))) {
+      return !hasSameValue(names, -2);
+    }
+    if (getKeyword(-2).equals("SAMETERM")) {
+      return !hasSameValue(names, 2);
+    }
+    return (getKeyword(-4).equals("SAMETERM") && getKeyword(-1).equals(","))
+        || LABEL_INDEPENDENT_CALLS.contains(getKeyword(-2));
+  }
+
+  /** Returns the token at {@code offset} from the current one, in upper case. */
+  private String getKeyword(int offset) {
+    return tokens.get(Math.max(0, index + offset)).toUpperCase(Locale.ROOT);
+  }
+
+  private boolean hasSameValue(Set<String> names, int offset) {
+    String otherName = getVariableName(tokens.get(index + offset));
+    return names.contains(otherName)
+        && outerRow.get(otherName).equals(outerRow.get(getVariableName(tokens.get(index))));
+  }
+
+  private boolean isAtBlankVariable(Set<String> names) {
+    String name = getVariableName(tokens.get(index));
+    return names.contains(name) && isBlank(name);
   }
 
   private void readValues(Set<String> names, Set<String> target) {
@@ -222,20 +293,19 @@ final class ServiceSubstitution {
     return isPresent;
   }
 
-  /** A local blank node equals no remote term. */
+  /** A local blank node equals no remote term. rdflib would ignore {@code FILTER(false)}. */
   private String formatValues(Set<String> names) {
     return names.stream()
         .map(name ->
             isBlank(name)
-                ? " FILTER(false)"
+                ? " FILTER(1 = 0)"
                 : " VALUES ?%s { %s }".formatted(name, formatValue(name)))
         .collect(Collectors.joining());
   }
 
   private String formatValue(String name) {
     if (isBlank(name)) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
+      throw new ServiceInputs.UnsupportedInputException(
           "EXISTS binds ?%s to a blank node, which cannot be sent to a SERVICE".formatted(name));
     }
     return ServiceSource.formatTerm(outerRow.get(name));
