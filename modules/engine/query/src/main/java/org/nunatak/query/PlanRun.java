@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.DeepStack;
+import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.distributed.StagedPlan;
@@ -11,6 +12,7 @@ import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.RerunnableResult;
 import org.nunatak.query.execution.RowBuffer;
 import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.ServiceCallLog;
@@ -23,8 +25,7 @@ import org.nunatak.query.table.QueryMemory;
 /**
  * One run of a plan for a request: first its stages on the cluster, then the rest on this node. A
  * run that started without stages and proves large starts again with them, unless it has returned a
- * row. A run with a SERVICE returns its rows only at its end, because {@link ServiceCallLog} can
- * require another run.
+ * row. A run with a SERVICE starts again if {@link ServiceCallLog} requires it.
  */
 final class PlanRun {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
@@ -63,6 +64,10 @@ final class PlanRun {
   private final ServiceCallLog serviceCallLog;
   private final AtomicReference<State> state = new AtomicReference<>(State.NO_ROW_RETURNED);
   private @Nullable Profile profile;
+
+  /** The rows that a query with a SERVICE has streamed. They are released with {@code memory}. */
+  private @Nullable RowBuffer streamedRows;
+
   private StageCoordinator.StagedRun stagedRun = StageCoordinator.StagedRun.NONE;
 
   PlanRun(
@@ -168,16 +173,15 @@ final class PlanRun {
     RowWindow.RowConsumer consumer =
         (columns, rowCount) -> claimResult() && sink.acceptRows(columns, rowCount);
     if (planned.query().symbols().hasService()) {
-      try (RowBuffer rows = new RowBuffer(memory, planned.query().resultSlots().length)) {
-        produceRows(execution, rows);
-        if (serviceCallLog.prepareRerun()) {
+      int width = planned.query().resultSlots().length;
+      streamedRows = streamedRows == null ? new RowBuffer(memory, width) : streamedRows;
+      boolean isRepeatable = Repeatability.isRepeatable(planned.query().pattern());
+      try (RerunnableResult result =
+          new RerunnableResult(execution, width, streamedRows, isRepeatable, consumer)) {
+        produceRows(execution, result);
+        if (!result.finishRun()) {
           throw new RestartException();
         }
-        Worker worker = new Worker(execution);
-        rows.replayRows((columns, rowCount) -> {
-          worker.addWork(rowCount);
-          return consumer.acceptRows(columns, rowCount);
-        });
       }
     } else {
       produceRows(execution, consumer);

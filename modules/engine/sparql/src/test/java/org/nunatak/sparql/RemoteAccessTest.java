@@ -466,6 +466,44 @@ class RemoteAccessTest {
         .hasSize(1);
   }
 
+  /** The rows of the first branch, two of them equal, stream before the first blank node. */
+  @Test
+  void rerunOmitsStreamedRows() {
+    List<String> rows =
+        selectRemotely(
+            """
+            SELECT ?a {
+              { VALUES ?n { 1 1 2 } BIND(CONCAT('a computed string ', STR(?n)) AS ?a) }
+              UNION { ?s a :Person SERVICE <ENDPOINT> { ?s :address ?a } }
+              UNION { BIND('a computed string 1' AS ?a) }
+            }
+            """);
+
+    assertThat(rows).hasSize(1204);
+    assertThat(rows.stream().distinct()).hasSize(1201);
+  }
+
+  @Test
+  void rerunFailsIfAStreamedRowHasChanged() {
+    AtomicInteger callCount = new AtomicInteger();
+    allowed.createContext(
+        "/sparql/counter",
+        exchange ->
+            sendBytes(
+                exchange,
+                200,
+                ResultFormat.JSON.getMediaType(),
+                cluster.runQuery(
+                    "SELECT (%d AS ?a) {}".formatted(callCount.incrementAndGet()),
+                    ResultFormat.JSON,
+                    TestCluster.createOptions())));
+    String query =
+        "SELECT ?a { { SERVICE <ENDPOINT/counter> { ?s ?p ?a } } UNION { ?s a :Person SERVICE <ENDPOINT> { ?s :address ?a } } }";
+
+    assertThatThrownBy(() -> selectRemotely(query)).hasMessageContaining("changed between");
+    assertThat(selectRemotely(query + " LIMIT 1100")).hasSize(1100);
+  }
+
   private static List<String> selectRemotely(String query) {
     return cluster.selectLines(query.replace("ENDPOINT", getUrl(allowed) + "/sparql"));
   }

@@ -39,7 +39,7 @@ public final class Repeatability {
   }
 
   /** Returns whether every operator in {@code pattern} is repeatable. */
-  private static boolean isRepeatable(Pattern pattern) {
+  public static boolean isRepeatable(Pattern pattern) {
     return !Patterns.containsPattern(pattern, inner -> !isOperatorRepeatable(inner));
   }
 

@@ -19,8 +19,8 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * The calls of the SERVICE patterns of one request. Blank node labels are scoped to a response, so
- * all blank nodes of one evaluation of a pattern must come from one call. If several calls have
- * returned some, the plan runs again and combines their inputs in one call. Thread-safe.
+ * each blank node of one evaluation of a pattern must come from one call. If several calls have
+ * returned some, the plan runs again and combines their inputs. Thread-safe.
  */
 public final class ServiceCallLog {
   /** The heap of an entry, apart from the IDs. */
@@ -54,6 +54,7 @@ public final class ServiceCallLog {
      */
     public synchronized void recordBlankResponse(
         List<LongList> callInputs, IntList variableIndexes) {
+      hasBlankResponse = true;
       blankResponseCount++;
       addInputs(callInputs, variableIndexes);
     }
@@ -117,6 +118,8 @@ public final class ServiceCallLog {
   private final IdentityHashMap<OpService, List<Entry>> conflictingEntries =
       new IdentityHashMap<>(1);
 
+  private volatile boolean hasBlankResponse;
+
   public ServiceCallLog(QueryMemory memory) {
     this.memory = memory;
   }
@@ -152,6 +155,11 @@ public final class ServiceCallLog {
       }
     }
     return entry;
+  }
+
+  /** Returns whether a response of any run had a blank node that the query reads. */
+  public boolean hasBlankResponse() {
+    return hasBlankResponse;
   }
 
   /** Returns whether calls of {@code service} may have bindings in this run. */
