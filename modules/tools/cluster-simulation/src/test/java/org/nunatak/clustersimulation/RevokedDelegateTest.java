@@ -6,13 +6,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.Simulation;
 
-/** The entry that ends a snapshot delegation is on a bare majority, one voter of which loses it. */
+/** Voters fail while the leader has delegated its snapshots. */
 final class RevokedDelegateTest {
   private static final Duration PROBE_INTERVAL = Duration.ofNanos(100_000);
   private static final int PROBE_COUNT = 5000;
@@ -22,6 +23,9 @@ final class RevokedDelegateTest {
   private final SimulatedCluster cluster = settled.context().cluster();
   private final Member leader = cluster.findMember(settled.status().leaderId());
 
+  /**
+   * The entry that ends a snapshot delegation is on a bare majority, one voter of which loses it.
+   */
   @Test
   void aRolledBackVoterNeverConfirmsTheRevokedOffer() {
     Member delegate = commitUntilDelegation();
@@ -53,6 +57,30 @@ final class RevokedDelegateTest {
     assertThat(answers).noneMatch(answer -> answer.confirms(revokedOffer));
     assertThat(answers.getLast().term()).isEqualTo(revokedOffer.term());
     assertThat(answers.getLast().voterChangeBound()).isLessThan(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aFollowerThatDoesNotAnswerDelaysAtMostOneSnapshotOfTheLeader() {
+    Member delegate = commitUntilDelegation();
+    // The first request learns the voters.
+    measureSnapshotLatency();
+    for (long nodeId : settled.status().metadata().logVoters()) {
+      if (nodeId != leader.getNodeId() && nodeId != delegate.getNodeId()) {
+        simulation
+            .getNetwork()
+            .blockLink(leader.getMachine(), cluster.findMember(nodeId).getMachine());
+        assertThat(Stream.generate(this::measureSnapshotLatency).limit(5))
+            .filteredOn(latency -> latency.toMillis() >= 5)
+            .hasSizeLessThanOrEqualTo(1);
+        simulation.getNetwork().heal();
+      }
+    }
+  }
+
+  private Duration measureSnapshotLatency() {
+    long startNanos = simulation.getNanoTime();
+    simulation.await(settled.workload().getReaders().requestTimestamp(leader.getSession()));
+    return Duration.ofNanos(simulation.getNanoTime() - startNanos);
   }
 
   private Member commitUntilDelegation() {

@@ -25,14 +25,14 @@ final class ProbeAnswers {
    * Adds the answer to a probe that was sent after the request began. Returns null while no offer
    * is confirmed.
    */
-  @Nullable Confirmation addAnswer(long nodeId, TermProbe probe, LongPredicate isSuspected) {
+  @Nullable Confirmation addAnswer(long nodeId, TermProbe probe, LongPredicate isUnresponsive) {
     answers.add(new Answer(nodeId, probe));
     for (Answer answer : answers) {
       TermProbe.Offer offer = answer.probe().offer();
       if (offer != null) {
         Set<Peer> confirmers = listConfirmers(offer);
         if (confirmers.size() >= getMajority(offer)) {
-          return new Confirmation(offer, chooseTargets(offer, confirmers, isSuspected));
+          return new Confirmation(offer, chooseTargets(offer, confirmers, isUnresponsive));
         }
       }
     }
@@ -70,12 +70,12 @@ final class ProbeAnswers {
    * that may answer.
    */
   private static List<Peer> chooseTargets(
-      TermProbe.Offer offer, Set<Peer> confirmers, LongPredicate isSuspected) {
+      TermProbe.Offer offer, Set<Peer> confirmers, LongPredicate isUnresponsive) {
     Peer delegate = offer.delegate();
     long issuerId = delegate == null ? offer.leaderId() : delegate.nodeId();
     List<Peer> targets = new ArrayList<>(confirmers);
     offer.voters().stream()
-        .filter(voter -> !confirmers.contains(voter) && !isSuspected.test(voter.nodeId()))
+        .filter(voter -> !confirmers.contains(voter) && !isUnresponsive.test(voter.nodeId()))
         .forEach(targets::add);
     targets.sort(
         Comparator.comparing((Peer peer) -> peer.nodeId() != issuerId)

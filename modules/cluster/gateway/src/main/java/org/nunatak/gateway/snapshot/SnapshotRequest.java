@@ -36,6 +36,7 @@ final class SnapshotRequest {
   }
 
   private final GatewayContext context;
+  private final List<Peer> firstTargets;
   private final long startNanos;
   private final CompletableFuture<Result> future = new CompletableFuture<>();
   private volatile @Nullable Cancellable timer;
@@ -45,14 +46,15 @@ final class SnapshotRequest {
   private final Set<Peer> awaitedPeers = new HashSet<>();
   private List<Peer> voters;
 
-  private SnapshotRequest(GatewayContext context, List<Peer> voters) {
+  private SnapshotRequest(GatewayContext context, Result previous) {
     this.context = context;
-    this.voters = voters;
+    voters = previous.voters();
+    firstTargets = previous.nextTargets();
     startNanos = context.loop().getNanoTime();
   }
 
   static CompletableFuture<Result> start(GatewayContext context, Result previous) {
-    SnapshotRequest request = new SnapshotRequest(context, previous.voters());
+    SnapshotRequest request = new SnapshotRequest(context, previous);
     // On a slow network a fixed delay would send most requests to all voters.
     Duration retryDelay =
         Comparators.min(
@@ -123,7 +125,7 @@ final class SnapshotRequest {
       voters = Stream.concat(voters.stream(), offer.voters().stream()).distinct().toList();
     }
     ProbeAnswers.Confirmation confirmation =
-        answers.addAnswer(peer.nodeId(), answer, context.leaderTracker()::isSuspected);
+        answers.addAnswer(peer.nodeId(), answer, this::isUnresponsive);
     return confirmation == null
         ? null
         : new Result(
@@ -131,5 +133,11 @@ final class SnapshotRequest {
             confirmation.offer().voters(),
             confirmation.nextTargets(),
             Duration.ofNanos(context.loop().getNanoTime() - startNanos));
+  }
+
+  /** Returns whether a voter without an answer is suspected, or was probed before the others. */
+  private boolean isUnresponsive(long nodeId) {
+    return context.leaderTracker().isSuspected(nodeId)
+        || firstTargets.stream().anyMatch(target -> target.nodeId() == nodeId);
   }
 }
