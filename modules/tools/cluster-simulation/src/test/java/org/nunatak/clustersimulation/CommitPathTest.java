@@ -55,8 +55,7 @@ final class CommitPathTest {
     assertThat(overload.failureCount()).isZero();
     assertThat(overload.messageCounts().get(LeaderMethods.SUBMIT.name()))
         .isLessThanOrEqualTo(2L * overload.latencyNanos().length);
-    // One delay of about 15 ms follows an overload, and reaches up to 5% of these commits.
-    assertThat(recovering.getLatencyMillis(0.95)).isLessThan(25);
+    assertThat(recovering.getLatencyMillis(0.99)).isLessThan(25);
     assertThat(recovering.getLatencyMillis(1)).isLessThan(40);
     assertThat(recovered.getLatencyMillis(0.99)).isLessThan(25);
     assertThat(recovering.failureCount() + recovered.failureCount()).isZero();

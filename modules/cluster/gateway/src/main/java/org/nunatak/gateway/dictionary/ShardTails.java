@@ -3,6 +3,7 @@ package org.nunatak.gateway.dictionary;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +32,8 @@ final class ShardTails {
   /** Well within the leader's window of recent terms. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
-  /** The most terms of one shard in a response. */
-  private static final int CHUNK_TERM_LIMIT = 1 << 13;
+  /** The most terms in a response, so that it delays commits on a slow link only briefly. */
+  private static final int RESPONSE_TERM_LIMIT = 1 << 13;
 
   private static final int READ_BYTE_LIMIT = 64 << 10;
 
@@ -40,7 +41,11 @@ final class ShardTails {
   record Request(long[] firstIndexByShard, long termLimit) {}
 
   /** The shards of the requested spans, as of {@code position} or later. */
-  record Response(long position, List<Chunk> chunks) {}
+  record Response(long position, List<Chunk> chunks) {
+    boolean isFull() {
+      return chunks.stream().mapToInt(chunk -> chunk.hashes().length).sum() == RESPONSE_TERM_LIMIT;
+    }
+  }
 
   /** The hashes from the requested index on, of a shard that has {@code termCount} terms. */
   record Chunk(int shard, long termCount, int[] hashes) {}
@@ -106,13 +111,29 @@ final class ShardTails {
       expireBefore(context.replica().getAppliedPosition());
       return CompletableFuture.completedFuture(null);
     }
+    return readPages(spans, 1);
+  }
+
+  /** Continues each full response. A poll reads at most one such page for each of its shards. */
+  private CompletableFuture<Void> readPages(List<Span> spans, int pageNumber) {
     long[] firstIndexByShard = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(firstIndexByShard, shard -> tails.get(shard).endIndex());
     Request request = new Request(firstIndexByShard, shardTermLimit);
     return tailRead
         .read(RangeReader.ANY_SNAPSHOT, spans, _ -> request, POLL_INTERVAL)
-        .thenAcceptAsync(
-            parts -> parts.forEach(part -> addResponse(part.response())),
+        .thenComposeAsync(
+            parts -> {
+              parts.forEach(part -> addResponse(part.response()));
+              List<Span> remainingSpans =
+                  parts.stream()
+                      .filter(part ->
+                          part.response().isFull() && pageNumber < part.response().chunks().size())
+                      .flatMap(part -> part.spans().stream())
+                      .toList();
+              return remainingSpans.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : readPages(remainingSpans, pageNumber + 1);
+            },
             context.environment().getIoExecutor());
   }
 
@@ -150,23 +171,21 @@ final class ShardTails {
   }
 
   private static Response readTails(LocalRead read, List<Span> spans, Request request) {
-    return new Response(
-        read.getTimestamp(),
-        spans.stream()
-            .flatMapToInt(Span::getShards)
-            .mapToObj(shard -> readChunk(read.getLexicon(), shard, request))
-            .toList());
+    List<Chunk> chunks = new ArrayList<>();
+    int remainingTermCount = RESPONSE_TERM_LIMIT;
+    for (int shard : spans.stream().flatMapToInt(Span::getShards).toArray()) {
+      chunks.add(readChunk(read.getLexicon(), shard, request, remainingTermCount));
+      remainingTermCount -= chunks.getLast().hashes().length;
+    }
+    return new Response(read.getTimestamp(), chunks);
   }
 
-  private static Chunk readChunk(Lexicon lexicon, int shard, Request request) {
+  private static Chunk readChunk(Lexicon lexicon, int shard, Request request, int hashLimit) {
     long firstIndex = request.firstIndexByShard()[shard];
     long termCount = lexicon.getTermCount(shard);
     long missingCount = termCount - firstIndex;
     int[] hashes =
-        new int
-            [missingCount > request.termLimit()
-                ? 0
-                : Math.clamp(missingCount, 0, CHUNK_TERM_LIMIT)];
+        new int[missingCount > request.termLimit() ? 0 : Math.clamp(missingCount, 0, hashLimit)];
     for (int count = 0; count < hashes.length; ) {
       TermBatch terms = lexicon.readTerms(shard, firstIndex + count, READ_BYTE_LIMIT);
       if (terms.getCount() == 0) {
